@@ -1,0 +1,1 @@
+"""Expert placement: planning, latency forecasts and live rebalancing."""

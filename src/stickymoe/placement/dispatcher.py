@@ -1,0 +1,36 @@
+"""The interface through which placement controls a node's expert dispatcher."""
+
+from typing import Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+ExpertMask: TypeAlias = NDArray[np.bool_]
+"""A set of experts, with shape [layer, expert]. A mask is not modified after it is passed on."""
+
+MAX_PEER_COUNT = 62
+
+
+class Dispatcher(Protocol):
+    """Routes a node's expert calls. Every method is called on the event loop and must not block."""
+
+    def set_local_experts(self, mask: ExpertMask) -> None:
+        """Compute exactly the experts in `mask`, and refuse calls for any other."""
+
+    def set_peer_experts(self, node_name: str, mask: ExpertMask | None) -> None:
+        """Record the experts that may be called on `node_name`; None stops using that node.
+
+        At most `MAX_PEER_COUNT` peers have a mask at any time.
+        """
+
+    def set_relay(self, target_node: str, via_node: str | None) -> None:
+        """Send calls for `target_node`'s experts to `via_node`, which gathers their outputs.
+
+        None restores direct calls. Both nodes have a mask while the relay is set.
+        """
+
+    def get_routing_counts(self) -> NDArray[np.int64]:
+        """Return the cumulative calls of this home's rows, with shape [layer, expert]."""
+
+    def get_peer_latency_s(self, node_name: str) -> float | None:
+        """Return the measured call latency, queueing included, or None before the first call."""
