@@ -1,0 +1,1 @@
+"""Admission, batching and the compiled step loop of a node."""

@@ -1,0 +1,62 @@
+"""The types through which the turn lifecycle uses the engine."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.model.sampling import SamplingParams
+
+TokenCallback = Callable[[list[int]], None]
+
+
+@dataclass(frozen=True)
+class GenerationRequest:
+    cache_key: str
+    prompt_token_ids: NDArray[np.int32]
+    """The whole context before the reply."""
+    new_token_count: int
+    """The tokens of this turn's own message. Uncached tokens before them are a rebuild."""
+    sampling: SamplingParams
+
+
+@dataclass(frozen=True)
+class GenerationResult:
+    output_token_ids: list[int]
+    """The reply, without the end token."""
+    finish_reason: Literal["stop", "length"]
+    state_digest: str
+    num_cached_tokens: int
+
+
+@dataclass(frozen=True)
+class EngineLoad:
+    utilization: float
+    """The recent busy fraction of the node's cores, from 0 to 1."""
+    running_count: int
+    prefill_backlog_s: float
+    """Forecast time for all cores to finish the admitted prefills and rebuilds."""
+    is_overloaded: bool
+    """Whether admission now refuses even a short turn."""
+
+
+class Generation(Protocol):
+    async def wait(self) -> GenerationResult:
+        """Return the result. Raises `UnavailableError` if an expert has no reachable replica."""
+
+    def abort(self) -> None:
+        """Stop generating and release the reservation. Computed KV stays cached."""
+
+
+class InferenceEngine(Protocol):
+    def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
+        """Start a reply, or raise `BusyError` or `UnavailableError`."""
+
+    def drop_cache(self, cache_key: str) -> None: ...
+
+    def get_load(self) -> EngineLoad: ...
+
+    def get_statistics(self) -> dict[str, int]:
+        """Return cumulative counters; `engine.statistics` lists them."""

@@ -1,0 +1,1 @@
+"""Expert calls: replica choice, dispatch, execution and the sum of their outputs."""

@@ -1,0 +1,1 @@
+"""Pointers, structs, atomics and system calls for Numba code that runs without the GIL."""
