@@ -1,0 +1,1 @@
+"""The `stickymoe` command: one module per subcommand."""

@@ -1,0 +1,1 @@
+"""Provisioning of node credentials and configuration, and local process supervision."""

@@ -1,0 +1,99 @@
+"""Writes each node's configuration and credentials. Repeating it keeps all keys and data."""
+
+import sys
+from collections.abc import Collection
+
+import msgspec
+
+from stickymoe.cluster import credentials
+from stickymoe.cluster.addresses import assign_addresses, assign_cpus
+from stickymoe.cluster.directory import API_KEYS_FILE_NAME, ClusterDirectory
+from stickymoe.config.api_keys import ApiKeys, Tenant, generate_key, hash_key
+from stickymoe.config.cluster_file import ClusterFile, ClusterNode
+from stickymoe.config.files import load_file, write_json_file, write_private_file
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.config.topology import Topology
+
+DEFAULT_TENANT = "default"
+
+
+class ClusterIdentity(msgspec.Struct, frozen=True, kw_only=True):
+    api_key: str
+    admin_key: str
+
+
+def provision_cluster(
+    topology: Topology,
+    directory: ClusterDirectory,
+    base_port: int,
+    allowed_cpu_ids: Collection[int] = (),
+) -> ClusterFile:
+    """Write `nodes/<name>/` for every node and return the contents of cluster.json."""
+    addresses = assign_addresses(topology, base_port)
+    if not directory.identity_file.exists():
+        _create_secrets(directory)
+    identity = load_file(directory.identity_file, ClusterIdentity, "json")
+    authority = credentials.load_credential(directory.ca_file, directory.ca_key_file)
+    nodes = []
+    for address, cpu_ids in zip(addresses, assign_cpus(topology, allowed_cpu_ids), strict=True):
+        node_directory = directory.get_config_file(address.name).parent
+        config = NodeConfig(
+            name=address.name,
+            data_dir=node_directory / "data",
+            ca_file=node_directory / "ca.pem",
+            certificate_file=node_directory / "certificate.pem",
+            key_file=node_directory / "key.pem",
+            api_keys_file=node_directory / API_KEYS_FILE_NAME,
+            cpu_ids=cpu_ids,
+            nodes=addresses,
+            topology=topology,
+        )
+        _write_node_files(directory, config, authority)
+        nodes.append(_describe_node(directory, config))
+    return ClusterFile(
+        model=topology.model,
+        api_key=identity.api_key,
+        admin_key=identity.admin_key,
+        nodes=tuple(nodes),
+    )
+
+
+def _create_secrets(directory: ClusterDirectory) -> None:
+    directory.secrets_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    authority = credentials.create_certificate_authority()
+    credentials.save_credential(authority, directory.ca_file, directory.ca_key_file)
+    identity = ClusterIdentity(api_key=generate_key(), admin_key=generate_key())
+    tenant = Tenant(name=DEFAULT_TENANT, key_hashes=(hash_key(identity.api_key),))
+    api_keys = ApiKeys(admin_key_hashes=(hash_key(identity.admin_key),), tenants=(tenant,))
+    write_json_file(directory.api_keys_file, api_keys)
+    write_json_file(directory.identity_file, identity)
+
+
+def _write_node_files(
+    directory: ClusterDirectory, config: NodeConfig, authority: credentials.Credential
+) -> None:
+    config_file = directory.get_config_file(config.name)
+    config_file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    credential = credentials.issue_node_credential(authority, config.name)
+    credentials.save_credential(credential, config.certificate_file, config.key_file)
+    write_private_file(config.ca_file, directory.ca_file.read_bytes())
+    write_private_file(config.api_keys_file, directory.api_keys_file.read_bytes())
+    write_json_file(config_file, config)
+
+
+def _describe_node(directory: ClusterDirectory, config: NodeConfig) -> ClusterNode:
+    address = config.address
+    scheme = "http" if config.https is None else "https"
+    url_host = f"[{address.host}]" if ":" in address.host else address.host
+    config_file = directory.get_config_file(config.name)
+    return ClusterNode(
+        name=config.name,
+        site=address.site,
+        kind=config.site.kind,
+        url=f"{scheme}://{url_host}:{address.http_port}",
+        data_dir=str(config.data_dir),
+        command=(sys.executable, "-P", "-m", "stickymoe", "serve", str(config_file)),
+        zone=config.site.zone,
+        core_count=config.site.cores_per_node,
+        cpu_ids=config.cpu_ids,
+    )

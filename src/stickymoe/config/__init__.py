@@ -1,0 +1,1 @@
+"""Typed configuration: topology, policies, keys, node files and cluster.json."""

@@ -1,0 +1,70 @@
+"""One node's configuration file, written by `init` and read by `serve`."""
+
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+
+from stickymoe.config.files import load_file
+from stickymoe.config.topology import Site, Topology
+
+
+class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Where a node listens. `index` counts the nodes of one site from 0."""
+
+    name: str
+    site: str
+    index: int
+    host: str
+    http_port: int
+    peer_port: int
+    expert_port: int
+
+
+class HttpsConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """PEM certificate chain and private key of the client-facing listener."""
+
+    certificate_file: Path
+    key_file: Path
+
+
+class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
+    """Everything that a node needs to start.
+
+    `ca_file`, `certificate_file` and `key_file` are the mutual TLS credentials for peers.
+    `api_keys_file` holds the hashed tenant and admin keys. Empty `cpu_ids` means unpinned.
+    """
+
+    name: str
+    data_dir: Path
+    ca_file: Path
+    certificate_file: Path
+    key_file: Path
+    api_keys_file: Path
+    https: HttpsConfig | None = None
+    cpu_ids: tuple[int, ...] = ()
+    nodes: tuple[NodeAddress, ...]
+    topology: Topology
+
+    def __post_init__(self) -> None:
+        if self.name not in self._nodes_by_name:
+            raise ValueError(f"name {self.name!r} is not listed in `nodes`")
+
+    @property
+    def address(self) -> NodeAddress:
+        return self.get_node(self.name)
+
+    @property
+    def site(self) -> Site:
+        return self.topology.get_site(self.address.site)
+
+    def get_node(self, name: str) -> NodeAddress:
+        return self._nodes_by_name[name]
+
+    @cached_property
+    def _nodes_by_name(self) -> dict[str, NodeAddress]:
+        return {node.name: node for node in self.nodes}
+
+
+def load_node_config(path: Path) -> NodeConfig:
+    return load_file(path, NodeConfig, "json")

@@ -1,0 +1,42 @@
+"""Loopback port ranges that no other test process on this machine uses."""
+
+import contextlib
+import random
+import socket
+
+# Below Linux's ephemeral range, so an outgoing connection never takes a stopped node's port.
+FIRST_PORT = 12_000
+LAST_PORT = 32_000
+BLOCK_SIZE = 8
+
+_reservations = contextlib.ExitStack()
+
+
+def reserve_ports(port_count):
+    """Return the first of `port_count` consecutive free ports, reserved until this process exits."""
+    return _reservations.enter_context(lease_ports(port_count))
+
+
+@contextlib.contextmanager
+def lease_ports(port_count):
+    """Yield the first of `port_count` consecutive free ports, reserved inside the context."""
+    base_ports = list(range(FIRST_PORT, LAST_PORT - port_count, BLOCK_SIZE))
+    random.SystemRandom().shuffle(base_ports)
+    for base_port in base_ports:
+        with contextlib.ExitStack() as locks:
+            try:
+                _lock_ports(locks, base_port, port_count)
+            except OSError:
+                continue
+            yield base_port
+            return
+    raise RuntimeError(f"no {port_count} consecutive free ports in {FIRST_PORT}-{LAST_PORT}")
+
+
+def _lock_ports(locks, base_port, port_count):
+    # An abstract Unix socket is a machine-wide lock that the kernel releases at process exit.
+    for block_port in range(base_port, base_port + port_count, BLOCK_SIZE):
+        lock = locks.enter_context(socket.socket(socket.AF_UNIX))
+        lock.bind(f"\0stickymoe-test-ports-{block_port}")
+    for port in range(base_port, base_port + port_count):
+        socket.create_server(("127.0.0.1", port)).close()
