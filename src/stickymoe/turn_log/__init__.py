@@ -1,0 +1,1 @@
+"""The replicated turn log: one Paxos log of opaque payloads per dialogue."""
