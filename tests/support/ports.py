@@ -13,7 +13,7 @@ _reservations = contextlib.ExitStack()
 
 
 def reserve_ports(port_count):
-    """Return the first of `port_count` consecutive free ports, reserved until this process exits."""
+    """Return the first of `port_count` consecutive free ports, reserved until process exit."""
     return _reservations.enter_context(lease_ports(port_count))
 
 

@@ -1,0 +1,232 @@
+"""Asynchronous client of the dialogue API.
+
+`NodeClient` makes one attempt at one node. `ClusterClient` retries across nodes, which is safe
+because every operation of the API is idempotent.
+"""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from typing import Any, TypeVar
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from stickymoe.errors import ERROR_TYPES, RetryableError, ServiceError
+from stickymoe.schema import CompleteEvent, Dialogue, ErrorEvent, TokenEvent, TurnRequest
+
+T = TypeVar("T")
+TokenCallback = Callable[[TokenEvent], object]
+RetryCallback = Callable[[Exception], object]
+
+DEFAULT_SILENCE_TIMEOUT_S = 30.0
+CONNECT_TIMEOUT_S = 5.0
+RECONNECT_DELAY_S = 0.1
+
+_token_decoder = msgspec.json.Decoder(TokenEvent)
+
+
+class ConnectionFailedError(Exception):
+    """No valid answer arrived. The request may or may not have been applied."""
+
+
+class SilenceTimeoutError(ConnectionFailedError):
+    """The node sent nothing for `silence_timeout_s`."""
+
+
+def create_session() -> aiohttp.ClientSession:
+    """Create a session without a connection limit, to be shared by any number of clients."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0), cookie_jar=aiohttp.DummyCookieJar()
+    )
+
+
+class NodeClient:
+    """Single attempts at one node. Methods raise ServiceError or ConnectionFailedError."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        url: str,
+        key: str,
+        silence_timeout_s: float = DEFAULT_SILENCE_TIMEOUT_S,
+    ) -> None:
+        self.url = url
+        self._session = session
+        self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
+        self._timeout = aiohttp.ClientTimeout(
+            sock_connect=CONNECT_TIMEOUT_S, sock_read=silence_timeout_s
+        )
+
+    async def put_turn(
+        self,
+        dialogue_id: str,
+        index: int,
+        request: TurnRequest,
+        on_token: TokenCallback | None = None,
+    ) -> CompleteEvent:
+        """Run one turn. Cancelling the call, or raising from `on_token`, closes the connection."""
+        path = f"{_get_dialogue_path(dialogue_id)}/turns/{index}"
+        if not request.stream:
+            return await self.request_json("PUT", path, CompleteEvent, request)
+        async with self._open_response("PUT", path, request) as response:
+            return await _read_events(response.content, on_token)
+
+    async def get_dialogue(self, dialogue_id: str) -> Dialogue:
+        return await self.request_json("GET", _get_dialogue_path(dialogue_id), Dialogue)
+
+    async def delete_dialogue(self, dialogue_id: str) -> None:
+        await self._send_request("DELETE", _get_dialogue_path(dialogue_id))
+
+    async def is_ready(self) -> bool:
+        try:
+            await self._send_request("GET", "/health")
+        except (ServiceError, ConnectionFailedError):
+            return False
+        return True
+
+    async def get_status(self) -> dict[str, Any]:
+        """Requires the admin key."""
+        return await self.request_json("GET", "/admin/status", dict[str, Any])
+
+    async def set_blocked_sites(self, sites: Iterable[str]) -> None:
+        """Requires the admin key and `emulate_links`."""
+        await self._send_request("PUT", "/admin/links", {"blocked_sites": list(sites)})
+
+    async def request_json(
+        self, method: str, path: str, response_type: type[T], body: object = None
+    ) -> T:
+        async with self._open_response(method, path, body) as response:
+            return msgspec.json.decode(await response.read(), type=response_type)
+
+    async def _send_request(self, method: str, path: str, body: object = None) -> None:
+        async with self._open_response(method, path, body) as response:
+            await response.read()
+
+    @contextlib.asynccontextmanager
+    async def _open_response(
+        self, method: str, path: str, body: object
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        data = None if body is None else msgspec.json.encode(body)
+        try:
+            # sock_read starts only once the body is sent, which a paused node can block.
+            async with asyncio.timeout(self._timeout.sock_read):
+                response = await self._session.request(
+                    method, self.url + path, data=data, headers=self._headers, timeout=self._timeout
+                )
+            async with response:
+                if not response.ok:
+                    raise _decode_error(await response.read(), response.headers.get("Retry-After"))
+                yield response
+        except TimeoutError as error:
+            reason = str(error) or f"no response for {self._timeout.sock_read:g} s"
+            raise SilenceTimeoutError(f"{self.url}: {reason}") from error
+        except aiohttp.ClientError as error:
+            raise ConnectionFailedError(f"{self.url}: {error}") from error
+        except msgspec.DecodeError as error:
+            raise ConnectionFailedError(
+                f"{self.url}: invalid response with status {response.status}: {error}"
+            ) from error
+
+
+class ClusterClient:
+    """Retries each operation, moving to the next URL after a failure and honouring Retry-After.
+
+    No attempt starts later than `retry_timeout_s` after the first; the last error is then raised.
+    """
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        urls: Sequence[str],
+        key: str,
+        retry_timeout_s: float = 120.0,
+        silence_timeout_s: float = DEFAULT_SILENCE_TIMEOUT_S,
+    ) -> None:
+        self._session = session
+        self._urls = urls
+        self._key = key
+        self._retry_timeout_s = retry_timeout_s
+        self._silence_timeout_s = silence_timeout_s
+        self._url_index = 0
+
+    async def put_turn(
+        self,
+        dialogue_id: str,
+        index: int,
+        request: TurnRequest,
+        on_token: TokenCallback | None = None,
+        on_retry: RetryCallback | None = None,
+    ) -> CompleteEvent:
+        """Run one turn. After each call of `on_retry`, tokens restart from the reply's start."""
+        return await self._call_with_retries(
+            lambda node: node.put_turn(dialogue_id, index, request, on_token), on_retry
+        )
+
+    async def get_dialogue(self, dialogue_id: str) -> Dialogue:
+        return await self._call_with_retries(lambda node: node.get_dialogue(dialogue_id))
+
+    async def delete_dialogue(self, dialogue_id: str) -> None:
+        await self._call_with_retries(lambda node: node.delete_dialogue(dialogue_id))
+
+    async def _call_with_retries(
+        self, operation: Callable[[NodeClient], Awaitable[T]], on_retry: RetryCallback | None = None
+    ) -> T:
+        deadline = time.monotonic() + self._retry_timeout_s
+        silence_timeout_s = self._silence_timeout_s
+        url_index = self._url_index
+        while True:
+            node = NodeClient(self._session, self._urls[url_index], self._key, silence_timeout_s)
+            try:
+                return await operation(node)
+            except (RetryableError, ConnectionFailedError) as error:
+                delay_s = (
+                    error.retry_after_s if isinstance(error, RetryableError) else RECONNECT_DELAY_S
+                )
+                if time.monotonic() + delay_s > deadline:
+                    raise
+                if isinstance(error, SilenceTimeoutError):
+                    # A disconnect cancels the turn, so a fixed timeout could starve a long prefill.
+                    silence_timeout_s *= 2
+                if on_retry is not None:
+                    on_retry(error)
+            url_index = self._url_index = (url_index + 1) % len(self._urls)
+            await asyncio.sleep(delay_s * random.uniform(1.0, 1.25))
+
+
+def _get_dialogue_path(dialogue_id: str) -> str:
+    return f"/v1/dialogues/{quote(dialogue_id, safe='')}"
+
+
+async def _read_events(
+    stream: aiohttp.StreamReader, on_token: TokenCallback | None
+) -> CompleteEvent:
+    partial_line = event_name = b""
+    while chunk := await stream.readany():
+        *lines, partial_line = (partial_line + chunk).split(b"\n")
+        for line in lines:
+            field, _, value = line.partition(b":")
+            if field == b"event":
+                event_name = value.strip()
+            elif field != b"data":
+                continue
+            elif event_name == b"token" and on_token is not None:
+                on_token(_token_decoder.decode(value))
+            elif event_name == b"complete":
+                return msgspec.json.decode(value, type=CompleteEvent)
+            elif event_name == b"error":
+                raise _decode_error(value)
+    raise aiohttp.ClientPayloadError("the stream ended before its `complete` event")
+
+
+def _decode_error(body: bytes, retry_after: str | None = None) -> ServiceError:
+    detail = msgspec.json.decode(body, type=ErrorEvent).error
+    if detail.code not in ERROR_TYPES:
+        raise msgspec.ValidationError(f"unknown error code {detail.code!r}: {detail.message}")
+    error = ERROR_TYPES[detail.code](detail.message)
+    if isinstance(error, RetryableError) and retry_after is not None and retry_after.isdecimal():
+        error.retry_after_s = float(retry_after)
+    return error
