@@ -1,0 +1,1 @@
+"""Model definitions, tokenizers, and the NumPy specification of the exact arithmetic."""

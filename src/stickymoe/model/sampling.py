@@ -1,0 +1,69 @@
+"""Seeded sampling: a pure function of the logits, the parameters and the position."""
+
+import math
+
+import msgspec
+import numpy as np
+
+from stickymoe.model.arithmetic import ONE, compute_masses
+from stickymoe.model.arrays import Float32Array, Int32Array
+from stickymoe.model.hashing import generate_hashes
+
+LN_2 = np.float32(0.6931471805599453)
+UNIFORM_SCALE = np.float32(2.0**-24)
+# -ln(m) = 2 * atanh(z) with z = (1 - m) / (1 + m). These are the coefficients of z, z**3 and z**5;
+# the last one absorbs the remainder of the series at m = 0.5.
+LOG_COEFFICIENTS = (np.float32(2), np.float32(2 / 3), np.float32(0.4347))
+
+
+class SamplingParams(msgspec.Struct, frozen=True):
+    """`temperature` and `top_p` take effect as float32, and `seed` modulo 2**64."""
+
+    max_tokens: int = 256
+    temperature: float = 1.0
+    top_p: float = 1.0
+    seed: int = 0
+    ignore_eos: bool = False
+
+
+def generate_noise(seed: int, position: int, vocab_size: int) -> Float32Array:
+    """Return one positive Exp(1) variate, -ln(uniform), per token id."""
+    odd_integers = (generate_hashes(seed, position, vocab_size) >> np.uint64(40)) | np.uint64(1)
+    bits = (odd_integers.astype(np.float32) * UNIFORM_SCALE).view(np.int32)
+    exponents = (126 - (bits >> 23)).astype(np.float32)
+    mantissas = ((bits & 0x007FFFFF) | 0x3F000000).view(np.float32)  # In [0.5, 1).
+    ratios = (ONE - mantissas) / (ONE + mantissas)
+    squares = ratios * ratios
+    linear, cubic, quintic = LOG_COEFFICIENTS
+    noise: Float32Array = (
+        exponents * LN_2 + ((squares * quintic + cubic) * squares + linear) * ratios
+    )
+    return noise
+
+
+def find_mass_threshold(masses: Int32Array, top_p: float) -> int:
+    """Return the largest threshold such that the masses at or above it reach `top_p` of the total.
+
+    Equal masses are kept or dropped together, so a kernel can bisect instead of sorting.
+    """
+    descending = np.sort(masses)[::-1]
+    cumulative = np.cumsum(descending, dtype=np.int64)
+    required_mass = math.ceil(float(np.float32(top_p)) * float(cumulative[-1]))
+    return int(descending[np.searchsorted(cumulative, required_mass)])
+
+
+def sample_token(
+    logits: Float32Array, sampling: SamplingParams, position: int, eos_token_id: int
+) -> int:
+    """Sample from the base-2 logits of the input row at `position`. Ties go to the lowest id."""
+    if sampling.ignore_eos:
+        logits = logits.copy()
+        logits[eos_token_id] = -np.inf
+    temperature = np.float32(sampling.temperature)
+    if temperature == 0:
+        return int(logits.argmax())
+    masses = compute_masses(logits, temperature)
+    masses[masses < find_mass_threshold(masses, sampling.top_p)] = 0
+    # The Gumbel-max trick, exponentiated: one logarithm per token instead of two.
+    noise = generate_noise(sampling.seed, position, len(logits))
+    return int((masses.astype(np.float32) / noise).argmax())

@@ -1,0 +1,77 @@
+"""Chat framing and incremental decoding, and the byte tokenizer of the synthetic models.
+
+A context is `prompt ids + reply ids + reply_suffix_token_ids` for each earlier turn, followed by
+the prompt ids of the new turn. Reply ids never include the end token.
+"""
+
+import codecs
+from collections.abc import Iterable, Sequence
+from typing import Protocol
+
+import numpy as np
+
+from stickymoe.model.arrays import Int32Array
+
+
+class IncrementalDecoder:
+    """Converts token ids to text. The concatenated text does not depend on how ids are chunked."""
+
+    def __init__(self, token_bytes: Sequence[bytes]) -> None:
+        self._token_bytes = token_bytes
+        self._pending = b""
+
+    def decode(self, token_ids: Iterable[int]) -> str:
+        """Return the characters that these tokens complete. Invalid UTF-8 becomes U+FFFD."""
+        data = self._pending + b"".join(map(self._token_bytes.__getitem__, token_ids))
+        text, consumed_count = codecs.utf_8_decode(data, "replace", False)
+        self._pending = data[consumed_count:]
+        return text
+
+    def flush(self) -> str:
+        """Return U+FFFD if the reply ended inside a character."""
+        pending, self._pending = self._pending, b""
+        return pending.decode(errors="replace")
+
+
+class ChatTokenizer(Protocol):
+    """Tokenizes each turn alone. Text never produces a special token."""
+
+    reply_suffix_token_ids: Int32Array
+
+    def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
+        """Return the framed input of one turn. `system` applies to the first turn only."""
+        ...
+
+    def encode_text(self, text: str) -> Int32Array:
+        """Return unframed token ids, for a reply that is known only as text."""
+        ...
+
+    def create_decoder(self) -> IncrementalDecoder: ...
+
+
+def decode_reply(tokenizer: ChatTokenizer, token_ids: Iterable[int]) -> str:
+    decoder = tokenizer.create_decoder()
+    return decoder.decode(token_ids) + decoder.flush()
+
+
+class ByteTokenizer:
+    """One token per UTF-8 byte. The special tokens are four bytes that UTF-8 never uses."""
+
+    VOCAB_SIZE = 256
+    SYSTEM_TOKEN_ID, USER_TOKEN_ID, ASSISTANT_TOKEN_ID, EOS_TOKEN_ID = range(252, 256)
+
+    def __init__(self) -> None:
+        self.reply_suffix_token_ids: Int32Array = np.array([self.EOS_TOKEN_ID], np.int32)
+        self._token_bytes = [bytes([token_id]) for token_id in range(self.VOCAB_SIZE)]
+
+    def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
+        framed = b"%c%b%c" % (self.USER_TOKEN_ID, message.encode(), self.ASSISTANT_TOKEN_ID)
+        if is_first_turn and system is not None:
+            framed = b"%c%b%b" % (self.SYSTEM_TOKEN_ID, system.encode(), framed)
+        return np.frombuffer(framed, np.uint8).astype(np.int32)
+
+    def encode_text(self, text: str) -> Int32Array:
+        return np.frombuffer(text.encode(), np.uint8).astype(np.int32)
+
+    def create_decoder(self) -> IncrementalDecoder:
+        return IncrementalDecoder(self._token_bytes)
