@@ -1,14 +1,22 @@
-"""Registers the subcommands and turns a UsageError into one line on stderr."""
+"""Registers the subcommands and turns usage and system errors into one line on stderr."""
 
 import sys
 
 import typer
 
+from stickymoe.cli import chat, init, keys, prepare, serve, up
+from stickymoe.cluster.process import set_parent_death_signal
 from stickymoe.errors import UsageError
 
 USAGE_EXIT_CODE = 2
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app.command("up")(up.run_cluster)
+app.command("chat")(chat.run_chat)
+app.command("init")(init.initialize_cluster)
+app.command("prepare")(prepare.prepare_model)
+app.command("serve")(serve.serve_node)
+app.add_typer(keys.app, name="keys")
 
 
 @app.callback()
@@ -17,8 +25,9 @@ def describe_program() -> None:
 
 
 def main() -> None:
+    set_parent_death_signal()
     try:
         app(prog_name="stickymoe")
-    except UsageError as error:
+    except (UsageError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(USAGE_EXIT_CODE)

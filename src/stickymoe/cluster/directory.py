@@ -13,9 +13,9 @@ class ClusterDirectory:
     def __init__(self, root: Path) -> None:
         self.root = root.resolve()
         self.cluster_file = self.root / CLUSTER_FILE_NAME
-        self.lock_file = self.root / "lock"
+        self.manifest_file = self.root / "manifest.json"
         self.secrets_directory = self.root / "secrets"
-        self.identity_file = self.secrets_directory / "identity.json"
+        self.operator_keys_file = self.secrets_directory / "operator-keys.json"
         self.ca_file = self.secrets_directory / "ca.pem"
         self.ca_key_file = self.secrets_directory / "ca-key.pem"
         self.api_keys_file = self.secrets_directory / API_KEYS_FILE_NAME
@@ -25,6 +25,9 @@ class ClusterDirectory:
 
     def list_config_files(self) -> list[Path]:
         return sorted(self.root.glob("nodes/*/node.json"))
+
+    def list_data_directories(self) -> list[Path]:
+        return sorted(self.root.glob("nodes/*/data"))
 
     def get_log_file(self, node_name: str) -> Path:
         return self.root / "logs" / f"{node_name}.log"

@@ -1,25 +1,16 @@
 """Writes each node's configuration and credentials. Repeating it keeps all keys and data."""
 
-import sys
 from collections.abc import Collection
-
-import msgspec
 
 from stickymoe.cluster import credentials
 from stickymoe.cluster.addresses import assign_addresses, assign_cpus
 from stickymoe.cluster.directory import API_KEYS_FILE_NAME, ClusterDirectory
-from stickymoe.config.api_keys import ApiKeys, Tenant, generate_key, hash_key
+from stickymoe.cluster.keys import KeyEditor, create_initial_keys
+from stickymoe.cluster.process import build_command
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
-from stickymoe.config.files import load_file, write_json_file, write_private_file
-from stickymoe.config.node_config import NodeConfig
+from stickymoe.config.files import write_json_file, write_private_file
+from stickymoe.config.node_config import HttpsConfig, NodeConfig
 from stickymoe.config.topology import Topology
-
-DEFAULT_TENANT = "default"
-
-
-class ClusterIdentity(msgspec.Struct, frozen=True, kw_only=True):
-    api_key: str
-    admin_key: str
 
 
 def provision_cluster(
@@ -27,12 +18,13 @@ def provision_cluster(
     directory: ClusterDirectory,
     base_port: int,
     allowed_cpu_ids: Collection[int] = (),
+    https: HttpsConfig | None = None,
 ) -> ClusterFile:
     """Write `nodes/<name>/` for every node and return the contents of cluster.json."""
     addresses = assign_addresses(topology, base_port)
-    if not directory.identity_file.exists():
+    if not directory.operator_keys_file.exists() and not directory.list_config_files():
         _create_secrets(directory)
-    identity = load_file(directory.identity_file, ClusterIdentity, "json")
+    operator_keys = KeyEditor(directory).operator_keys
     authority = credentials.load_credential(directory.ca_file, directory.ca_key_file)
     nodes = []
     for address, cpu_ids in zip(addresses, assign_cpus(topology, allowed_cpu_ids), strict=True):
@@ -44,6 +36,7 @@ def provision_cluster(
             certificate_file=node_directory / "certificate.pem",
             key_file=node_directory / "key.pem",
             api_keys_file=node_directory / API_KEYS_FILE_NAME,
+            https=https,
             cpu_ids=cpu_ids,
             nodes=addresses,
             topology=topology,
@@ -52,8 +45,8 @@ def provision_cluster(
         nodes.append(_describe_node(directory, config))
     return ClusterFile(
         model=topology.model,
-        api_key=identity.api_key,
-        admin_key=identity.admin_key,
+        api_key=operator_keys.api_key,
+        admin_key=operator_keys.admin_key,
         nodes=tuple(nodes),
     )
 
@@ -62,11 +55,7 @@ def _create_secrets(directory: ClusterDirectory) -> None:
     directory.secrets_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     authority = credentials.create_certificate_authority()
     credentials.save_credential(authority, directory.ca_file, directory.ca_key_file)
-    identity = ClusterIdentity(api_key=generate_key(), admin_key=generate_key())
-    tenant = Tenant(name=DEFAULT_TENANT, key_hashes=(hash_key(identity.api_key),))
-    api_keys = ApiKeys(admin_key_hashes=(hash_key(identity.admin_key),), tenants=(tenant,))
-    write_json_file(directory.api_keys_file, api_keys)
-    write_json_file(directory.identity_file, identity)
+    create_initial_keys(directory)
 
 
 def _write_node_files(
@@ -92,7 +81,7 @@ def _describe_node(directory: ClusterDirectory, config: NodeConfig) -> ClusterNo
         kind=config.site.kind,
         url=f"{scheme}://{url_host}:{address.http_port}",
         data_dir=str(config.data_dir),
-        command=(sys.executable, "-P", "-m", "stickymoe", "serve", str(config_file)),
+        command=build_command("serve", str(config_file)),
         zone=config.site.zone,
         core_count=config.site.cores_per_node,
         cpu_ids=config.cpu_ids,

@@ -1,9 +1,14 @@
 """Reading and atomic writing of configuration files."""
 
+import contextlib
+import json
 import os
+import re
+import reprlib
 import tempfile
+import tomllib
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -12,19 +17,48 @@ from stickymoe.errors import UsageError
 T = TypeVar("T")
 
 
-def load_file(path: Path, schema: type[T], file_format: Literal["json", "toml"]) -> T:
-    """Decode `path` as `schema`. Path fields are resolved against the file's directory."""
-    decode = msgspec.json.decode if file_format == "json" else msgspec.toml.decode
-    directory = path.absolute().parent
+def read_text_file(path: Path) -> str:
     try:
-        text = path.read_text(encoding="utf-8-sig")
-        return decode(text, type=schema, dec_hook=lambda _type, value: directory / value)
+        return path.read_text(encoding="utf-8-sig")
     except OSError as error:
         raise UsageError(f"cannot read {path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise UsageError(f"{path} is not UTF-8 text; save it as UTF-8") from None
-    except msgspec.DecodeError as error:
-        raise UsageError(f"{path}: {error}") from None
+
+
+def load_file(path: Path, schema: type[T], file_format: Literal["json", "toml"]) -> T:
+    """Decode `path` as `schema`. Path fields are resolved against the file's directory."""
+    directory = path.absolute().parent
+    text = read_text_file(path)
+    try:
+        document = json.loads(text) if file_format == "json" else tomllib.loads(text)
+        return msgspec.convert(document, schema, dec_hook=lambda _type, value: directory / value)
+    except msgspec.ValidationError as error:
+        raise UsageError(f"{path}: {_describe_validation_error(error, document)}") from None
+    except (ValueError, RecursionError) as error:
+        reason = _describe_syntax_error(error, text)
+        raise UsageError(f"{path} is not valid {file_format.upper()}: {reason}") from None
+
+
+def _describe_syntax_error(error: Exception, text: str) -> str:
+    """Quote the text at a TOML error's position, with invisible characters escaped."""
+    position = re.search(r"at line (\d+), column (\d+)\)$", str(error))
+    if position is None:
+        return str(error)
+    excerpt = text.split("\n")[int(position[1]) - 1][int(position[2]) - 1 :]
+    return f"{error}: {excerpt[:30]!a}"
+
+
+def _describe_validation_error(error: msgspec.ValidationError, document: Any) -> str:
+    """Add the invalid scalar, which msgspec omits, to its message."""
+    reason, _, location = str(error).partition(" - at `$")
+    value = document
+    with contextlib.suppress(LookupError, TypeError):
+        for key, index in re.findall(r"\.(\w+)|\[(\d+)\]", location):
+            value = value[key or int(index)]
+    if not location or isinstance(value, dict | list):
+        return str(error)
+    return f"{location.strip('.`')} = {reprlib.repr(value)}: {reason}"
 
 
 def write_private_file(path: Path, content: bytes) -> None:

@@ -142,4 +142,9 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 def load_topology(path: Path | str = DEFAULT_TOPOLOGY_PATH, model: str | None = None) -> Topology:
     """Load a topology file; `model` overrides the file's model. Raises UsageError."""
     topology = load_file(Path(path), Topology, "toml")
-    return topology if model is None else msgspec.structs.replace(topology, model=model)
+    base_directory = Path(path).parent if model is None else Path()
+    model = topology.model if model is None else model
+    # Nodes run in any working directory, so a local checkpoint needs an absolute path.
+    if (base_directory / model / "config.json").is_file():
+        model = str((base_directory / model).resolve())
+    return msgspec.structs.replace(topology, model=model)

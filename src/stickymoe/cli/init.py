@@ -1,0 +1,63 @@
+"""`stickymoe init`: writes the configuration and credentials of every node."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickymoe.cli import options
+from stickymoe.cluster.addresses import DEFAULT_BASE_PORT, assign_addresses
+from stickymoe.cluster.directory import ClusterDirectory
+from stickymoe.cluster.locks import lock_directory
+from stickymoe.cluster.manifest import update_manifest
+from stickymoe.config.files import write_json_file
+from stickymoe.config.node_config import HttpsConfig
+from stickymoe.config.topology import DEFAULT_TOPOLOGY_PATH, load_topology
+from stickymoe.errors import UsageError
+
+
+def initialize_cluster(
+    topology_file: options.TopologyOption = DEFAULT_TOPOLOGY_PATH,
+    data_directory: options.DataDirectoryOption = options.DEFAULT_DATA_DIRECTORY,
+    base_port: options.BasePortOption = DEFAULT_BASE_PORT,
+    model_name: options.ModelOption = None,
+    https_certificate: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="PEM certificate chain's path on each node.")
+    ] = None,
+    https_key: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="PEM private key's path on each node.")
+    ] = None,
+) -> None:
+    """Write each node's configuration and credentials. Existing keys and data are kept."""
+    from stickymoe.cluster.preflight import check_capacity
+    from stickymoe.cluster.provision import provision_cluster
+    from stickymoe.model.registry import load_model
+
+    https = _create_https_config(https_certificate, https_key)
+    topology = load_topology(topology_file, model_name)
+    addresses = assign_addresses(topology, base_port)
+    model = load_model(topology.model)
+    check_capacity(topology, model.config)
+    directory = ClusterDirectory(data_directory)
+    with lock_directory(directory.root):
+        update_manifest(directory, topology, model.fingerprint)
+        cluster = provision_cluster(topology, directory, base_port, https=https)
+        write_json_file(directory.cluster_file, cluster)
+    print("Copy each directory to its host, and run `stickymoe serve DIRECTORY/node.json` there:")
+    for address in addresses:
+        node_directory = directory.get_config_file(address.name).parent
+        ports = f"{address.http_port}-{address.expert_port}"
+        print(f"  {node_directory}  ->  {address.host}, ports {ports}")
+    print(f"Client addresses and keys: {directory.cluster_file}")
+    if https is None and topology.sites[0].hosts:
+        typer.echo("warning: the API uses plain HTTP; see --https-certificate", err=True)
+
+
+def _create_https_config(
+    certificate_file: Path | None, key_file: Path | None
+) -> HttpsConfig | None:
+    if certificate_file is None and key_file is None:
+        return None
+    if certificate_file is None or key_file is None:
+        raise UsageError("--https-certificate and --https-key must be given together")
+    return HttpsConfig(certificate_file.absolute(), key_file.absolute())

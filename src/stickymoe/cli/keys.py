@@ -1,0 +1,85 @@
+"""`stickymoe keys`: manages tenants, their keys and their limits."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickymoe.cli.options import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from stickymoe.cluster.directory import ClusterDirectory
+from stickymoe.cluster.keys import KeyEditor, get_key_id
+from stickymoe.cluster.locks import lock_directory
+from stickymoe.errors import UsageError
+
+app = typer.Typer(no_args_is_help=True, help="Manage tenants, API keys and per-tenant limits.")
+
+
+@app.command("add")
+def add_key(
+    tenant: Annotated[str | None, typer.Argument(help="Created if it does not exist.")] = None,
+    is_admin: Annotated[bool, typer.Option("--admin", help="Add an admin key.")] = False,
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+) -> None:
+    """Create a key and print it. Earlier keys stay valid until they are revoked."""
+    if is_admin == (tenant is not None):
+        raise UsageError("give either a tenant name or --admin")
+    with _edit_keys(data_directory) as editor:
+        key = editor.add_admin_key() if tenant is None else editor.add_tenant_key(tenant)
+    print(key)
+
+
+@app.command("revoke")
+def revoke_key(
+    key_id: Annotated[str, typer.Argument(help="An id from `stickymoe keys list`.")],
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+) -> None:
+    """Revoke a key. Its tenant's dialogues are kept."""
+    with _edit_keys(data_directory) as editor:
+        editor.revoke_key(key_id)
+
+
+@app.command("limit")
+def set_limit(
+    tenant: str,
+    max_concurrent_turns: Annotated[
+        int, typer.Option(min=0, help="Turns in flight per entry node; 0 removes the limit.")
+    ],
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+) -> None:
+    """Set a tenant's limit."""
+    with _edit_keys(data_directory) as editor:
+        editor.set_limit(tenant, max_concurrent_turns or None)
+
+
+@app.command("list")
+def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> None:
+    """List the tenants and the ids of their keys, oldest first."""
+    editor = KeyEditor(_open_directory(data_directory))
+    print("admin keys:", *map(get_key_id, editor.admin_key_hashes))
+    for tenant in editor.tenants.values():
+        limit = f"max_concurrent_turns={tenant.max_concurrent_turns or 'unlimited'}"
+        print(f"tenant {tenant.name} ({limit}) keys:", *map(get_key_id, tenant.key_hashes))
+
+
+def _open_directory(root: Path) -> ClusterDirectory:
+    directory = ClusterDirectory(root)
+    if not directory.secrets_directory.is_dir():
+        raise UsageError(f"{root} holds no cluster: pass the --data-dir of `init` or `up`")
+    return directory
+
+
+@contextlib.contextmanager
+def _edit_keys(root: Path) -> Iterator[KeyEditor]:
+    directory = _open_directory(root)
+    with lock_directory(directory.secrets_directory):
+        editor = KeyEditor(directory)
+        yield editor
+        unsignalled_names = editor.save_keys()
+    if unsignalled_names:
+        typer.echo(
+            f"{len(unsignalled_names)} nodes are not running from this directory. If they run "
+            f"elsewhere, copy {directory.api_keys_file} to each and send it SIGHUP.",
+            err=True,
+        )

@@ -1,0 +1,161 @@
+"""Runs all nodes of a topology as child processes on loopback."""
+
+import contextlib
+import http.client
+import signal
+import subprocess
+import time
+from collections.abc import Collection, Iterable, Iterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from stickymoe.cluster.addresses import assign_addresses
+from stickymoe.cluster.directory import ClusterDirectory
+from stickymoe.cluster.locks import find_lock_owner, lock_directory, signal_lock_owner
+from stickymoe.cluster.manifest import update_manifest
+from stickymoe.cluster.preflight import check_capacity, check_ports
+from stickymoe.cluster.process import build_command, describe_exit, start_child
+from stickymoe.cluster.provision import provision_cluster
+from stickymoe.config.cluster_file import ClusterFile
+from stickymoe.config.files import write_json_file
+from stickymoe.config.topology import Topology
+from stickymoe.errors import UsageError
+from stickymoe.model.registry import load_model
+
+READY_TIMEOUT_S = 600.0
+STOP_TIMEOUT_S = 5.0
+POLL_INTERVAL_S = 0.05
+
+
+class LocalCluster:
+    """The node processes of one provisioned directory. Create it with `open_local_cluster`."""
+
+    def __init__(self, directory: ClusterDirectory, description: ClusterFile) -> None:
+        self.directory = directory
+        self.nodes = {node.name: node for node in description.nodes}
+        self._description = description
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    @property
+    def description(self) -> ClusterFile:
+        """The contents of cluster.json, with the pid of each node's latest start."""
+        return replace(self._description, nodes=tuple(self.nodes.values()))
+
+    def prepare_model(self) -> None:
+        """Pack the model and compile the kernels once, instead of in every node.
+
+        A child process does the work because LLVM cannot be interrupted and retains its memory.
+        """
+        with start_child(build_command("prepare", "--model", self._description.model)) as process:
+            try:
+                return_code = process.wait()
+            finally:
+                process.kill()
+        if return_code != 0:
+            raise UsageError(f"`stickymoe prepare` {describe_exit(return_code)}")
+
+    def start_nodes(self, names: Iterable[str]) -> None:
+        for name in names:
+            log_file = self.directory.get_log_file(name)
+            log_file.parent.mkdir(exist_ok=True)
+            with log_file.open("ab") as log:
+                self._processes[name] = start_child(self.nodes[name].command, log)
+            self.nodes[name] = replace(self.nodes[name], pid=self._processes[name].pid)
+
+    def wait_until_ready(self, names: Collection[str]) -> None:
+        """Wait for each node's /health, then write cluster.json. Raises UsageError on failure."""
+        deadline = time.monotonic() + READY_TIMEOUT_S
+        for pending_name in names:
+            while not _is_healthy(self.nodes[pending_name].url):
+                if exits := self.collect_exits(names):
+                    raise UsageError(exits[0])
+                if time.monotonic() > deadline:
+                    outcome = f"is not ready after {READY_TIMEOUT_S:g} s"
+                    raise UsageError(self._describe_failure(pending_name, outcome))
+                time.sleep(POLL_INTERVAL_S)
+        write_json_file(self.directory.cluster_file, self.description)
+
+    def signal_nodes(self, names: Iterable[str], signal_number: int) -> None:
+        """Signal each running node, also one that another tool restarted from its `command`."""
+        for name in names:
+            if self._is_child_running(name):
+                self._processes[name].send_signal(signal_number)
+            else:
+                signal_lock_owner(Path(self.nodes[name].data_dir), signal_number)
+
+    def kill_nodes(self, names: Collection[str]) -> None:
+        self.signal_nodes(names, signal.SIGKILL)
+        self._wait_for_exit(names, STOP_TIMEOUT_S)
+
+    def stop_nodes(self, names: Collection[str], timeout_s: float = STOP_TIMEOUT_S) -> None:
+        """Send SIGTERM, and SIGKILL after `timeout_s` or on an interrupt."""
+        try:
+            self.signal_nodes(names, signal.SIGTERM)
+            self.signal_nodes(names, signal.SIGCONT)
+            self._wait_for_exit(names, timeout_s)
+        finally:
+            self.kill_nodes(names)
+
+    def collect_exits(self, names: Iterable[str]) -> list[str]:
+        """Describe each of these child processes that exited since the previous call."""
+        return [
+            self._describe_failure(name, describe_exit(self._processes.pop(name).returncode))
+            for name in names
+            if name in self._processes and not self._is_child_running(name)
+        ]
+
+    def is_running(self, name: str) -> bool:
+        data_directory = Path(self.nodes[name].data_dir)
+        return self._is_child_running(name) or find_lock_owner(data_directory) is not None
+
+    def get_node_names(self, site: str) -> list[str]:
+        return [node.name for node in self.nodes.values() if node.site == site]
+
+    def _is_child_running(self, name: str) -> bool:
+        return name in self._processes and self._processes[name].poll() is None
+
+    def _wait_for_exit(self, names: Collection[str], timeout_s: float) -> None:
+        deadline = time.monotonic() + timeout_s
+        while any(map(self.is_running, names)) and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_S)
+
+    def _describe_failure(self, name: str, outcome: str) -> str:
+        log_file = self.directory.get_log_file(name)
+        return f"node {name} (pid {self.nodes[name].pid}) {outcome}; see {log_file}"
+
+
+@contextlib.contextmanager
+def open_local_cluster(
+    topology: Topology, root: Path, base_port: int, allowed_cpu_ids: Collection[int] = ()
+) -> Iterator[LocalCluster]:
+    """Lock, check and provision `root`, without starting a node. Leaving stops every node."""
+    topology = replace(topology, sites=tuple(replace(site, hosts=()) for site in topology.sites))
+    addresses = assign_addresses(topology, base_port)
+    directory = ClusterDirectory(root)
+    with lock_directory(directory.root):
+        for data_directory in directory.list_data_directories():
+            with lock_directory(data_directory):  # Refuses a node that is still running.
+                pass
+        directory.cluster_file.unlink(missing_ok=True)
+        check_ports(addresses)
+        model = load_model(topology.model)
+        check_capacity(topology, model.config)
+        update_manifest(directory, topology, model.fingerprint)
+        description = provision_cluster(topology, directory, base_port, allowed_cpu_ids)
+        cluster = LocalCluster(directory, description)
+        try:
+            yield cluster
+        finally:
+            directory.cluster_file.unlink(missing_ok=True)
+            cluster.stop_nodes(cluster.nodes)
+
+
+def _is_healthy(url: str) -> bool:
+    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=2)
+    with contextlib.closing(connection):
+        try:
+            connection.request("GET", "/health")
+            return connection.getresponse().status == http.HTTPStatus.OK
+        except (OSError, http.client.HTTPException):
+            return False

@@ -1,0 +1,75 @@
+"""Checks that refuse an unusable topology before any process starts."""
+
+import errno
+import math
+import socket
+from collections.abc import Iterable
+
+from stickymoe.config.node_config import NodeAddress
+from stickymoe.config.topology import Topology
+from stickymoe.errors import UsageError
+from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
+from stickymoe.model.config import ModelConfig
+
+MIB = 1 << 20
+
+
+def check_capacity(topology: Topology, model: ModelConfig) -> None:
+    """Raise UsageError unless the sites can hold every expert, and each node one context."""
+    _check_expert_limits(topology, model)
+    _check_kv_memory(topology, model)
+
+
+def check_ports(addresses: Iterable[NodeAddress]) -> None:
+    """Raise UsageError unless this machine can listen on every port of `addresses`."""
+    for address in addresses:
+        family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
+        for port in (address.http_port, address.peer_port, address.expert_port):
+            with socket.socket(family) as listener:
+                listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                try:
+                    listener.bind((address.host, port))
+                except OSError as error:
+                    is_in_use = error.errno == errno.EADDRINUSE
+                    raise UsageError(
+                        f"node {address.name} cannot listen on {address.host} port {port}: "
+                        f"{error.strerror}{'; choose another --base-port' if is_in_use else ''}"
+                    ) from None
+
+
+def _check_expert_limits(topology: Topology, model: ModelConfig) -> None:
+    # Layers are interchangeable, so these two sums are also sufficient for a placement to exist.
+    layer_limit_sum = usable_slot_count = 0
+    for site in topology.sites:
+        layer_limit = model.num_experts
+        if site.max_experts_per_layer is not None:
+            layer_limit = min(layer_limit, site.max_experts_per_layer)
+        layer_limit_sum += layer_limit
+        usable_slot_count += min(site.expert_slots, layer_limit * model.num_layers)
+    if layer_limit_sum < model.num_experts:
+        raise UsageError(
+            f"too few expert slots per layer: max_experts_per_layer sums to {layer_limit_sum} over "
+            f"all sites, but each layer of {model.name} has {model.num_experts} experts"
+        )
+    required_slot_count = model.num_layers * model.num_experts
+    if usable_slot_count < required_slot_count:
+        raise UsageError(
+            f"too few expert_slots: the sites have {usable_slot_count} usable slots, but "
+            f"{model.name} needs {required_slot_count} "
+            f"({model.num_layers} layers x {model.num_experts} experts)"
+        )
+
+
+def _check_kv_memory(topology: Topology, model: ModelConfig) -> None:
+    block_bytes = get_block_bytes(model) * model.num_layers
+    required_bytes = math.ceil(topology.max_context_tokens / BLOCK_SIZE) * block_bytes
+    site = min(topology.sites, key=lambda site: site.kv_memory_mib)
+    if site.kv_memory_mib * MIB >= required_bytes:
+        return
+    token_capacity = site.kv_memory_mib * MIB // block_bytes * BLOCK_SIZE
+    alternative = f" or set max_context_tokens = {token_capacity}" if token_capacity else ""
+    raise UsageError(
+        f"site {site.name!r} has kv_memory_mib = {site.kv_memory_mib}, but one context of "
+        f"{topology.max_context_tokens} tokens of {model.name} needs "
+        f"{math.ceil(required_bytes / MIB)} MiB: in the topology, raise kv_memory_mib{alternative}"
+    )

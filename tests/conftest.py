@@ -1,0 +1,14 @@
+"""Settings shared by all tests."""
+
+import os
+
+from stickymoe.cluster.process import limit_blas_threads
+
+MAX_WORKER_COUNT = 8
+
+limit_blas_threads()
+
+
+def pytest_xdist_auto_num_workers():
+    """Use one worker per two allowed cores: many tests start node processes of their own."""
+    return max(1, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) // 2))
