@@ -1,0 +1,1 @@
+"""Peer traffic: RPC over mutual TLS, the link emulator, and membership."""

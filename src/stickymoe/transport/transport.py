@@ -1,0 +1,205 @@
+"""A node's RPC endpoint: listens for peers and connects to them on demand."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Iterable
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.errors import UsageError
+from stickymoe.transport.connection import TICK_INTERVAL_S, ConnectionContext
+from stickymoe.transport.frames import MAX_ITEM_BYTES, encode_payload
+from stickymoe.transport.incoming import Handlers, IncomingConnection
+from stickymoe.transport.link_emulator import LinkState, schedule_frame
+from stickymoe.transport.outgoing import CLOCK_REFRESH_INTERVAL_NS, OutgoingConnection
+from stickymoe.transport.peer import Peer
+from stickymoe.transport.rpc import (
+    ItemCallback,
+    Method,
+    PeerUnavailableError,
+    Registration,
+    RequestT,
+    ResponseT,
+)
+from stickymoe.transport.site_link import SiteLink, create_link_state
+from stickymoe.transport.timer import PreciseTimer
+from stickymoe.transport.tls import create_tls_context
+
+_HANDSHAKE_TIMEOUT_S = 5.0
+_LISTEN_BACKLOG = 1024
+
+
+class Transport:
+    """Used from one event loop. Concurrent calls may reach their handlers in any order."""
+
+    def __init__(self, node_config: NodeConfig, fingerprint: str) -> None:
+        self.config = node_config
+        self._fingerprint = fingerprint
+        self._client_tls_context = create_tls_context(node_config, is_server=False)
+        self._handlers = Handlers()
+        self._links: dict[str, SiteLink] = {}
+        self._peers: dict[str, Peer] = {}
+        self._outgoing: dict[tuple[str, bool], OutgoingConnection] = {}
+        self._reachability_callbacks: list[Callable[[str, bool], None]] = []
+        self._is_running = False
+
+    async def start(self) -> None:
+        """Listen on the peer port. Raises UsageError if it cannot be bound."""
+        if self.config.topology.emulate_links:
+            schedule_frame(LinkState(), 0, 0, 0)  # compile before any timeout is running
+        address = self.config.address
+        self._context = ConnectionContext(self._fingerprint, PreciseTimer())
+        try:
+            self._server = await asyncio.get_running_loop().create_server(
+                lambda: IncomingConnection(self._context, self._handlers, self._get_active_peer),
+                address.host,
+                address.peer_port,
+                backlog=_LISTEN_BACKLOG,
+                ssl=create_tls_context(self.config, is_server=True),
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
+            )
+        except OSError as error:
+            self._context.timer.close()
+            endpoint = f"{address.host}:{address.peer_port}"
+            raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
+        self._is_running = True
+        self._context.add_task(asyncio.create_task(self._check_timeouts()))
+
+    async def close(self) -> None:
+        """Fail pending calls, cancel running handlers and close every connection."""
+        if not self._is_running:
+            return
+        self._is_running = False
+        self._server.close()
+        for connection in list(self._context.connections):
+            connection.close("the local transport is closed")
+        for task in self._context.tasks:
+            task.cancel()
+        await asyncio.gather(*self._context.tasks, return_exceptions=True)
+        self._context.timer.close()
+
+    def register(
+        self,
+        method: Method[RequestT, ResponseT],
+        handler: Callable[[str, RequestT], Awaitable[ResponseT]],
+    ) -> None:
+        """Serve `handler(peer_name, request)`. It runs to completion even if the caller leaves."""
+        self._handlers.calls[method.name] = Registration(method, handler, is_stream=False)
+
+    def register_stream(
+        self,
+        method: Method[RequestT, ResponseT],
+        handler: Callable[[str, RequestT, ItemCallback], Awaitable[ResponseT]],
+    ) -> None:
+        """Serve `handler(peer_name, request, send_item)`. It is cancelled if the caller leaves."""
+        self._handlers.calls[method.name] = Registration(method, handler, is_stream=True)
+
+    def register_notification(
+        self, method: Method[RequestT, None], handler: Callable[[str, RequestT], None]
+    ) -> None:
+        decode = method.request_decoder.decode
+        self._handlers.notifications[method.name] = lambda peer, data: handler(peer, decode(data))
+
+    async def call(
+        self, node: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
+    ) -> ResponseT:
+        """Return the response, or raise the handler's ServiceError or PeerUnavailableError."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self._get_connection(node, method.is_bulk).call(method, request, None)
+        except TimeoutError:
+            message = f"node {node} did not answer {method.name} within {timeout_s:g} s"
+            raise PeerUnavailableError(message) from None
+
+    async def call_stream(
+        self,
+        node: str,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        on_item: ItemCallback,
+    ) -> ResponseT:
+        """Like `call`, with no timeout while the peer is reachable. Items arrive without gaps."""
+        return await self._get_connection(node, method.is_bulk).call(method, request, on_item)
+
+    def send_notification(self, node: str, method: Method[RequestT, None], value: RequestT) -> None:
+        """Send `value` at most once, without a response or an error."""
+        if self._is_running:
+            payload = encode_payload(value, MAX_ITEM_BYTES)
+            self._get_connection(node, method.is_bulk).send_notification(method.name, payload)
+
+    def send_ping(self, node: str) -> None:
+        """Refresh the reachability, round-trip time and clock offset of `node`."""
+        if self._is_running:
+            self._get_connection(node, is_bulk=False).send_ping()
+
+    def subscribe_reachability(self, callback: Callable[[str, bool], None]) -> None:
+        """Call `callback(node, is_reachable)` when a peer in use stops or resumes answering."""
+        self._reachability_callbacks.append(callback)
+
+    def get_rtt_s(self, node: str) -> float:
+        return self._get_peer(node).get_rtt_s()
+
+    def get_clock_offset_ns(self, node: str) -> int | None:
+        """Return the monotonic clock of `node` minus the local one, or None until it is measured.
+
+        A missing or old estimate is refreshed in the background, so poll this method.
+        """
+        clock = self._get_peer(node).clock
+        if time.monotonic_ns() - clock.updated_ns > CLOCK_REFRESH_INTERVAL_NS:
+            self.send_ping(node)
+        return clock.offset_ns if clock.has_both_bounds else None
+
+    def get_link_state(self, site: str) -> LinkState:
+        return self._get_link(site).state
+
+    def count_connections(self) -> int:
+        return len(self._context.connections)
+
+    def set_blocked_sites(self, sites: Iterable[str]) -> None:
+        """Silently drop all traffic to and from `sites`, and unblock every other site."""
+        blocked_sites = set(sites)
+        for site in self.config.topology.sites:
+            self._get_link(site.name).set_blocked(site.name in blocked_sites)
+        for connection in list(self._context.connections):
+            if connection.has_dropped_frames and not connection.peer.link.is_blocked:
+                connection.close("frames were dropped while the site was blocked")
+
+    def _get_link(self, site: str) -> SiteLink:
+        if site not in self._links:
+            state = create_link_state(self.config.topology, self.config.address.site, site)
+            self._links[site] = SiteLink(state)
+        return self._links[site]
+
+    def _get_peer(self, node: str) -> Peer:
+        if node not in self._peers:
+            address = self.config.get_node(node)
+            is_local = node == self.config.name
+            link = SiteLink(LinkState()) if is_local else self._get_link(address.site)
+            self._peers[node] = Peer(address, link, self._report_reachability)
+        return self._peers[node]
+
+    def _get_active_peer(self, node: str) -> Peer:
+        """Return the peer for a new connection, or raise PeerUnavailableError."""
+        if not self._is_running:
+            raise PeerUnavailableError(f"cannot reach node {node}: the transport is not running")
+        try:
+            return self._get_peer(node)
+        except KeyError:
+            raise PeerUnavailableError(f"node {node!r} is not in the cluster") from None
+
+    def _get_connection(self, node: str, is_bulk: bool) -> OutgoingConnection:
+        connection = self._outgoing.get((node, is_bulk))
+        if connection is None or connection.is_closed:
+            peer = self._get_active_peer(node)
+            connection = OutgoingConnection(self._context, peer, self._client_tls_context)
+            self._outgoing[node, is_bulk] = connection
+        return connection
+
+    def _report_reachability(self, node: str, is_reachable: bool) -> None:
+        for callback in self._reachability_callbacks:
+            callback(node, is_reachable)
+
+    async def _check_timeouts(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            for connection in list(self._context.connections):
+                connection.check_timeouts()
