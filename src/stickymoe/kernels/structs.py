@@ -1,0 +1,75 @@
+"""The structs that kernels receive: a batch row, the model and per-thread scratch memory."""
+
+import numpy as np
+
+from stickymoe.native.pointer import Pointer
+from stickymoe.native.struct import Struct
+
+MAX_BATCH_ROWS = 256
+
+
+class Row(Struct):
+    """One token of one sequence. Only `sample_tokens` uses the fields after `block_table`."""
+
+    token_id: int
+    position: int
+    block_table: Pointer[np.int32]
+    temperature: np.float32
+    top_p: np.float32
+    seed: np.uint64
+    ignore_eos: bool
+    sampled_token_id: int
+    state_hash: np.uint64
+
+
+class Layer(Struct):
+    """The packed matrices of one layer, other than its experts."""
+
+    qkv: Pointer[np.uint8]
+    output: Pointer[np.uint8]
+    router: Pointer[np.uint8]
+    router_bias: Pointer[np.float32]
+
+
+class Decoder(Struct):
+    """The dimensions and dense weights of a model. Read-only, and shared by all threads."""
+
+    num_layers: int
+    hidden_size: int
+    num_attention_heads: int
+    num_key_value_heads: int
+    head_dim: int
+    num_experts: int
+    num_experts_per_tok: int
+    moe_intermediate_size: int
+    vocab_size: int
+    eos_token_id: int
+    rms_norm_eps: np.float32
+    query_row_bytes: int
+    attention_row_bytes: int
+    expert_input_bytes: int
+    layers: Pointer[Layer]
+    embeddings: Pointer[np.float32]
+    lm_head: Pointer[np.uint8]
+    logit_bias: Pointer[np.float32]
+    rotary_table: Pointer[np.float32]  # Per position: head_dim / 2 cosines, then as many sines.
+
+
+class Workspace(Struct):
+    """Scratch memory of one thread. No result depends on what an earlier call left in it."""
+
+    # Operands of `apply_linear`.
+    quantized_rows: Pointer[np.uint8]
+    row_offsets: Pointer[np.int32]
+    float_rows: Pointer[np.float32]
+    # Attention over one tile of queries.
+    tile_queries: Pointer[np.uint8]
+    tile_positions: Pointer[np.int16]
+    scores: Pointer[np.int16]
+    weight_bytes: Pointer[np.uint8]
+    value_sums: Pointer[np.int32]
+    tile_outputs: Pointer[np.float32]
+    # Expert calls, as one linked list per expert. A call is an index into `topk_ids`.
+    active_experts: Pointer[np.int16]
+    first_calls: Pointer[np.int16]
+    next_calls: Pointer[np.int16]
