@@ -34,3 +34,11 @@ def _format_toml(value):
     if isinstance(value, list | tuple):
         return "[" + ", ".join(map(_format_toml, value)) + "]"
     return json.dumps(value)
+
+
+def assert_equal_to_reference(dialogues, backend="numpy"):
+    """Recompute the replies and digests of saved dialogues with `stickymoe reference`."""
+    lines = msgspec.json.Encoder().encode_lines(dialogues).decode()
+    options = ["--model", dialogues[0].model, "--backend", backend]
+    result = run_command("reference", *options, "--verify", "-", input=lines)
+    assert result.returncode == 0, result.stderr

@@ -4,13 +4,14 @@ import sys
 
 import typer
 
-from stickymoe.cli import chat, init, keys, prepare, serve, up
+from stickymoe.cli import chat, demo, init, keys, prepare, serve, up
 from stickymoe.cluster.process import set_parent_death_signal
 from stickymoe.errors import UsageError
 
 USAGE_EXIT_CODE = 2
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app.command("demo")(demo.run_demo)
 app.command("up")(up.run_cluster)
 app.command("chat")(chat.run_chat)
 app.command("init")(init.initialize_cluster)

@@ -4,6 +4,8 @@ import itertools
 from collections import Counter
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from stickymoe.config.node_config import NodeAddress
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
@@ -12,6 +14,11 @@ LOOPBACK_HOST = "127.0.0.1"
 DEFAULT_BASE_PORT = 8700
 PORTS_PER_NODE = 3
 MAX_PORT = 65_535
+
+
+def remove_hosts(topology: Topology) -> Topology:
+    """Return `topology` with every node on loopback."""
+    return replace(topology, sites=tuple(replace(site, hosts=()) for site in topology.sites))
 
 
 def assign_addresses(topology: Topology, base_port: int) -> tuple[NodeAddress, ...]:

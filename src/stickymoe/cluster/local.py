@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stickymoe.cluster.addresses import assign_addresses
+from stickymoe.cluster.addresses import assign_addresses, remove_hosts
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.locks import find_lock_owner, lock_directory, signal_lock_owner
 from stickymoe.cluster.manifest import update_manifest
@@ -47,11 +47,7 @@ class LocalCluster:
 
         A child process does the work because LLVM cannot be interrupted and retains its memory.
         """
-        with start_child(build_command("prepare", "--model", self._description.model)) as process:
-            try:
-                return_code = process.wait()
-            finally:
-                process.kill()
+        return_code = run_child(build_command("prepare", "--model", self._description.model))
         if return_code != 0:
             raise UsageError(f"`stickymoe prepare` {describe_exit(return_code)}")
 
@@ -60,7 +56,7 @@ class LocalCluster:
             log_file = self.directory.get_log_file(name)
             log_file.parent.mkdir(exist_ok=True)
             with log_file.open("ab") as log:
-                self._processes[name] = start_child(self.nodes[name].command, log)
+                self._processes[name] = start_child(self.nodes[name].command, log, log)
             self.nodes[name] = replace(self.nodes[name], pid=self._processes[name].pid)
 
     def wait_until_ready(self, names: Collection[str]) -> None:
@@ -130,7 +126,7 @@ def open_local_cluster(
     topology: Topology, root: Path, base_port: int, allowed_cpu_ids: Collection[int] = ()
 ) -> Iterator[LocalCluster]:
     """Lock, check and provision `root`, without starting a node. Leaving stops every node."""
-    topology = replace(topology, sites=tuple(replace(site, hosts=()) for site in topology.sites))
+    topology = remove_hosts(topology)
     addresses = assign_addresses(topology, base_port)
     directory = ClusterDirectory(root)
     with lock_directory(directory.root):

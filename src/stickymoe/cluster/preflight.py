@@ -1,10 +1,13 @@
 """Checks that refuse an unusable topology before any process starts."""
 
+import contextlib
 import errno
 import math
+import random
 import socket
 from collections.abc import Iterable
 
+from stickymoe.cluster.addresses import assign_addresses, remove_hosts
 from stickymoe.config.node_config import NodeAddress
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
@@ -12,6 +15,7 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.model.config import ModelConfig
 
 MIB = 1 << 20
+BASE_PORT_CANDIDATES = range(9_000, 12_000, 50)
 
 
 def check_capacity(topology: Topology, model: ModelConfig) -> None:
@@ -35,6 +39,15 @@ def check_ports(addresses: Iterable[NodeAddress]) -> None:
                         f"node {address.name} cannot listen on {address.host} port {port}: "
                         f"{error.strerror}{'; choose another --base-port' if is_in_use else ''}"
                     ) from None
+
+
+def find_free_base_port(topology: Topology) -> int:
+    """Return a base port at which all nodes of `topology` can listen on loopback."""
+    for base_port in random.sample(BASE_PORT_CANDIDATES, len(BASE_PORT_CANDIDATES)):
+        with contextlib.suppress(UsageError):
+            check_ports(assign_addresses(remove_hosts(topology), base_port))
+            return base_port
+    raise UsageError("found no range of free ports: pass --base-port")
 
 
 def _check_expert_limits(topology: Topology, model: ModelConfig) -> None:

@@ -22,7 +22,9 @@ def build_command(*arguments: str) -> tuple[str, ...]:
     return (sys.executable, "-P", "-m", "stickymoe", *arguments)
 
 
-def start_child(command: Sequence[str], output: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
+def start_child(
+    command: Sequence[str], stdout: IO[bytes] | None, stderr: IO[bytes] | None
+) -> subprocess.Popen[bytes]:
     """Start a `stickymoe` command that the kernel kills when the calling thread exits.
 
     The child has its own process group, so only the parent receives the terminal's signals.
@@ -30,11 +32,20 @@ def start_child(command: Sequence[str], output: IO[bytes] | None = None) -> subp
     return subprocess.Popen(
         command,
         stdin=subprocess.DEVNULL,
-        stdout=output,
-        stderr=output,
+        stdout=stdout,
+        stderr=stderr,
         env=os.environ | {PARENT_PID_VARIABLE: str(os.getpid())},
         process_group=0,
     )
+
+
+def run_child(command: Sequence[str], stdout: IO[bytes] | None = None) -> int:
+    """Run a `stickymoe` command and return its exit status. An interrupt kills it."""
+    with start_child(command, stdout, stderr=None) as process:
+        try:
+            return process.wait()
+        finally:
+            process.kill()
 
 
 def set_parent_death_signal() -> None:
