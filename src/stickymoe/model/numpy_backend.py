@@ -9,8 +9,8 @@ from stickymoe.model.arrays import Float32Array, Int32Array
 from stickymoe.model.attention import HeadCache, rotate_heads
 from stickymoe.model.backend import Samples
 from stickymoe.model.digest import hash_hidden_states
+from stickymoe.model.model import Model
 from stickymoe.model.moe import select_experts, sum_experts
-from stickymoe.model.registry import Model
 from stickymoe.model.sampling import SamplingParams, sample_token
 from stickymoe.model.tables import build_rotary_tables
 from stickymoe.model.weights import EXPERT_SUM_SCALE
@@ -20,10 +20,19 @@ _CHUNK_ROWS = 2048
 _TILE_SCORES = 2**18
 
 
+def _raise_malloc_thresholds() -> None:
+    """Make glibc reuse the memory of temporary arrays, whose page faults otherwise dominate.
+
+    Freeing a mapped block of up to 32 MiB raises the mmap and trim thresholds; see mallopt(3).
+    """
+    np.empty(30 << 20, np.uint8)
+
+
 class NumpyBackend:
     """Implements `Backend`. Attention tiles run on `executor` if one is given."""
 
     def __init__(self, model: Model, executor: Executor | None = None) -> None:
+        _raise_malloc_thresholds()
         self.config = config = model.config
         self.layers = [model.weights.load_layer(index) for index in range(config.num_layers)]
         self.vocabulary = model.weights.load_vocabulary()

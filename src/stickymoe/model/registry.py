@@ -1,35 +1,24 @@
-"""Resolves a model name to its configuration, tokenizer, fingerprint and weights."""
+"""Resolves a model name to a `Model`."""
 
-import hashlib
-from dataclasses import dataclass
-
-import msgspec
-
-from stickymoe.errors import UsageError
-from stickymoe.model.arithmetic import ARITHMETIC_VERSION
-from stickymoe.model.config import ModelConfig
+from stickymoe.model.model import Model, compute_fingerprint
 from stickymoe.model.synthetic import SYNTHETIC_MODELS, SyntheticWeights
-from stickymoe.model.tokenizer import ByteTokenizer, ChatTokenizer
-from stickymoe.model.weights import WeightSource
+from stickymoe.model.tokenizer import ByteTokenizer
 
-
-@dataclass(frozen=True)
-class Model:
-    """`fingerprint` covers the weights, the tokenizer, the chat framing and the arithmetic."""
-
-    config: ModelConfig
-    tokenizer: ChatTokenizer
-    fingerprint: str
-    weights: WeightSource
+__all__ = ["Model", "create_synthetic_model", "load_model"]
 
 
 def create_synthetic_model(weights: SyntheticWeights) -> Model:
-    identity = msgspec.json.encode([ARITHMETIC_VERSION, weights])
-    fingerprint = hashlib.blake2b(identity, digest_size=16).hexdigest()
-    return Model(weights.config, ByteTokenizer(), fingerprint, weights)
+    return Model(weights.config, ByteTokenizer(), compute_fingerprint(weights), weights)
 
 
 def load_model(name: str) -> Model:
-    if name not in SYNTHETIC_MODELS:
-        raise UsageError(f"unknown model {name!r}: expected one of {', '.join(SYNTHETIC_MODELS)}")
-    return create_synthetic_model(SYNTHETIC_MODELS[name])
+    """Load a synthetic model, a checkpoint directory, or a Hugging Face repository.
+
+    A repository is downloaded on first use. Weights are produced only when they are requested.
+    """
+    if name in SYNTHETIC_MODELS:
+        return create_synthetic_model(SYNTHETIC_MODELS[name])
+    # Deferred: nodes that serve a synthetic model never import the Hugging Face libraries.
+    from stickymoe.model.checkpoint import load_checkpoint
+
+    return load_checkpoint(name)

@@ -1,0 +1,115 @@
+"""`stickymoe reference`: compute or verify replies in one process, with all experts."""
+
+import os
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
+from enum import StrEnum
+from functools import cache
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from stickymoe.errors import UsageError
+
+if TYPE_CHECKING:
+    from stickymoe.model.backend import Backend
+    from stickymoe.model.history_file import HistoryLine
+    from stickymoe.model.model import Model
+
+DEFAULT_MODEL = "synthetic-small"
+
+
+class BackendName(StrEnum):
+    FAST = "fast"
+    NUMPY = "numpy"
+
+
+def run_reference(
+    file: Annotated[
+        typer.FileBinaryRead,
+        typer.Argument(help='JSON Lines with one {"turns": [...]} per line, or - for stdin.'),
+    ],
+    model: Annotated[
+        str | None,
+        typer.Option(
+            help="Synthetic model, Hugging Face name or checkpoint directory.",
+            show_default=f'the file\'s "model" field, or {DEFAULT_MODEL}',
+        ),
+    ] = None,
+    backend: Annotated[
+        BackendName, typer.Option(help="The server's kernels, or the NumPy specification.")
+    ] = BackendName.FAST,
+    verify: Annotated[
+        bool, typer.Option("--verify", help="Recompute present outputs; exit 1 if any differs.")
+    ] = False,
+    threads: Annotated[
+        int | None, typer.Option(min=1, max=1024, help="Worker threads.", show_default="all cores")
+    ] = None,
+) -> None:
+    """Print each dialogue with its missing reply, finish_reason and state_digest filled in."""
+    from threadpoolctl import threadpool_limits
+
+    from stickymoe.model.history_file import parse_history_lines
+    from stickymoe.model.registry import load_model
+
+    lines = parse_history_lines(file)
+    loaded_model = load_model(_find_model_name(lines) if model is None else model)
+    has_differences = False
+    executor = ThreadPoolExecutor(threads or len(os.sched_getaffinity(0)))
+    try:
+        with threadpool_limits(1):  # BLAS threads would compete with the executor's.
+            for output, messages in _run_lines(loaded_model, backend, executor, lines, verify):
+                typer.echo(output)
+                for message in messages:
+                    print(message, file=sys.stderr)
+                    has_differences = True
+    finally:
+        executor.shutdown(cancel_futures=True)
+    if has_differences:
+        raise typer.Exit(1)
+
+
+def _find_model_name(lines: "list[HistoryLine]") -> str:
+    names = sorted({line.model for line in lines if line.model is not None})
+    if len(names) > 1:
+        raise UsageError(f"the file names several models ({', '.join(names)}); expected one")
+    return names[0] if names else DEFAULT_MODEL
+
+
+def _run_lines(
+    model: "Model",
+    backend_name: BackendName,
+    executor: Executor,
+    lines: "list[HistoryLine]",
+    verify: bool,
+) -> Iterator[tuple[bytes, list[str]]]:
+    """Return each output line, in input order, with the descriptions of its differences."""
+    from stickymoe.model.reference import run_dialogue
+
+    get_backend = cache(lambda _thread_id: _create_backend(model, backend_name, executor))
+
+    def run_line(line: "HistoryLine") -> tuple[bytes, list[str]]:
+        backend = get_backend(threading.get_ident())
+        try:
+            turns, differences = run_dialogue(model, backend, line.turns, verify)
+        except UsageError as error:
+            raise UsageError(f"line {line.line_number}, {error}") from error
+        messages = [f"line {line.line_number}, {difference}" for difference in differences]
+        return line.encode_with_outputs(turns), messages
+
+    # NumPy holds the GIL between operations, so its threads share attention tiles, not lines.
+    if backend_name is BackendName.NUMPY:
+        return map(run_line, lines)
+    return executor.map(run_line, lines)
+
+
+def _create_backend(model: "Model", backend_name: BackendName, executor: Executor) -> "Backend":
+    if backend_name is BackendName.NUMPY:
+        from stickymoe.model.numpy_backend import NumpyBackend
+
+        return NumpyBackend(model, executor)
+    from stickymoe.kernels.backend import FastBackend
+
+    return FastBackend(model)

@@ -1,0 +1,172 @@
+"""Runs a dialogue on one `Backend`: generates missing replies and verifies recorded ones."""
+
+import reprlib
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from stickymoe.errors import (
+    ContextLengthExceededError,
+    InvalidRequestError,
+    ServiceError,
+    UsageError,
+)
+from stickymoe.model.arrays import UInt64Array
+from stickymoe.model.backend import Backend, Samples
+from stickymoe.model.config import MAX_CONTEXT_TOKENS
+from stickymoe.model.digest import compute_state_digest
+from stickymoe.model.model import Model
+from stickymoe.model.sampling import SamplingParams
+from stickymoe.model.tokenizer import decode_reply
+from stickymoe.schema import Turn, resolve_max_tokens
+
+OUTPUT_FIELDS = ("reply", "finish_reason", "state_digest")
+
+
+@dataclass(frozen=True)
+class Difference:
+    """A recorded output field that differs from its recomputed value."""
+
+    turn_index: int
+    field: str
+    recorded: object
+    expected: object
+
+    def __str__(self) -> str:
+        recorded, expected = reprlib.repr(self.recorded), reprlib.repr(self.expected)
+        return f"turn {self.turn_index}: {self.field} is {recorded}, expected {expected}"
+
+
+def run_dialogue(
+    model: Model, backend: Backend, turns: list[Turn], verify: bool = False
+) -> tuple[list[Turn], list[Difference]]:
+    """Return the turns with missing outputs filled in and, if `verify`, the wrong outputs.
+
+    A recorded reply is the history of later turns even if it is wrong.
+    """
+    runner = _DialogueRunner(model, backend, verify)
+    completed_turns, differences = [], []
+    for index, turn in enumerate(turns):
+        try:
+            computed = runner.run_turn(turn)
+        except ServiceError as error:
+            raise UsageError(f"turn {index}: {error}") from error
+        recorded = _get_recorded_outputs(turn)
+        completed_turns.append(replace(computed, **recorded))
+        differences += [
+            Difference(index, field, value, getattr(computed, field))
+            for field, value in recorded.items()
+            if verify and value != getattr(computed, field)
+        ]
+    return [_omit_redundant_ids(model, turn) for turn in completed_turns], differences
+
+
+def _get_recorded_outputs(turn: Turn) -> dict[str, object]:
+    fields = OUTPUT_FIELDS if turn.reply is None else (*OUTPUT_FIELDS, "reply_token_ids")
+    outputs = {field: getattr(turn, field) for field in fields}
+    return {field: value for field, value in outputs.items() if value not in (None, UNSET)}
+
+
+def _omit_redundant_ids(model: Model, turn: Turn) -> Turn:
+    if model.tokenizer.encode_text(turn.reply or "").tolist() == turn.reply_token_ids:
+        return replace(turn, reply_token_ids=UNSET)
+    return turn
+
+
+class _DialogueRunner:
+    """The context of one dialogue. History is prefilled only when a later output needs it."""
+
+    def __init__(self, model: Model, backend: Backend, verify: bool) -> None:
+        self._config = model.config
+        self._tokenizer = model.tokenizer
+        self._backend = backend
+        self._verify = verify
+        self._context: list[int] = []
+        self._num_computed_tokens = 0
+
+    def run_turn(self, turn: Turn) -> Turn:
+        """Append `turn` to the context, and return it with its computed outputs."""
+        is_first_turn = not self._context
+        if turn.system is not None and not is_first_turn:
+            raise InvalidRequestError("system is allowed in turn 0 only")
+        prompt_ids = self._tokenizer.encode_prompt(turn.message, turn.system, is_first_turn)
+        self._context += prompt_ids.tolist()
+        max_tokens = resolve_max_tokens(turn.max_tokens, len(self._context), MAX_CONTEXT_TOKENS)
+        sampling = SamplingParams(
+            max_tokens, turn.temperature, turn.top_p, turn.seed, turn.ignore_eos
+        )
+        if turn.reply is None:
+            computed, history_ids = self._generate_reply(turn, sampling)
+        else:
+            computed, history_ids = self._replay_reply(turn, turn.reply, sampling)
+        self._context += history_ids + self._tokenizer.reply_suffix_token_ids.tolist()
+        return computed
+
+    def _generate_reply(self, turn: Turn, sampling: SamplingParams) -> tuple[Turn, list[int]]:
+        reply_ids: list[int] = []
+        state_hashes = []
+        while len(reply_ids) < sampling.max_tokens:
+            samples = self._run_pending_tokens(reply_ids, 1, sampling)
+            state_hashes.append(samples.state_hashes[0])
+            if samples.token_ids[0] == self._config.eos_token_id:
+                break
+            reply_ids.append(int(samples.token_ids[0]))
+        return self._fill_outputs(turn, reply_ids, np.array(state_hashes, np.uint64)), reply_ids
+
+    def _replay_reply(
+        self, turn: Turn, reply: str, sampling: SamplingParams
+    ) -> tuple[Turn, list[int]]:
+        """Check all tokens of a recorded reply in one teacher-forced pass."""
+        reply_ids = self._get_reply_ids(turn, reply)
+        if not self._verify and None not in (turn.finish_reason, turn.state_digest):
+            return turn, reply_ids
+        eos_token_id = self._config.eos_token_id
+        target_ids = reply_ids + [eos_token_id] * (len(reply_ids) < sampling.max_tokens)
+        samples = self._run_pending_tokens(target_ids[:-1], len(target_ids), sampling)
+        is_reproduced = (
+            samples.token_ids.tolist() == target_ids
+            and len(reply_ids) <= sampling.max_tokens
+            and eos_token_id not in reply_ids
+        )
+        if is_reproduced or not self._verify:
+            return self._fill_outputs(turn, reply_ids, samples.state_hashes), reply_ids
+        # Either the reply is wrong, or it was recorded as text that tokenizes differently.
+        self._num_computed_tokens = len(self._context) - 1
+        generated, generated_ids = self._generate_reply(turn, sampling)
+        self._num_computed_tokens = len(self._context)
+        return generated, generated_ids if generated.reply == reply else reply_ids
+
+    def _get_reply_ids(self, turn: Turn, reply: str) -> list[int]:
+        reply_ids = turn.reply_token_ids
+        if reply_ids is UNSET:
+            reply_ids = list(self._tokenizer.encode_text(reply).tolist())
+        elif invalid_ids := [i for i in reply_ids if not 0 <= i < self._config.vocab_size]:
+            raise InvalidRequestError(f"reply_token_ids has the unknown id {invalid_ids[0]}")
+        elif not self._verify and decode_reply(self._tokenizer, reply_ids) != reply:
+            raise InvalidRequestError(f"reply_token_ids do not spell reply={reprlib.repr(reply)}")
+        if (token_count := len(self._context) + len(reply_ids)) > MAX_CONTEXT_TOKENS:
+            raise ContextLengthExceededError(
+                f"history, message and reply ({token_count} tokens) "
+                f"exceed the context limit of {MAX_CONTEXT_TOKENS} tokens"
+            )
+        return reply_ids
+
+    def _run_pending_tokens(
+        self, reply_ids: list[int], sample_count: int, sampling: SamplingParams
+    ) -> Samples:
+        """Run the tokens of `context + reply_ids` that the KV cache does not cover yet."""
+        start, context_length = self._num_computed_tokens, len(self._context)
+        pending = self._context[start:] + reply_ids[max(0, start - context_length) :]
+        self._num_computed_tokens += len(pending)
+        return self._backend.run_tokens(np.array(pending, np.int32), start, sample_count, sampling)
+
+    def _fill_outputs(self, turn: Turn, reply_ids: list[int], state_hashes: UInt64Array) -> Turn:
+        return replace(
+            turn,
+            reply=decode_reply(self._tokenizer, reply_ids),
+            reply_token_ids=reply_ids,
+            finish_reason="stop" if len(state_hashes) > len(reply_ids) else "length",
+            state_digest=compute_state_digest(state_hashes),
+        )
