@@ -55,6 +55,22 @@ class Decoder(Struct):
     rotary_table: Pointer[np.float32]  # Per position: head_dim / 2 cosines, then as many sines.
 
 
+class AttentionTile(Struct):
+    """The inputs, scratch memory and outputs of `attend_tile`."""
+
+    queries: Pointer[np.uint8]
+    positions: Pointer[np.int16]
+    min_position: int
+    max_position: int
+    blocks: Pointer[np.int64]  # The address of the KV head within each block.
+    offsets: Pointer[np.int32]
+    scores: Pointer[np.int16]
+    weight_bytes: Pointer[np.uint8]
+    value_sums: Pointer[np.int32]
+    outputs: Pointer[np.float32]
+    output_indices: Pointer[np.int32]
+
+
 class Workspace(Struct):
     """Scratch memory of one thread. No result depends on what an earlier call left in it."""
 
@@ -62,14 +78,8 @@ class Workspace(Struct):
     quantized_rows: Pointer[np.uint8]
     row_offsets: Pointer[np.int32]
     float_rows: Pointer[np.float32]
-    # Attention over one tile of queries.
-    tile_queries: Pointer[np.uint8]
-    tile_positions: Pointer[np.int16]
-    scores: Pointer[np.int16]
-    weight_bytes: Pointer[np.uint8]
-    value_sums: Pointer[np.int32]
-    tile_outputs: Pointer[np.float32]
     # Expert calls, as one linked list per expert. A call is an index into `topk_ids`.
     active_experts: Pointer[np.int16]
     first_calls: Pointer[np.int16]
     next_calls: Pointer[np.int16]
+    attention_tile: AttentionTile

@@ -1,0 +1,107 @@
+"""The int8 GEMM behind every linear layer, and the packed format of its weights.
+
+A matrix is a sequence of panels of 64 output channels, so that it is read sequentially:
+
+    weights + 128    uint8    [input_size / 4, PANEL_WIDTH, 4]
+    channel scales   float32  [PANEL_WIDTH]
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.kernels.lowering import add_byte_products
+from stickymoe.kernels.quantization import SCALE_BYTES, ZERO_POINT, compute_row_offsets
+from stickymoe.kernels.structs import Workspace
+from stickymoe.kernels.tile import LANES
+from stickymoe.kernels.tile_math import convert_lanes, view_lanes
+from stickymoe.kernels.tile_memory import (
+    fill_tile,
+    load_tile,
+    load_vector,
+    prefetch_bytes,
+    store_tile,
+)
+from stickymoe.model.arithmetic import QuantizedMatrix
+from stickymoe.native.compiler import inline_kernel, kernel
+from stickymoe.native.pointer import Pointer, cast_pointer
+
+PANEL_WIDTH = 64
+
+# Keeps the rows of a tile out of one cache set when the output size is a power of two.
+OUTPUT_PADDING = LANES
+
+_STEP_BYTES = 4 * PANEL_WIDTH
+_PREFETCH_DISTANCE_WORDS = 1024
+
+
+def round_up_to_panels(output_size: int) -> int:
+    return output_size + -output_size % PANEL_WIDTH
+
+
+def get_packed_bytes(input_size: int, output_size: int) -> int:
+    return round_up_to_panels(output_size) * (input_size + SCALE_BYTES)
+
+
+def pack_matrix(matrix: QuantizedMatrix) -> NDArray[np.uint8]:
+    """Pack an [output channel, input channel] matrix. Padding channels output zero."""
+    output_size, input_size = matrix.values.shape
+    padding = (0, -output_size % PANEL_WIDTH)
+    values = np.pad(matrix.values, (padding, (0, 0))).view(np.uint8) + np.uint8(ZERO_POINT)
+    scales = np.pad(matrix.scales, padding).view(np.uint32)
+    words = np.column_stack([np.ascontiguousarray(values).view(np.uint32), scales])
+    panels = words.reshape(-1, PANEL_WIDTH, input_size // 4 + 1).transpose(0, 2, 1)
+    return panels.ravel().view(np.uint8)
+
+
+@inline_kernel
+def _multiply_panel(
+    panel: Pointer[np.uint32],
+    word_count: int,
+    rows: Pointer[np.int32],
+    row_offsets: Pointer[np.int32],
+    outputs: Pointer[np.float32],
+    output_stride: int,
+    tile_rows: int,
+) -> int:
+    """Multiply `tile_rows` rows, a compile-time constant, by one panel. Return `tile_rows`."""
+    row_stride = word_count + 1
+    sums = fill_tile(load_tile(row_offsets, 1, tile_rows, 1), tile_rows, PANEL_WIDTH)
+    for word in range(word_count):
+        prefetch_bytes(panel + _PREFETCH_DISTANCE_WORDS, _STEP_BYTES)
+        inputs = load_tile(rows + word, row_stride, tile_rows, 1)
+        sums = add_byte_products(sums, load_vector(panel, PANEL_WIDTH), inputs)
+        panel += PANEL_WIDTH
+    channel_scales = view_lanes(load_vector(panel, PANEL_WIDTH), np.float32)
+    row_scales = view_lanes(load_tile(rows + word_count, row_stride, tile_rows, 1), np.float32)
+    products = (convert_lanes(sums, np.float32) * channel_scales) * row_scales
+    store_tile(outputs, output_stride, products)
+    return tile_rows
+
+
+@kernel
+def apply_linear(
+    workspace: Workspace,
+    weights: Pointer[np.uint8],
+    input_size: int,
+    output_size: int,
+    rows: Pointer[np.uint8],
+    row_count: int,
+) -> int:
+    """Multiply quantized `rows` by `weights` into `workspace.float_rows`; return its row stride."""
+    word_count = input_size // 4
+    stride = output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
+    compute_row_offsets(rows, input_size, row_count, workspace.row_offsets)
+    for channel in range(0, output_size, PANEL_WIDTH):
+        panel = cast_pointer(weights, np.uint32) + channel * (word_count + 1)
+        row = 0
+        while row < row_count:
+            inputs = cast_pointer(rows, np.int32) + row * (word_count + 1)
+            offsets = workspace.row_offsets + row
+            outputs = workspace.float_rows + (row * stride + channel)
+            if row + 4 <= row_count:
+                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 4)
+            elif row + 2 <= row_count:
+                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 2)
+            else:
+                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 1)
+    return stride

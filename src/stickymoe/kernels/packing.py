@@ -1,0 +1,111 @@
+"""The packed model file: a model's weights in the layouts that the kernels read.
+
+The file has no header. Its name holds the format version and the model fingerprint, and the
+configuration determines the offset of each section.
+"""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.kernels.linear import PANEL_WIDTH, get_packed_bytes, pack_matrix, round_up_to_panels
+from stickymoe.model.arrays import Float32Array
+from stickymoe.model.config import MAX_CONTEXT_TOKENS, ModelConfig
+from stickymoe.model.registry import Model
+from stickymoe.model.tables import build_rotary_tables
+
+FORMAT_VERSION = 1
+
+
+class Section(NamedTuple):
+    """`name` is a field of `Decoder` if `layer` is None, else a field of `Layer` or "experts"."""
+
+    name: str
+    layer: int | None = None
+
+
+class Extent(NamedTuple):
+    dtype: type[np.generic]
+    start: int
+    end: int
+
+
+def compute_layout(config: ModelConfig) -> dict[Section, Extent]:
+    """Return the byte range of each section, in file order. Each starts at a cache line."""
+    hidden_size, query_size = config.hidden_size, config.num_attention_heads * config.head_dim
+    qkv_size = query_size + 2 * config.num_key_value_heads * config.head_dim
+    sections: list[tuple[Section, type[np.generic], int]] = [
+        (Section("experts", layer), np.uint8, config.num_experts * config.expert_bytes)
+        for layer in range(config.num_layers)
+    ]
+    for layer in range(config.num_layers):
+        sections += [
+            (Section("qkv", layer), np.uint8, get_packed_bytes(hidden_size, qkv_size)),
+            (Section("output", layer), np.uint8, get_packed_bytes(query_size, hidden_size)),
+            (Section("router", layer), np.uint8, get_packed_bytes(hidden_size, config.num_experts)),
+            (Section("router_bias", layer), np.float32, round_up_to_panels(config.num_experts)),
+        ]
+    sections += [
+        (Section("lm_head"), np.uint8, get_packed_bytes(hidden_size, config.vocab_size)),
+        (Section("logit_bias"), np.float32, round_up_to_panels(config.vocab_size)),
+        (Section("embeddings"), np.float32, config.vocab_size * hidden_size),
+        (Section("rotary_table"), np.float32, MAX_CONTEXT_TOKENS * config.head_dim),
+    ]
+    layout, offset = {}, 0
+    for section, dtype, element_count in sections:
+        layout[section] = Extent(dtype, offset, offset + element_count * np.dtype(dtype).itemsize)
+        offset = layout[section].end
+    return layout
+
+
+def _pad_bias(bias: Float32Array) -> Float32Array:
+    """Pad to whole panels with -inf, so that a padding channel is never selected."""
+    return np.pad(bias, (0, -len(bias) % PANEL_WIDTH), constant_values=-np.inf)
+
+
+def _generate_sections(model: Model) -> Iterator[tuple[Section, NDArray[Any]]]:
+    for index in range(model.config.num_layers):
+        layer = model.weights.load_layer(index)
+        expert_matrices = [
+            pack_matrix(matrices[expert])
+            for expert in range(model.config.num_experts)
+            for matrices in (layer.gate, layer.up, layer.down)
+        ]
+        yield Section("experts", index), np.concatenate(expert_matrices)
+        yield Section("qkv", index), pack_matrix(layer.qkv)
+        yield Section("output", index), pack_matrix(layer.output)
+        yield Section("router", index), pack_matrix(layer.router)
+        yield Section("router_bias", index), _pad_bias(layer.router_bias)
+    vocabulary = model.weights.load_vocabulary()
+    yield Section("lm_head"), pack_matrix(vocabulary.lm_head)
+    yield Section("logit_bias"), _pad_bias(vocabulary.logit_bias)
+    yield Section("embeddings"), vocabulary.embeddings
+    yield Section("rotary_table"), np.hstack(build_rotary_tables(model.config))
+
+
+def write_packed_model(model: Model, path: Path) -> None:
+    """Write the file atomically, one layer at a time. The caller excludes other writers."""
+    layout = compute_layout(model.config)
+    temporary_path = path.with_suffix(".tmp")
+    try:
+        with temporary_path.open("wb") as file:
+            for section, array in _generate_sections(model):
+                dtype, start, end = layout[section]
+                if array.dtype != dtype or array.nbytes != end - start:
+                    raise ValueError(
+                        f"{section} has {array.nbytes} bytes of {array.dtype}, "
+                        f"expected {end - start} bytes of {np.dtype(dtype)}"
+                    )
+                file.seek(start)
+                file.write(np.ascontiguousarray(array).data)
+            file.flush()
+            os.fsync(file.fileno())
+            # Evict the small pages that the writes created: readers then map huge pages.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)

@@ -1,0 +1,101 @@
+"""The steps before attention: embedding, QKV projection, rotary positions and the KV write."""
+
+import numpy as np
+
+from stickymoe.kernels.kv_blocks import get_head_bytes, write_key, write_value
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.linear import apply_linear
+from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
+from stickymoe.kernels.structs import Decoder, Row, Workspace
+from stickymoe.kernels.tile import LANES
+from stickymoe.kernels.tile_math import apply_column_hadamard, apply_row_hadamard
+from stickymoe.kernels.tile_memory import load_tile, load_vector, store_tile, store_vector
+from stickymoe.native.compiler import inline_kernel, kernel
+from stickymoe.native.libc import copy_elements
+from stickymoe.native.pointer import Pointer
+
+# Half of the smallest head.
+_ROTARY_LANES = 8
+
+
+@kernel
+def embed_tokens(
+    decoder: Decoder, rows: Pointer[Row], row_count: int, hidden_states: Pointer[np.float32]
+) -> None:
+    size = decoder.hidden_size
+    for index in range(row_count):
+        embedding = decoder.embeddings + rows[index].token_id * size
+        copy_elements(hidden_states + index * size, embedding, size)
+
+
+@inline_kernel
+def _apply_rotary(head: Pointer[np.float32], half_dim: int, table: Pointer[np.float32]) -> None:
+    for start in range(0, half_dim, _ROTARY_LANES):
+        cosines = load_vector(table + start, _ROTARY_LANES)
+        sines = load_vector(table + (half_dim + start), _ROTARY_LANES)
+        first = load_vector(head + start, _ROTARY_LANES)
+        second = load_vector(head + (half_dim + start), _ROTARY_LANES)
+        store_vector(head + start, first * cosines - second * sines)
+        store_vector(head + (half_dim + start), second * cosines + first * sines)
+
+
+@inline_kernel
+def _rotate_heads(decoder: Decoder, position: int, heads: Pointer[np.float32]) -> None:
+    """Apply rotary positions, then a Hadamard transform, to the query and key heads of a row."""
+    head_dim = decoder.head_dim
+    head_count = decoder.num_attention_heads + decoder.num_key_value_heads
+    table = decoder.rotary_table + position * head_dim
+    for head in range(head_count):
+        _apply_rotary(heads + head * head_dim, head_dim // 2, table)
+    for start in range(0, head_count * head_dim, LANES):
+        store_vector(heads + start, apply_row_hadamard(load_vector(heads + start, LANES)))
+    stride = LANES
+    while stride < head_dim:
+        for start in range(0, head_count * head_dim, LANES):
+            if start & stride == 0:
+                pair = load_tile(heads + start, stride, 2, LANES)
+                store_tile(heads + start, stride, apply_column_hadamard(pair))
+        stride *= 2
+
+
+@inline_kernel
+def _write_kv(
+    decoder: Decoder,
+    row: Row,
+    keys: Pointer[np.float32],
+    layer_kv: Pointer[np.uint8],
+    scratch: Pointer[np.uint8],
+) -> None:
+    """Store the key heads at `keys`, and the value heads that follow them."""
+    head_dim, head_count = decoder.head_dim, decoder.num_key_value_heads
+    block = row.block_table[row.position // BLOCK_SIZE]
+    for kv_head in range(head_count):
+        head = layer_kv + (block * head_count + kv_head) * get_head_bytes(head_dim)
+        write_key(head, head_dim, row.position, keys + kv_head * head_dim, scratch)
+        write_value(head, head_dim, row.position, keys + (head_count + kv_head) * head_dim, scratch)
+
+
+@kernel
+def project_qkv(
+    decoder: Decoder,
+    workspace: Workspace,
+    layer: int,
+    rows: Pointer[Row],
+    row_count: int,
+    hidden_states: Pointer[np.float32],
+    layer_kv: Pointer[np.uint8],
+    queries: Pointer[np.uint8],
+) -> None:
+    """Write each row's KV to its block, and one quantized row per query head to `queries`."""
+    head_dim, head_count = decoder.head_dim, decoder.num_attention_heads
+    qkv_size = (head_count + 2 * decoder.num_key_value_heads) * head_dim
+    weights, inputs = decoder.layers[layer].qkv, workspace.quantized_rows
+    normalize_rows(decoder, hidden_states, row_count, inputs)
+    stride = apply_linear(workspace, weights, decoder.hidden_size, qkv_size, inputs, row_count)
+    for index in range(row_count):
+        heads = workspace.float_rows + index * stride
+        _rotate_heads(decoder, rows[index].position, heads)
+        for head in range(head_count):
+            query = queries + (index * head_count + head) * (head_dim + SCALE_BYTES)
+            quantize_row(heads + head * head_dim, head_dim, query)
+        _write_kv(decoder, rows[index], heads + head_count * head_dim, layer_kv, inputs)

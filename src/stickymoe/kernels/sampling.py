@@ -1,0 +1,130 @@
+"""The output head: logits, seeded sampling and the hash of the final hidden state."""
+
+import math
+
+import numpy as np
+
+from stickymoe.kernels.linear import apply_linear
+from stickymoe.kernels.quantization import normalize_rows
+from stickymoe.kernels.softmax import add_vectors, compute_masses, find_argmax
+from stickymoe.kernels.structs import Decoder, Row, Workspace
+from stickymoe.kernels.tile import LANES, Tile
+from stickymoe.kernels.tile_math import (
+    convert_lanes,
+    get_scalar,
+    reduce_max,
+    reduce_sum,
+    select_lanes,
+    view_lanes,
+)
+from stickymoe.kernels.tile_memory import fill_tile, get_lane_indices, load_vector, store_vector
+from stickymoe.model.arithmetic import MASS_SCALE
+from stickymoe.model.hashing import GOLDEN_GAMMA, MIX_MULTIPLIERS
+from stickymoe.model.sampling import LN_2, LOG_COEFFICIENTS, UNIFORM_SCALE
+from stickymoe.native.compiler import inline_kernel, kernel
+from stickymoe.native.pointer import Pointer, cast_pointer
+
+# Bounds the memory for logits.
+MAX_LOGIT_ROWS = 32
+
+
+@inline_kernel
+def _hash_uint64(values: Tile) -> Tile:
+    mixed = values + GOLDEN_GAMMA
+    mixed = (mixed ^ (mixed >> 30)) * MIX_MULTIPLIERS[0]
+    mixed = (mixed ^ (mixed >> 27)) * MIX_MULTIPLIERS[1]
+    return mixed ^ (mixed >> 31)
+
+
+@inline_kernel
+def _hash_hidden_state(hidden_state: Pointer[np.float32], size: int) -> Tile:
+    sums = fill_tile(np.uint64(0), 1, LANES)
+    for start in range(0, size, LANES):
+        bits = view_lanes(load_vector(hidden_state + start, LANES), np.uint32)
+        channels = get_lane_indices(np.uint64, LANES) + start
+        sums += _hash_uint64((channels << 32) | convert_lanes(bits, np.uint64))
+    return reduce_sum(sums)
+
+
+@inline_kernel
+def _generate_noise(hash_inputs: Tile) -> Tile:
+    odd_integers = convert_lanes(_hash_uint64(hash_inputs) >> 40, np.int32) | 1
+    bits = view_lanes(convert_lanes(odd_integers, np.float32) * UNIFORM_SCALE, np.int32)
+    exponents = convert_lanes(126 - (bits >> 23), np.float32)
+    mantissas = view_lanes((bits & 0x007FFFFF) | 0x3F000000, np.float32)
+    ratios = (1 - mantissas) / (1 + mantissas)
+    squares = ratios * ratios
+    linear, cubic, quintic = LOG_COEFFICIENTS
+    return exponents * LN_2 + ((squares * quintic + cubic) * squares + linear) * ratios
+
+
+@inline_kernel
+def _sum_masses(masses: Pointer[np.int32], size: int, threshold: int) -> int:
+    """Return the sum of the masses that are at least `threshold`."""
+    sums = fill_tile(np.int64(0), 1, LANES)
+    for start in range(0, size, LANES):
+        values = load_vector(masses + start, LANES)
+        sums += convert_lanes(select_lanes(values, values >= threshold, 0), np.int64)
+    return int(get_scalar(reduce_sum(sums)))
+
+
+@inline_kernel
+def _find_mass_threshold(masses: Pointer[np.int32], size: int, top_p: np.float32) -> int:
+    """Bisect for the largest threshold that retains `top_p` of the total mass."""
+    low, high = 1, int(MASS_SCALE)
+    required_mass = math.ceil(np.float64(top_p) * _sum_masses(masses, size, low))
+    while low < high:
+        middle = (low + high + 1) // 2
+        if _sum_masses(masses, size, middle) >= required_mass:
+            low = middle
+        else:
+            high = middle - 1
+    return low
+
+
+@inline_kernel
+def _perturb_logits(row: Row, logits: Pointer[np.float32], size: int) -> None:
+    """Replace each logit with its mass divided by its noise, or with 0 outside `top_p`."""
+    max_logit, masses = logits[find_argmax(logits, size)], cast_pointer(logits, np.int32)
+    for start in range(0, size, LANES):
+        exponents = (load_vector(logits + start, LANES) - max_logit) / row.temperature
+        store_vector(masses + start, compute_masses(exponents))
+    threshold = _find_mass_threshold(masses, size, row.top_p) if row.top_p < 1 else 1
+    stream_keys = _hash_uint64(_hash_uint64(fill_tile(row.seed, 1, LANES)) + row.position)
+    hash_inputs = stream_keys + get_lane_indices(np.uint64, LANES)
+    for start in range(0, size, LANES):
+        values = load_vector(masses + start, LANES)
+        retained = convert_lanes(select_lanes(values, values >= threshold, 0), np.float32)
+        if get_scalar(reduce_max(values)) >= threshold:
+            retained /= _generate_noise(hash_inputs + start)
+        store_vector(logits + start, retained)
+
+
+@inline_kernel
+def _sample_token(decoder: Decoder, row: Row, logits: Pointer[np.float32]) -> int:
+    add_vectors(logits, decoder.logit_bias, decoder.vocab_size)
+    if row.ignore_eos:
+        logits[decoder.eos_token_id] = -np.inf
+    if row.temperature != 0:
+        _perturb_logits(row, logits, decoder.vocab_size)
+    return find_argmax(logits, decoder.vocab_size)
+
+
+@kernel
+def sample_tokens(
+    decoder: Decoder,
+    workspace: Workspace,
+    rows: Pointer[Row],
+    row_count: int,
+    hidden_states: Pointer[np.float32],
+) -> None:
+    """Set `sampled_token_id` and `state_hash` of each row from its final hidden state."""
+    size, inputs = decoder.hidden_size, workspace.quantized_rows
+    for start in range(0, row_count, MAX_LOGIT_ROWS):
+        count, states = min(MAX_LOGIT_ROWS, row_count - start), hidden_states + start * size
+        normalize_rows(decoder, states, count, inputs)
+        stride = apply_linear(workspace, decoder.lm_head, size, decoder.vocab_size, inputs, count)
+        for index in range(count):
+            row, logits = rows[start + index], workspace.float_rows + index * stride
+            row.sampled_token_id = _sample_token(decoder, row, logits)
+            row.state_hash = get_scalar(_hash_hidden_state(states + index * size, size))

@@ -1,0 +1,57 @@
+"""Allocation of the memory that kernels write to."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.kernels.attention_tile import SCORE_ROWS, TILE_QUERIES, WEIGHT_ROWS
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.linear import OUTPUT_PADDING, round_up_to_panels
+from stickymoe.kernels.quantization import SCALE_BYTES
+from stickymoe.kernels.sampling import MAX_LOGIT_ROWS
+from stickymoe.kernels.structs import MAX_BATCH_ROWS, AttentionTile, Workspace
+from stickymoe.kernels.tile_memory import CACHE_LINE_BYTES
+from stickymoe.model.config import MAX_CONTEXT_TOKENS, ModelConfig
+
+
+def allocate_aligned(dtype: type[np.generic], *shape: int) -> NDArray[Any]:
+    """Return a zeroed array that starts at a cache line. Pages are committed on first use."""
+    byte_count = math.prod(shape) * np.dtype(dtype).itemsize
+    memory = np.zeros(byte_count + CACHE_LINE_BYTES, np.uint8)
+    start = -memory.ctypes.data % CACHE_LINE_BYTES
+    return memory[start : start + byte_count].view(dtype).reshape(shape)
+
+
+def _create_attention_tile(head_dim: int) -> AttentionTile:
+    return AttentionTile(
+        queries=allocate_aligned(np.uint8, TILE_QUERIES, head_dim + SCALE_BYTES),
+        positions=allocate_aligned(np.int16, TILE_QUERIES),
+        blocks=allocate_aligned(np.int64, MAX_CONTEXT_TOKENS // BLOCK_SIZE + 1),
+        offsets=allocate_aligned(np.int32, TILE_QUERIES),
+        scores=allocate_aligned(np.int16, MAX_CONTEXT_TOKENS * SCORE_ROWS),
+        weight_bytes=allocate_aligned(np.uint8, BLOCK_SIZE * WEIGHT_ROWS),
+        value_sums=allocate_aligned(np.int32, WEIGHT_ROWS, head_dim),
+        outputs=allocate_aligned(np.float32, TILE_QUERIES, head_dim),
+        output_indices=allocate_aligned(np.int32, TILE_QUERIES),
+    )
+
+
+def create_workspace(config: ModelConfig) -> Workspace:
+    head_dim = config.head_dim
+    qkv_size = (config.num_attention_heads + 2 * config.num_key_value_heads) * head_dim
+    max_size = max(qkv_size, config.hidden_size, 2 * config.moe_intermediate_size)
+    float_count = max(
+        MAX_BATCH_ROWS * (round_up_to_panels(max_size) + OUTPUT_PADDING),
+        MAX_LOGIT_ROWS * (round_up_to_panels(config.vocab_size) + OUTPUT_PADDING),
+    )
+    return Workspace(
+        quantized_rows=allocate_aligned(np.uint8, MAX_BATCH_ROWS, max_size + SCALE_BYTES),
+        row_offsets=allocate_aligned(np.int32, MAX_BATCH_ROWS),
+        float_rows=allocate_aligned(np.float32, float_count),
+        attention_tile=_create_attention_tile(head_dim),
+        active_experts=allocate_aligned(np.int16, config.num_experts),
+        first_calls=allocate_aligned(np.int16, config.num_experts),
+        next_calls=allocate_aligned(np.int16, MAX_BATCH_ROWS, config.num_experts_per_tok),
+    )
