@@ -15,7 +15,7 @@ from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.locks import find_lock_owner, lock_directory, signal_lock_owner
 from stickymoe.cluster.manifest import update_manifest
 from stickymoe.cluster.preflight import check_capacity, check_ports
-from stickymoe.cluster.process import build_command, describe_exit, start_child
+from stickymoe.cluster.process import build_command, describe_exit, run_child, start_child
 from stickymoe.cluster.provision import provision_cluster
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.config.files import write_json_file
