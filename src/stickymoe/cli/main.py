@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from stickymoe.cli import chat, demo, init, keys, prepare, serve, up
+from stickymoe.cli import chat, demo, init, keys, prepare, reference, serve, up
 from stickymoe.cluster.process import set_parent_death_signal
 from stickymoe.errors import UsageError
 
@@ -14,6 +14,7 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 app.command("demo")(demo.run_demo)
 app.command("up")(up.run_cluster)
 app.command("chat")(chat.run_chat)
+app.command("reference")(reference.run_reference)
 app.command("init")(init.initialize_cluster)
 app.command("prepare")(prepare.prepare_model)
 app.command("serve")(serve.serve_node)

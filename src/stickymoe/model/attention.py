@@ -16,7 +16,8 @@ from stickymoe.model.tables import ATTENTION_WEIGHTS, EXP2_FRACTIONS, LOG_FRACTI
 VALUE_LOG_SHIFT = 23 - LOG_FRACTION_BITS
 VALUE_LOG_BIAS = 127 * LOG_STEPS - 7
 
-_MASKED_SCORE = -(2**20)
+_INT16_RANGE = (-(2**15), 2**15 - 1)
+_MASKED_SCORE = -(2**20)  # So far below every int16 score that its weight is 0.
 _WEIGHTS = ATTENTION_WEIGHTS.astype(np.float64)
 
 
@@ -70,28 +71,30 @@ class HeadCache:
 
     def attend_rows(self, start_position: int, queries: QuantizedMatrix) -> Float32Array:
         """Attend causally with the [row, head, head_dim] queries of consecutive positions."""
-        scores = self._compute_scores(start_position, queries)
-        length = scores.shape[-1]
+        row_count, head_count, _ = queries.values.shape
+        length = start_position + row_count
+        is_future = np.arange(row_count) > np.arange(row_count).repeat(head_count)[:, None]
+        scores = self._compute_scores(queries, length)
+        scores[:, start_position:][is_future] = _MASKED_SCORE
         weights, max_scores = _compute_weights(scores)
         denominators = weights.sum(axis=-1).astype(np.float32)
         # Adding a logarithm multiplies each weight by the scale of its value.
         scores += self._value_log_scales[:length]
+        np.clip(scores, *_INT16_RANGE, out=scores)
+        scores[:, start_position:][is_future] = _MASKED_SCORE
         weights, max_scaled_scores = _compute_weights(scores)
         numerators = (weights @ self._values[:length]).astype(np.float32)
         factors: Float32Array = decode_log_scales(max_scaled_scores - max_scores) / denominators
         return (numerators * factors[:, None]).reshape(queries.values.shape)
 
-    def _compute_scores(self, start_position: int, queries: QuantizedMatrix) -> Int32Array:
-        """Return `saturate_int16(rint((float32(dot) * key scale) * query scale))`, masked."""
-        row_count, head_count, head_dim = queries.values.shape
-        length = start_position + row_count
-        products = queries.values.reshape(-1, head_dim).astype(np.float32) @ self._keys[:length].T
+    def _compute_scores(self, queries: QuantizedMatrix, length: int) -> Int32Array:
+        """Return `saturate_int16(rint((float32(dot) * key scale) * query scale))`."""
+        keys = self._keys[:length]
+        products = queries.values.reshape(-1, keys.shape[1]).astype(np.float32) @ keys.T
         products *= self._key_scales[:length]
         products *= queries.scales.reshape(-1, 1)
-        np.clip(products, -(2**15), 2**15 - 1, out=products)
+        np.clip(products, *_INT16_RANGE, out=products)
         scores: Int32Array = np.rint(products, out=products).astype(np.int32)
-        is_future = np.arange(row_count) > np.arange(row_count).repeat(head_count)[:, None]
-        scores[:, start_position:][is_future] = _MASKED_SCORE
         return scores
 
 

@@ -17,7 +17,7 @@ from stickymoe.model.weights import EXPERT_SUM_SCALE
 
 # These two sizes bound temporary arrays and have no effect on results.
 _CHUNK_ROWS = 2048
-_TILE_SCORES = 2**18
+_TILE_SCORES = 2**17
 
 
 def _raise_malloc_thresholds() -> None:
