@@ -3,7 +3,7 @@
 import json
 import re
 import reprlib
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -15,6 +15,7 @@ DEFAULT_MAX_TOKENS = 256
 SEED_RANGE = range(-(1 << 63), 1 << 64)
 
 FinishReason = Literal["stop", "length"]
+RequestT = TypeVar("RequestT", bound=Struct)
 
 
 class TurnInput(Struct, frozen=True, kw_only=True):
@@ -99,6 +100,14 @@ class ErrorEvent(Struct, frozen=True):
     error: ErrorDetail
 
 
+class DrainStatus(Struct, frozen=True):
+    """Body of the response to `PUT /admin/drain`."""
+
+    draining: bool
+    remaining_dialogues: int
+    moved_dialogues: int
+
+
 def resolve_max_tokens(max_tokens: int | None, prompt_tokens: int, context_limit: int) -> int:
     """Apply the default to `max_tokens`, and check that the reply fits after `prompt_tokens`."""
     remaining_tokens = context_limit - prompt_tokens
@@ -112,7 +121,7 @@ def resolve_max_tokens(max_tokens: int | None, prompt_tokens: int, context_limit
     return max_tokens
 
 
-def decode_turn_request(body: bytes) -> TurnRequest:
+def decode_request(body: bytes, request_type: type[RequestT]) -> RequestT:
     """Parse a request body. Raises InvalidRequestError naming the invalid field and its value."""
     try:
         # Unlike msgspec.json, this parser accepts a BOM and keeps invalid values for the message.
@@ -122,12 +131,12 @@ def decode_turn_request(body: bytes) -> TurnRequest:
     if not isinstance(fields, dict):
         raise InvalidRequestError(f"body={reprlib.repr(fields)} is not a JSON object")
     for name, value in fields.items():
-        if name not in TurnRequest.__struct_fields__:
+        if name not in request_type.__struct_fields__:
             raise InvalidRequestError(f"unknown field {reprlib.repr(name)}={reprlib.repr(value)}")
         if isinstance(value, str):
             _check_unicode(name, value)
     try:
-        return msgspec.convert(fields, TurnRequest)
+        return msgspec.convert(fields, request_type)
     except msgspec.ValidationError as error:
         match = re.fullmatch(r"(.*) - at `\$\.(\w+)`", str(error))
         if match is None:

@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from stickymoe.cli import chat, demo, init, keys, prepare, reference, serve, up
+from stickymoe.cli import chat, demo, drain, init, keys, prepare, reference, serve, up
 from stickymoe.cluster.process import set_parent_death_signal
 from stickymoe.errors import UsageError
 
@@ -18,6 +18,7 @@ app.command("reference")(reference.run_reference)
 app.command("init")(init.initialize_cluster)
 app.command("prepare")(prepare.prepare_model)
 app.command("serve")(serve.serve_node)
+app.command("drain")(drain.drain_site)
 app.add_typer(keys.app, name="keys")
 
 

@@ -1,0 +1,1 @@
+"""HTTP layer: the dialogue API and the admin API."""

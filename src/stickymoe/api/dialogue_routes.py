@@ -1,0 +1,88 @@
+"""The dialogue API: `/v1/dialogues`."""
+
+import re
+import reprlib
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from stickymoe.api.event_stream import EventStream
+from stickymoe.api.protocol import (
+    authenticate_tenant,
+    create_json_response,
+    read_body,
+    to_error_event,
+    to_service_error,
+)
+from stickymoe.config.api_keys import KeyStore
+from stickymoe.dialogues.service import DialogueService
+from stickymoe.errors import InvalidRequestError
+from stickymoe.schema import Dialogue, TurnInput, TurnRequest, decode_request
+
+DIALOGUE_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,128}")
+INDEX_PATTERN = re.compile(r"[0-9]{1,18}")
+
+_encode_json = msgspec.json.Encoder().encode
+
+
+class DialogueRoutes:
+    def __init__(self, service: DialogueService, key_store: KeyStore, model_name: str) -> None:
+        self._service = service
+        self._key_store = key_store
+        self._model_name = model_name
+
+    def list_routes(self) -> list[web.RouteDef]:
+        # The patterns match invalid values too, so that those get 400 instead of 404.
+        dialogue_path = "/v1/dialogues/{id:[^/]*}"
+        return [
+            web.put(dialogue_path + "/turns/{index:[^/]*}", self._put_turn),
+            web.get(dialogue_path, self._get_dialogue),
+            web.delete(dialogue_path, self._delete_dialogue),
+        ]
+
+    async def _put_turn(self, request: web.Request) -> web.StreamResponse:
+        tenant = authenticate_tenant(request, self._key_store)
+        dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
+        index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
+        fields = msgspec.structs.asdict(decode_request(await read_body(request), TurnRequest))
+        is_streamed = fields.pop("stream")
+        put_turn = partial(self._service.put_turn, tenant, dialogue_id, index, TurnInput(**fields))
+        if not is_streamed:
+            return create_json_response(await put_turn())
+        stream = EventStream(request, _encode_token_event)
+        try:
+            final_event = _encode_event(b"complete", await put_turn(stream.write_text))
+        except Exception as error:
+            if not stream.is_started:
+                raise
+            final_event = _encode_event(b"error", to_error_event(to_service_error(error)))
+        return await stream.finish(final_event)
+
+    async def _get_dialogue(self, request: web.Request) -> web.Response:
+        tenant = authenticate_tenant(request, self._key_store)
+        dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
+        turns = await self._service.get_turns(tenant, dialogue_id)
+        return create_json_response(Dialogue(dialogue_id, self._model_name, turns))
+
+    async def _delete_dialogue(self, request: web.Request) -> web.Response:
+        tenant = authenticate_tenant(request, self._key_store)
+        dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
+        await self._service.delete_dialogue(tenant, dialogue_id)
+        return web.Response(status=204)
+
+
+def _get_path_parameter(request: web.Request, name: str, pattern: re.Pattern[str]) -> str:
+    value = request.match_info[name]
+    if not pattern.fullmatch(value):
+        raise InvalidRequestError(f"{name}={reprlib.repr(value)} must match {pattern.pattern}")
+    return value
+
+
+def _encode_token_event(text: str, token_count: int) -> bytes:
+    template = b'event: token\ndata: {"text":%b,"token_count":%d}\n\n'
+    return template % (_encode_json(text), token_count)
+
+
+def _encode_event(name: bytes, data: object) -> bytes:
+    return b"event: %b\ndata: %b\n\n" % (name, _encode_json(data))

@@ -1,0 +1,93 @@
+"""The client-facing HTTP listener and `/health`."""
+
+import asyncio
+import socket
+import ssl
+from typing import Protocol
+
+from aiohttp import web
+
+from stickymoe.api.admin_routes import AdminRoutes
+from stickymoe.api.dialogue_routes import DialogueRoutes
+from stickymoe.api.protocol import convert_errors, create_json_response
+from stickymoe.config.api_keys import KeyStore
+from stickymoe.config.node_config import HttpsConfig
+from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.schema import MAX_BODY_BYTES
+from stickymoe.transport.transport import Transport
+
+SHUTDOWN_TIMEOUT_S = 20.0
+LISTEN_BACKLOG = 4096
+# The kernel closes a connection whose client accepts no data for this long.
+STALLED_CLIENT_TIMEOUT_MS = 60_000
+
+
+class NodeState(Protocol):
+    def is_ready(self) -> bool: ...
+
+    def get_status(self, includes_routing_counts: bool) -> dict[str, object]: ...
+
+
+class HttpServer:
+    def __init__(
+        self, transport: Transport, key_store: KeyStore, dialogues: DialogueLayer, node: NodeState
+    ) -> None:
+        self._config = config = transport.config
+        self._dialogues = dialogues
+        self._node = node
+        routes = [
+            *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
+            *AdminRoutes(key_store, transport, dialogues.drainer, node.get_status).list_routes(),
+        ]
+        self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
+        application = web.Application(middlewares=[convert_errors], client_max_size=MAX_BODY_BYTES)
+        application.add_routes([web.get("/health", self._get_health), *routes])
+        self._runner = web.AppRunner(
+            application,
+            access_log=None,
+            handler_cancellation=True,
+            # aiohttp waits this long twice: before and after it fails a request's body reader.
+            shutdown_timeout=(SHUTDOWN_TIMEOUT_S + 1) / 2,
+        )
+
+    async def start(self) -> None:
+        listener = _create_listener(self._config.address.host, self._config.address.http_port)
+        await self._runner.setup()
+        await web.SockSite(
+            self._runner, listener, ssl_context=self._ssl_context, backlog=LISTEN_BACKLOG
+        ).start()
+
+    async def close(self) -> None:
+        """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
+        await asyncio.gather(
+            self._dialogues.home.finish_running_turns(SHUTDOWN_TIMEOUT_S), self._runner.cleanup()
+        )
+
+    async def _get_health(self, _request: web.Request) -> web.Response:
+        if not self._node.is_ready():
+            raise UnavailableError(f"node {self._config.name} has not yet reached every expert")
+        return create_json_response({"status": "ok"})
+
+
+def _create_listener(host: str, port: int) -> socket.socket:
+    try:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        listener = socket.create_server((host, port), family=family)
+    except OSError as error:
+        raise UsageError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+    # Accepted connections inherit the option.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MS)
+    return listener
+
+
+def _create_ssl_context(https: HttpsConfig) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(https.certificate_file, https.key_file)
+    except OSError as error:
+        raise UsageError(
+            f"cannot load certificate_file={https.certificate_file} "
+            f"with key_file={https.key_file}: {error}"
+        ) from error
+    return context

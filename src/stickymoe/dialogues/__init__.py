@@ -1,0 +1,1 @@
+"""Turn lifecycle, relay to the home node, home selection and draining."""

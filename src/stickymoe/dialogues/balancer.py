@@ -1,0 +1,127 @@
+"""Gossips this node's load report, and selects homes from the reports of live nodes."""
+
+import asyncio
+from collections.abc import Callable, Set
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.dialogues import selection
+from stickymoe.dialogues.committed_load import CommittedLoad
+from stickymoe.dialogues.selection import LoadReport
+from stickymoe.engine.interface import InferenceEngine
+from stickymoe.errors import UnavailableError
+from stickymoe.placement.forecast import Forecast
+from stickymoe.transport.membership import Membership, Topic
+
+LOAD_TOPIC = Topic("dialogues.load", LoadReport)
+REPORT_INTERVAL_S = 1.0
+UTILIZATION_TIME_CONSTANT_S = 60.0
+
+
+class HomeBalancer:
+    def __init__(
+        self,
+        config: NodeConfig,
+        kv_bytes_per_token: int,
+        membership: Membership,
+        engine: InferenceEngine,
+        get_forecast: Callable[[], Forecast | None],
+    ) -> None:
+        self.committed_load = CommittedLoad()
+        self.report = LoadReport(config.site.cores_per_node, has_expert_coverage=False)
+        self._config = config
+        self._policy = config.topology.policies.home_selection
+        self._kv_mib_per_token = kv_bytes_per_token / 2**20
+        self._membership = membership
+        self._engine = engine
+        self._get_forecast = get_forecast
+        self._utilization = 0.0
+        self._is_draining = False
+        self._rtts_ms = {
+            node.name: config.topology.get_link(config.address.site, node.site).rtt_ms
+            for node in config.nodes
+        }
+
+    async def publish_periodically(self) -> None:
+        self._membership.publish(LOAD_TOPIC, self.report)
+        while True:
+            deviation = self._engine.get_load().utilization - self._utilization
+            self._utilization += deviation * REPORT_INTERVAL_S / UTILIZATION_TIME_CONSTANT_S
+            self.committed_load.remove_expired()
+            self._publish_report()
+            await asyncio.sleep(REPORT_INTERVAL_S)
+
+    def set_draining(self, is_draining: bool) -> None:
+        self._is_draining = is_draining
+        self._publish_report()
+
+    def is_alive(self, node: str) -> bool:
+        """Unlike `Membership.is_alive`, accepts a stored hint that names a retired node."""
+        return node in self._rtts_ms and self._membership.is_alive(node)
+
+    def can_follow_hint(self, home: str | None, excluded_nodes: Set[str]) -> bool:
+        """Return whether a turn should go to the dialogue's previous `home`.
+
+        Only the entry node judges liveness, through `excluded_nodes`. A former home that has just
+        returned still sees its peers as dead, and would otherwise pull its dialogues back.
+        """
+        return self._policy != "per_turn" and home is not None and home not in excluded_nodes
+
+    def is_declining(self, excluded_nodes: Set[str]) -> bool:
+        """Return whether this node is draining, and another node can become the home."""
+        return self._is_draining and not all(
+            report.is_draining for report in self._collect_reports(excluded_nodes).values()
+        )
+
+    def has_admitting_node(self, excluded_nodes: Set[str]) -> bool:
+        return any(
+            report.has_expert_coverage and not (report.is_overloaded or report.is_draining)
+            for report in self._collect_reports(excluded_nodes).values()
+        )
+
+    def select_home(self, key: str, index: int, excluded_nodes: Set[str]) -> str:
+        """Select a node for turn `index` of a dialogue that has no usable home."""
+        reports = self._collect_reports(excluded_nodes)
+        if not reports:
+            raise UnavailableError("no reachable node accepts turns")
+        if self._policy == "per_turn":
+            return selection.select_replacement_home(f"{key}/{index}", reports)
+        if self._policy == "nearest":
+            return min(reports, key=lambda node: (self._rtts_ms[node], node != self._config.name))
+        if index > 0:
+            return selection.select_replacement_home(key, reports)
+        return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
+
+    def select_drain_target(self, key: str) -> str:
+        reports = self._collect_reports({self._config.name})
+        reports = {node: report for node, report in reports.items() if not report.is_draining}
+        if not reports:
+            raise UnavailableError("every other reachable node is draining")
+        return selection.select_replacement_home(key, reports)
+
+    def _collect_reports(self, excluded_nodes: Set[str]) -> dict[str, LoadReport]:
+        return {
+            node: report
+            for node in self._rtts_ms
+            if node not in excluded_nodes
+            and self.is_alive(node)
+            and (report := self._membership.get_value(LOAD_TOPIC, node)) is not None
+        }
+
+    def _publish_report(self) -> None:
+        site = self._config.site
+        forecast = self._get_forecast()
+        kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
+        report = LoadReport(
+            core_count=site.cores_per_node,
+            committed_tokens_per_core=self.committed_load.committed_tokens / site.cores_per_node,
+            utilization=round(self._utilization, 3),
+            memory_fraction=kv_mib / site.kv_memory_mib,
+            cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
+            meets_slo=forecast is not None and forecast.meets_slo,
+            has_expert_coverage=forecast is not None,
+            is_overloaded=self._engine.get_load().is_overloaded,
+            is_draining=self._is_draining,
+        )
+        if report.differs_from(self.report):
+            self.report = report
+            self._membership.publish(LOAD_TOPIC, report)

@@ -1,0 +1,254 @@
+"""The turn lifecycle at a dialogue's home.
+
+    warm home:   prefill ----------------> decode, stream ---> append ---> complete
+                 quorum read (confirm) --^
+
+    other node:  quorum read ---> replay, error, redirect, or takeover and then as above
+
+The quorum read decides every answer, so a stale log view, a stale hint or a second home costs only
+time. The log's write-once slots decide between competing homes.
+"""
+
+import asyncio
+
+import msgspec
+import numpy as np
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.lru import LruCache
+from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.records import (
+    HistoryCodec,
+    TurnRecord,
+    count_context_tokens,
+    decode_record,
+    encode_record,
+)
+from stickymoe.dialogues.running_turn import RunningTurn
+from stickymoe.engine.interface import GenerationRequest, GenerationResult, InferenceEngine
+from stickymoe.errors import (
+    ContextLengthExceededError,
+    NotFoundError,
+    TurnConflictError,
+    TurnOutOfOrderError,
+    UnavailableError,
+)
+from stickymoe.model.arrays import Int32Array
+from stickymoe.model.sampling import SamplingParams
+from stickymoe.schema import CompleteEvent, Usage
+from stickymoe.turn_log.service import DialogueLog, TurnLog
+
+# About 1,000 dialogues of the standard workload. An evicted view costs one more quorum read.
+VIEW_CACHE_BYTES_PER_CORE = 24 << 20
+VIEW_OVERHEAD_BYTES = 4096
+MAX_INLINE_TOKENIZE_CHARACTERS = 4096
+# At shutdown, lets the last outcomes reach their entry nodes before the transport closes.
+RELAY_DELIVERY_TIME_S = 0.1
+
+
+class Home:
+    """Serves turns as the home of their dialogues."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        codec: HistoryCodec,
+        engine: InferenceEngine,
+        turn_log: TurnLog,
+        balancer: HomeBalancer,
+    ) -> None:
+        self.codec = codec
+        self._address = config.address
+        self._engine = engine
+        self._turn_log = turn_log
+        self._balancer = balancer
+        self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES_PER_CORE * config.site.cores_per_node)
+        self._running: dict[str, RunningTurn] = {}
+        self._is_stopping = False
+
+    @property
+    def running_turn_count(self) -> int:
+        return len(self._running)
+
+    def list_dialogues(self) -> list[str]:
+        """Return the keys of the dialogues homed here, most recently used first."""
+        return self._views.list_keys()
+
+    def is_home_of(self, key: str) -> bool:
+        return key in self._running or self._views.get(key) is not None
+
+    def open_view(self, key: str) -> DialogueLog:
+        return self._views.get(key) or self._turn_log.open_dialogue(key)
+
+    async def run_turn(self, call: TurnCall, sink: TextSink | None) -> TurnOutcome:
+        """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
+        prompt_ids = await self._encode_prompt(call)
+        view = self.open_view(call.key)
+        while True:
+            turn = self._running.get(call.key)
+            is_next_index = call.index == len(view.payloads) and not view.is_deleted
+            if turn is not None and self._can_join(turn, call):
+                return await turn.join(sink)
+            if turn is not None and (is_next_index or call.index - turn.call.index in (0, 1)):
+                await self.wait_for_turn(call.key)
+                view = self.open_view(call.key)
+            elif self._is_stopping:
+                return Redirect(None)
+            elif is_next_index and self._is_presumed_home(call, view):
+                return await self._start_turn(call, view, prompt_ids, sink)
+            elif (outcome := await self._confirm(call, view)) is not None:
+                return outcome
+
+    async def read_saved_turn(self, call: TurnCall) -> CompleteEvent | None:
+        """Replay the turn if it is saved. Raises if its index conflicts or is deleted."""
+        view = self.open_view(call.key)
+        await view.read()
+        return self._find_saved_turn(call, view)
+
+    async def wait_for_turn(self, key: str) -> None:
+        """Wait until the dialogue's running turn, if any, has an outcome."""
+        if (turn := self._running.get(key)) is not None:
+            await asyncio.wait([turn.outcome])
+
+    async def take_over(self, key: str, view: DialogueLog) -> None:
+        await view.take_over()
+        self._retain(key, view)
+
+    def release(self, key: str) -> None:
+        """Drop this node's state for a dialogue that is deleted or homed elsewhere."""
+        self._views.discard(key)
+        self._balancer.committed_load.remove(key)
+        self._engine.drop_cache(key)
+
+    def purge(self, key: str) -> None:
+        """Fail the running turn of a deleted dialogue, and drop its state."""
+        turn = self._running.get(key)
+        if turn is not None and not turn.outcome.done():
+            turn.abort_generation()
+            turn.outcome.set_exception(NotFoundError("the dialogue was deleted during the turn"))
+        self.release(key)
+
+    async def finish_running_turns(self, timeout_s: float) -> None:
+        """Send new turns to other nodes, and cancel the turns still running after `timeout_s`."""
+        self._is_stopping = True
+        self._balancer.set_draining(True)
+        if self._running:
+            await asyncio.wait([turn.outcome for turn in self._running.values()], timeout=timeout_s)
+        for turn in self._running.values():
+            if not turn.outcome.done():
+                turn.outcome.set_exception(UnavailableError("the home node is shutting down"))
+        await asyncio.sleep(RELAY_DELIVERY_TIME_S)
+
+    async def _encode_prompt(self, call: TurnCall) -> Int32Array:
+        encode_prompt = self.codec.tokenizer.encode_prompt
+        message, system = call.turn_input.message, call.turn_input.system
+        if len(message) + len(system or "") > MAX_INLINE_TOKENIZE_CHARACTERS:
+            return await asyncio.to_thread(encode_prompt, message, system, call.index == 0)
+        return encode_prompt(message, system, call.index == 0)
+
+    def _can_join(self, turn: RunningTurn, call: TurnCall) -> bool:
+        prompt_tokens = len(turn.request.prompt_token_ids)
+        return (
+            call.index == turn.call.index
+            and not turn.outcome.done()
+            and self.codec.is_duplicate(call.turn_input, turn.resolved_input, prompt_tokens)
+        )
+
+    def _is_presumed_home(self, call: TurnCall, view: DialogueLog) -> bool:
+        return view.home == self._address.name or call.is_new_dialogue
+
+    async def _confirm(
+        self, call: TurnCall, view: DialogueLog, turn: RunningTurn | None = None
+    ) -> TurnOutcome | None:
+        """Return None if this node is now the home and `call.index` is the next index."""
+        await view.read()
+        if (saved := self._find_saved_turn(call, view)) is not None:
+            return saved
+        is_hinted_home = view.home == self._address.name
+        if not is_hinted_home and self._balancer.can_follow_hint(view.home, call.excluded_nodes):
+            self.release(call.key)
+            return Redirect(view.home)
+        if call.index > len(view.payloads):
+            raise TurnOutOfOrderError(
+                f"index={call.index} is out of order: the next index is {len(view.payloads)}"
+            )
+        # A draining node serves the dialogues that it has yet to move, and no others.
+        if self._views.get(call.key) is None and self._balancer.is_declining(call.excluded_nodes):
+            return Redirect(None)
+        if is_hinted_home:
+            self._retain(call.key, view)
+            return None
+        if turn is not None and call.index == 0:
+            turn.require_generation()  # A refused new dialogue stays free to start elsewhere.
+        await self.take_over(call.key, view)
+        return self._find_saved_turn(call, view)
+
+    def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> CompleteEvent | None:
+        """Return the saved turn at `call.index`. Raises if it differs or was deleted."""
+        if view.is_deleted:
+            self.release(call.key)
+            raise NotFoundError("the dialogue was deleted")
+        if call.index >= len(view.payloads):
+            return None
+        record = decode_record(view.payloads[call.index])
+        prompt_tokens = record.usage.prompt_tokens
+        if not self.codec.is_duplicate(call.turn_input, record.turn_input, prompt_tokens):
+            raise TurnConflictError(f"index={call.index} holds a different request")
+        return record.to_complete_event(call.index, view.saved_on)
+
+    def _retain(self, key: str, view: DialogueLog) -> None:
+        self._views.put(key, view, VIEW_OVERHEAD_BYTES + sum(map(len, view.payloads)))
+        self._balancer.committed_load.record(key, count_context_tokens(view.payloads))
+
+    async def _start_turn(
+        self, call: TurnCall, view: DialogueLog, prompt_ids: Int32Array, sink: TextSink | None
+    ) -> TurnOutcome:
+        context_ids = np.concatenate((self.codec.build_history(view.payloads), prompt_ids))
+        try:
+            resolved_input = self.codec.apply_defaults(call.turn_input, len(context_ids))
+        except ContextLengthExceededError:
+            await self.read_saved_turn(call)  # A conflict or a deletion takes precedence.
+            raise
+        sampling = msgspec.convert(resolved_input, SamplingParams, from_attributes=True)
+        request = GenerationRequest(call.key, context_ids, len(prompt_ids), sampling)
+        decoder = self.codec.tokenizer.create_decoder()
+        turn = RunningTurn(call, resolved_input, request, self._engine, decoder)
+        task = asyncio.create_task(turn.resolve_with(lambda: self._complete_turn(turn, view)))
+
+        def clean_up(_: object) -> None:
+            del self._running[call.key]
+            task.cancel()
+            turn.abort_generation()
+
+        self._running[call.key] = turn
+        turn.outcome.add_done_callback(clean_up)
+        return await turn.join(sink)
+
+    async def _complete_turn(self, turn: RunningTurn, view: DialogueLog) -> TurnOutcome:
+        call = turn.call
+        if (outcome := await self._confirm(call, view, turn)) is not None:
+            return outcome
+        self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
+        reply, result = await turn.stream_reply()
+        await view.append(call.index, encode_record(self._create_record(turn, reply, result)))
+        self._retain(call.key, view)
+        # If a competing home decided the slot, its record is a duplicate or a conflict.
+        saved = self._find_saved_turn(call, view)
+        assert saved is not None
+        return saved
+
+    def _create_record(self, turn: RunningTurn, reply: str, result: GenerationResult) -> TurnRecord:
+        context_ids = turn.request.prompt_token_ids
+        prompt_ids = context_ids[-turn.request.new_token_count :]
+        return TurnRecord(
+            turn_input=turn.resolved_input,
+            packed_prompt_ids=self.codec.pack_token_ids(prompt_ids),
+            packed_reply_ids=self.codec.pack_token_ids(result.output_token_ids),
+            reply=reply,
+            finish_reason=result.finish_reason,
+            state_digest=result.state_digest,
+            usage=Usage(len(context_ids), result.num_cached_tokens, len(result.output_token_ids)),
+            home_node=self._address.name,
+            home_site=self._address.site,
+        )

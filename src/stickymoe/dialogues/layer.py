@@ -1,0 +1,60 @@
+"""Assembles a node's dialogue components, and runs their background tasks."""
+
+import asyncio
+from collections.abc import Callable
+
+from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.deletion import DialogueDeleter
+from stickymoe.dialogues.drain import CacheSender, Drainer
+from stickymoe.dialogues.home import Home
+from stickymoe.dialogues.records import HistoryCodec
+from stickymoe.dialogues.router import TurnRouter
+from stickymoe.dialogues.service import DialogueService
+from stickymoe.engine.interface import InferenceEngine
+from stickymoe.model.registry import Model
+from stickymoe.placement.forecast import Forecast
+from stickymoe.transport.membership import Membership
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.service import TurnLog
+
+
+class DialogueLayer:
+    """Registers RPC handlers, so construct it before `transport.start()`."""
+
+    def __init__(
+        self,
+        model: Model,
+        transport: Transport,
+        membership: Membership,
+        turn_log: TurnLog,
+        engine: InferenceEngine,
+        get_forecast: Callable[[], Forecast | None],
+        send_cache: CacheSender,
+    ) -> None:
+        config = transport.config
+        codec = HistoryCodec(model, config.topology.max_context_tokens)
+        self.balancer = HomeBalancer(
+            config, model.config.kv_bytes_per_token, membership, engine, get_forecast
+        )
+        self.home = Home(config, codec, engine, turn_log, self.balancer)
+        self._router = TurnRouter(self.home, self.balancer, turn_log, transport)
+        self._deleter = DialogueDeleter(self.home, self.balancer, transport)
+        self.service = DialogueService(self.home, self._router, self._deleter)
+        self.drainer = Drainer(
+            model.config, self.home, self.balancer, engine, transport, send_cache
+        )
+
+    async def run_background_tasks(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.balancer.publish_periodically())
+            tasks.create_task(self._deleter.retry_purges_periodically())
+            tasks.create_task(self.drainer.move_dialogues_while_draining())
+
+    def get_status(self) -> dict[str, object]:
+        return {
+            "running_turns": self.home.running_turn_count,
+            "active_dialogues": self.balancer.committed_load.dialogue_count,
+            "active_context_tokens": self.balancer.committed_load.context_tokens,
+            "turn_counts": dict(self._router.counters),
+            "drain": self.drainer.get_status(),
+        }

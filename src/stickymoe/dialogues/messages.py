@@ -1,0 +1,35 @@
+"""Messages between an entry node and a dialogue's home."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from stickymoe.schema import CompleteEvent, TurnInput
+
+TextSink = Callable[[str, int], None]
+"""Receives reply text and its token count. Runs once per token: it must not block or raise."""
+
+
+class TurnCall(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a node to serve a turn as the home of the dialogue `key`."""
+
+    key: str
+    index: int
+    turn_input: TurnInput
+    is_streamed: bool
+    is_new_dialogue: bool = False
+    """The entry node found no home for this turn 0, so prefill can start before the log read."""
+    excluded_nodes: frozenset[str] = frozenset()
+    """Nodes that failed or declined this request. The callee takes over from any of them."""
+
+    def exclude_node(self, node: str) -> "TurnCall":
+        return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})
+
+
+class Redirect(msgspec.Struct, frozen=True, array_like=True):
+    """The callee did not run the turn. `home` is None if it is draining or shutting down."""
+
+    home: str | None
+
+
+TurnOutcome = CompleteEvent | Redirect

@@ -1,0 +1,105 @@
+"""The payload that the turn log stores for one turn, and the context built from payloads."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
+from stickymoe.errors import ContextLengthExceededError
+from stickymoe.model.arrays import Int32Array
+from stickymoe.model.registry import Model
+from stickymoe.schema import (
+    CompleteEvent,
+    FinishReason,
+    Turn,
+    TurnInput,
+    Usage,
+    resolve_max_tokens,
+)
+
+
+class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    """A saved turn. The tag is the format version, and `turn_input.max_tokens` is resolved."""
+
+    turn_input: TurnInput
+    packed_prompt_ids: bytes
+    packed_reply_ids: bytes
+    reply: str
+    finish_reason: FinishReason
+    state_digest: str
+    usage: Usage
+    home_node: str
+    home_site: str
+
+    def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
+        return CompleteEvent(
+            index=index,
+            reply=self.reply,
+            finish_reason=self.finish_reason,
+            state_digest=self.state_digest,
+            home=self.home_site,
+            saved_on=list(saved_on),
+            usage=self.usage,
+        )
+
+
+encode_record = msgspec.msgpack.Encoder().encode
+decode_record = msgspec.msgpack.Decoder(TurnRecord).decode
+
+
+def count_context_tokens(payloads: Sequence[bytes]) -> int:
+    """Return the context length at the end of the last saved reply."""
+    if not payloads:
+        return 0
+    usage = decode_record(payloads[-1]).usage
+    return usage.prompt_tokens + usage.completion_tokens
+
+
+class HistoryCodec:
+    """Converts between records, token ids and API turns for one model and context limit."""
+
+    def __init__(self, model: Model, context_limit: int) -> None:
+        self.tokenizer = model.tokenizer
+        self._context_limit = context_limit
+        self._token_dtype = np.min_scalar_type(model.config.vocab_size - 1).newbyteorder("<")
+        self._packed_suffix_ids = self.pack_token_ids(self.tokenizer.reply_suffix_token_ids)
+
+    def pack_token_ids(self, token_ids: ArrayLike) -> bytes:
+        return np.asarray(token_ids).astype(self._token_dtype).tobytes()
+
+    def build_history(self, payloads: Sequence[bytes]) -> Int32Array:
+        """Return the token ids that precede the next turn's prompt."""
+        packed_ids = b"".join(
+            record.packed_prompt_ids + record.packed_reply_ids + self._packed_suffix_ids
+            for record in map(decode_record, payloads)
+        )
+        return self._unpack_token_ids(packed_ids)
+
+    def apply_defaults(self, turn_input: TurnInput, prompt_tokens: int) -> TurnInput:
+        """Resolve `max_tokens`. Raises ContextLengthExceededError."""
+        max_tokens = resolve_max_tokens(turn_input.max_tokens, prompt_tokens, self._context_limit)
+        return msgspec.structs.replace(turn_input, max_tokens=max_tokens)
+
+    def is_duplicate(self, turn_input: TurnInput, resolved: TurnInput, prompt_tokens: int) -> bool:
+        """Return whether `turn_input` equals `resolved` after defaults."""
+        try:
+            return self.apply_defaults(turn_input, prompt_tokens) == resolved
+        except ContextLengthExceededError:
+            return False
+
+    def decode_turn(self, index: int, payload: bytes) -> Turn:
+        record = decode_record(payload)
+        reply_ids = self._unpack_token_ids(record.packed_reply_ids)
+        is_canonical = np.array_equal(self.tokenizer.encode_text(record.reply), reply_ids)
+        return Turn(
+            **msgspec.structs.asdict(record.turn_input),
+            index=index,
+            reply=record.reply,
+            finish_reason=record.finish_reason,
+            state_digest=record.state_digest,
+            reply_token_ids=msgspec.UNSET if is_canonical else reply_ids.tolist(),
+        )
+
+    def _unpack_token_ids(self, packed_ids: bytes) -> Int32Array:
+        return np.frombuffer(packed_ids, self._token_dtype).astype(np.int32)

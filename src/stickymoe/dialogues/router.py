@@ -1,0 +1,151 @@
+"""Routes a turn from its entry node to its home, and replaces a home that does not answer."""
+
+from collections import Counter
+
+import msgspec
+from msgspec.structs import replace
+
+from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.home import Home
+from stickymoe.dialogues.lru import LruCache
+from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
+from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.schema import CompleteEvent
+from stickymoe.transport.rpc import ItemCallback, Method, PeerUnavailableError
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.service import TurnLog
+
+HOME_HINT_CAPACITY = 50_000
+MAX_ROUTING_ATTEMPTS = 6
+
+
+class RelayResponse(msgspec.Struct, array_like=True):
+    """A TurnOutcome on the wire: a saved turn, or else a redirect."""
+
+    event: CompleteEvent | None = None
+    redirect_home: str | None = None
+
+
+RUN_TURN = Method("dialogues.run_turn", TurnCall, RelayResponse, tuple[str, int])
+
+
+class ResumableSink:
+    """Delivers a reply exactly once, although each home that is tried streams it from its start.
+
+    A home streams only on a confirmed history, so every attempt produces the same tokens.
+    """
+
+    def __init__(self, sink: TextSink) -> None:
+        self._sink = sink
+        self._sent_characters = self._sent_tokens = 0
+        self._received_characters = self._received_tokens = 0
+
+    def rewind(self) -> None:
+        """Expect the next `write` to begin at the start of the reply."""
+        self._received_characters = self._received_tokens = 0
+
+    def write(self, text: str, token_count: int) -> None:
+        unsent_text = text[self._sent_characters - self._received_characters :]
+        self._received_characters += len(text)
+        self._received_tokens += token_count
+        unsent_tokens = self._received_tokens - self._sent_tokens
+        if unsent_text or unsent_tokens > 0:
+            self._sent_characters = self._received_characters
+            self._sent_tokens = self._received_tokens
+            self._sink(unsent_text, unsent_tokens)
+
+
+class TurnRouter:
+    def __init__(
+        self, home: Home, balancer: HomeBalancer, turn_log: TurnLog, transport: Transport
+    ) -> None:
+        self.counters = Counter(local_turns=0, relayed_turns=0, redirects=0, home_failures=0)
+        self._node_name = transport.config.name
+        self._home = home
+        self._balancer = balancer
+        self._turn_log = turn_log
+        self._transport = transport
+        self._home_hints = LruCache[str](HOME_HINT_CAPACITY)
+        transport.register_stream(RUN_TURN, self._serve_relayed_turn)
+
+    async def run_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
+        stream = ResumableSink(sink)
+        failed_nodes: list[str] = []
+        try:
+            event = await self._try_homes(call, stream, failed_nodes)
+        except BusyError as error:
+            if not failed_nodes:
+                raise
+            # `busy` promises that nothing was applied, but a failed home may have saved the turn.
+            message = f"home {failed_nodes[0]} failed, and its replacement is busy: {error}"
+            raise UnavailableError(message, error.retry_after_s) from error
+        # Sends a replayed reply, and the replacement character of a truncated one.
+        stream.rewind()
+        stream.write(event.reply, event.usage.completion_tokens)
+        return event
+
+    async def _try_homes(
+        self, call: TurnCall, stream: ResumableSink, failed_nodes: list[str]
+    ) -> CompleteEvent:
+        is_local = self._home.is_home_of(call.key)
+        hint = self._node_name if is_local else self._home_hints.get(call.key)
+        for _ in range(MAX_ROUTING_ATTEMPTS):
+            node, call = await self._resolve_home(call, hint)
+            try:
+                outcome = await self._call_home(node, call, stream)
+            except PeerUnavailableError:
+                self.counters["home_failures"] += 1
+                failed_nodes.append(node)
+                outcome = Redirect(None)
+            except BusyError:
+                if not self._can_start_elsewhere(call, node):
+                    raise
+                outcome = Redirect(None)
+            if isinstance(outcome, CompleteEvent):
+                self._home_hints.put(call.key, node)
+                self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
+                return outcome
+            self.counters["redirects"] += 1
+            hint = outcome.home
+            if hint is None:
+                call = call.exclude_node(node)
+        raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
+
+    def _can_start_elsewhere(self, call: TurnCall, busy_node: str) -> bool:
+        """A new dialogue has no cache to wait for, so it tries one more node."""
+        is_first_refusal = call.is_new_dialogue and not call.excluded_nodes
+        return is_first_refusal and self._balancer.has_admitting_node({busy_node})
+
+    async def _resolve_home(self, call: TurnCall, hint: str | None) -> tuple[str, TurnCall]:
+        """Return the cached hint, the log's hint or a new home, and the call to send there."""
+        call = self._exclude_if_dead(replace(call, is_new_dialogue=False), hint)
+        if not self._balancer.can_follow_hint(hint, call.excluded_nodes):
+            hint = await self._turn_log.find_home(call.key)
+            call = self._exclude_if_dead(call, hint)
+        if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
+            return hint, call
+        node = self._balancer.select_home(call.key, call.index, call.excluded_nodes)
+        return node, replace(call, is_new_dialogue=call.index == 0 and hint is None)
+
+    def _exclude_if_dead(self, call: TurnCall, node: str | None) -> TurnCall:
+        return call if node is None or self._balancer.is_alive(node) else call.exclude_node(node)
+
+    async def _call_home(self, node: str, call: TurnCall, stream: ResumableSink) -> TurnOutcome:
+        stream.rewind()
+        if node == self._node_name:
+            return await self._home.run_turn(call, stream.write if call.is_streamed else None)
+        response = await self._transport.call_stream(
+            node, RUN_TURN, call, lambda item: stream.write(*item)
+        )
+        return response.event or Redirect(response.redirect_home)
+
+    async def _serve_relayed_turn(
+        self, _peer: str, call: TurnCall, send_item: ItemCallback
+    ) -> RelayResponse:
+        def relay_text(text: str, token_count: int) -> None:
+            send_item((text, token_count))
+
+        outcome = await self._home.run_turn(call, relay_text if call.is_streamed else None)
+        if isinstance(outcome, Redirect):
+            return RelayResponse(redirect_home=outcome.home)
+        return RelayResponse(event=outcome)

@@ -1,0 +1,104 @@
+"""One turn in progress at its home: its generation and the clients that share its stream."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOutcome
+from stickymoe.engine.interface import (
+    Generation,
+    GenerationRequest,
+    GenerationResult,
+    InferenceEngine,
+)
+from stickymoe.errors import RetryableError
+from stickymoe.model.tokenizer import IncrementalDecoder
+from stickymoe.schema import TurnInput
+
+
+class RunningTurn:
+    """Submits the generation on construction, and withholds its text until `stream_reply`.
+
+    `outcome` is done once the turn is saved, has failed, or has lost its last client.
+    """
+
+    def __init__(
+        self,
+        call: TurnCall,
+        resolved_input: TurnInput,
+        request: GenerationRequest,
+        engine: InferenceEngine,
+        decoder: IncrementalDecoder,
+    ) -> None:
+        self.call = call
+        self.resolved_input = resolved_input
+        self.request = request
+        self.outcome: asyncio.Future[TurnOutcome] = asyncio.get_running_loop().create_future()
+        self._decoder = decoder
+        self._text_parts: list[str] = []
+        self._token_count = 0
+        self._client_count = 0
+        self._sinks: list[TextSink] = []
+        self._is_streaming = False
+        self._admission: Generation | RetryableError
+        try:
+            self._admission = engine.submit(request, self._on_tokens)
+        except RetryableError as refusal:
+            # Raised only after the log read, which may still turn this request into a replay.
+            self._admission = refusal
+
+    async def resolve_with(self, complete: Callable[[], Awaitable[TurnOutcome]]) -> None:
+        """Set `outcome` to the result of `complete`, unless the turn has ended meanwhile."""
+        with contextlib.suppress(asyncio.InvalidStateError):
+            try:
+                self.outcome.set_result(await complete())
+            except Exception as error:
+                self.outcome.set_exception(error)
+
+    def require_generation(self) -> Generation:
+        """Return the admitted generation, or raise the engine's refusal."""
+        if isinstance(self._admission, RetryableError):
+            raise self._admission
+        return self._admission
+
+    async def stream_reply(self) -> tuple[str, GenerationResult]:
+        """Send the withheld and all further text to the clients, and return the whole reply."""
+        generation = self.require_generation()
+        self._is_streaming = True
+        for sink in self._sinks:
+            self._send_backlog(sink)
+        result = await generation.wait()
+        self._text_parts.append(self._decoder.decode(result.output_token_ids[self._token_count :]))
+        self._token_count = len(result.output_token_ids)
+        return "".join(self._text_parts) + self._decoder.flush(), result
+
+    def abort_generation(self) -> None:
+        if not isinstance(self._admission, RetryableError):
+            self._admission.abort()
+
+    async def join(self, sink: TextSink | None) -> TurnOutcome:
+        """Stream the reply from its start. Cancelling the last call cancels `outcome`."""
+        self._client_count += 1
+        if sink is not None:
+            self._sinks.append(sink)
+            self._send_backlog(sink)
+        try:
+            return await asyncio.shield(self.outcome)
+        finally:
+            if sink is not None:
+                self._sinks.remove(sink)
+            self._client_count -= 1
+            if self._client_count == 0:
+                self.outcome.cancel()
+
+    def _send_backlog(self, sink: TextSink) -> None:
+        if self._is_streaming and self._token_count:
+            sink("".join(self._text_parts), self._token_count)
+
+    def _on_tokens(self, token_ids: list[int]) -> None:
+        text = self._decoder.decode(token_ids)
+        self._text_parts.append(text)
+        self._token_count += len(token_ids)
+        if self._is_streaming:
+            for sink in self._sinks:
+                sink(text, len(token_ids))

@@ -1,0 +1,71 @@
+"""The protocol-neutral dialogue operations of an entry node. HTTP APIs are thin layers on it."""
+
+import asyncio
+import itertools
+import reprlib
+from collections import Counter
+
+from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.deletion import DialogueDeleter
+from stickymoe.dialogues.home import Home
+from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.router import TurnRouter
+from stickymoe.errors import BusyError, InvalidRequestError, NotFoundError
+from stickymoe.schema import CompleteEvent, Turn, TurnInput
+
+
+class DialogueService:
+    """Tenant-scoped operations. Each raises ServiceError, and works at any node."""
+
+    def __init__(self, home: Home, router: TurnRouter, deleter: DialogueDeleter) -> None:
+        self._home = home
+        self._router = router
+        self._deleter = deleter
+        self._turn_counts_by_tenant = Counter[str]()
+
+    async def put_turn(
+        self,
+        tenant: Tenant,
+        dialogue_id: str,
+        index: int,
+        turn_input: TurnInput,
+        sink: TextSink | None = None,
+    ) -> CompleteEvent:
+        """Run, join or replay a turn, and pass its whole reply to `sink` exactly once.
+
+        Cancelling the call counts as the client's disconnect.
+        """
+        if index > 0 and turn_input.system is not None:
+            raise InvalidRequestError(
+                f"system={reprlib.repr(turn_input.system)} is allowed only at index 0, not {index}"
+            )
+        call = TurnCall(_build_key(tenant, dialogue_id), index, turn_input, sink is not None)
+        sink = sink or (lambda _text, _token_count: None)
+        limit = tenant.max_concurrent_turns
+        if limit is not None and self._turn_counts_by_tenant[tenant.name] >= limit:
+            if (saved := await self._home.read_saved_turn(call)) is None:
+                raise BusyError(f"tenant {tenant.name!r} is at max_concurrent_turns={limit}")
+            sink(saved.reply, saved.usage.completion_tokens)
+            return saved
+        self._turn_counts_by_tenant[tenant.name] += 1
+        try:
+            return await self._router.run_turn(call, sink)
+        finally:
+            self._turn_counts_by_tenant[tenant.name] -= 1
+
+    async def get_turns(self, tenant: Tenant, dialogue_id: str) -> list[Turn]:
+        """Read the saved turns linearizably. Raises NotFoundError if there are none."""
+        view = self._home.open_view(_build_key(tenant, dialogue_id))
+        await view.read()
+        if not view.payloads:
+            raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
+        return list(itertools.starmap(self._home.codec.decode_turn, enumerate(view.payloads)))
+
+    async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
+        # A client's disconnect must not separate the tombstone from the cache purge.
+        await asyncio.shield(self._deleter.delete(_build_key(tenant, dialogue_id)))
+
+
+def _build_key(tenant: Tenant, dialogue_id: str) -> str:
+    """Return the name of a dialogue's log and cache. Tenant names contain no slash."""
+    return f"{tenant.name}/{dialogue_id}"

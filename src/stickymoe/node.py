@@ -1,0 +1,159 @@
+"""Wires one node's components together, and runs them until SIGTERM or SIGINT."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import signal
+import time
+from pathlib import Path
+
+import numpy as np
+
+from stickymoe.api.server import HttpServer
+from stickymoe.config.api_keys import KeyStore
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.engine.engine import Engine
+from stickymoe.errors import UsageError
+from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.kv_cache.transfer import CacheTransfer
+from stickymoe.model.registry import load_model
+from stickymoe.placement.service import PlacementService
+from stickymoe.transport.membership import Membership
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.service import TurnLog
+
+# A node that has not yet heard from its peers would take over their dialogues, so it listens for
+# clients only once it is ready, or after this time.
+LISTEN_DELAY_LIMIT_S = 3.0
+READINESS_POLL_INTERVAL_S = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+class Node:
+    def __init__(self, config: NodeConfig) -> None:
+        model = load_model(config.topology.model)
+        self._config = config
+        self._key_store = KeyStore(config.api_keys_file)
+        self._transport = transport = Transport(config, model.fingerprint)
+        self._membership = membership = Membership(transport)
+        self._turn_log = TurnLog(config, model.fingerprint, transport, membership)
+        self._kv_cache = KvCacheManager(
+            model.config,
+            model.fingerprint,
+            config.site.kv_memory_mib << 20,
+            config.site.kv_disk_mib << 20,
+            config.data_dir / "kv-cache",
+        )
+        self._engine = Engine(config, model, transport, self._kv_cache)
+        self._placement = PlacementService(
+            config, model.config, transport, membership, self._engine.dispatcher
+        )
+        self._dialogues = DialogueLayer(
+            model,
+            transport,
+            membership,
+            self._turn_log,
+            self._engine,
+            self._placement.get_forecast,
+            CacheTransfer(self._kv_cache, transport).send,
+        )
+        self._server = HttpServer(transport, self._key_store, self._dialogues, self)
+        self._has_been_ready = False
+
+    async def run(self, stop_event: asyncio.Event) -> None:
+        """Components close in reverse order, so running turns finish on a working node."""
+        async with contextlib.AsyncExitStack() as stack:
+            for service in (
+                self._kv_cache,
+                self._transport,
+                self._membership,
+                self._turn_log,
+                self._engine,
+                self._placement,
+            ):
+                await service.start()
+                stack.push_async_callback(service.close)
+            background_task = asyncio.create_task(self._dialogues.run_background_tasks())
+            background_task.add_done_callback(lambda _task: stop_event.set())
+            stack.callback(background_task.cancel)
+            await self._wait_for_peers()
+            await self._server.start()
+            stack.push_async_callback(self._server.close)
+            # Numba leaves many long-lived objects, which every full collection would traverse.
+            gc.freeze()
+            logger.info("node started", extra={"http_port": self._config.address.http_port})
+            await stop_event.wait()
+            logger.info("node stopping")
+            if background_task.done():
+                background_task.result()
+
+    def reload_keys(self) -> None:
+        try:
+            self._key_store.reload()
+            logger.info("API keys reloaded")
+        except UsageError as error:
+            logger.error("API keys not reloaded", extra={"reason": str(error)})
+
+    def is_ready(self) -> bool:
+        """Return whether every expert has been reachable at some time since the start."""
+        self._has_been_ready |= self._engine.dispatcher.has_full_coverage
+        return self._has_been_ready
+
+    def get_status(self, includes_routing_counts: bool) -> dict[str, object]:
+        config = self._config
+        experts = self._placement.get_local_experts()
+        status = {
+            "name": config.name,
+            "site": config.site.name,
+            "model": config.topology.model,
+            "ready": self.is_ready(),
+            "max_context_tokens": config.topology.max_context_tokens,
+            "experts": {
+                str(layer): np.flatnonzero(mask).tolist() for layer, mask in enumerate(experts)
+            },
+            "catching_up_shards": self._turn_log.catching_up_shards,
+            "unreachable_nodes": [
+                node.name for node in config.nodes if not self._membership.is_alive(node.name)
+            ],
+            "cores": config.site.cores_per_node,
+            "load": self._engine.get_load(),
+            "statistics": self._engine.get_statistics(),
+            "kv_cache": self._kv_cache.get_usage(),
+            "forecast": self._placement.get_forecast(),
+            **_get_process_status(),
+            **self._dialogues.get_status(),
+        }
+        if includes_routing_counts:
+            status["routing_counts"] = self._engine.dispatcher.get_routing_counts().tolist()
+        return status
+
+    async def _wait_for_peers(self) -> None:
+        deadline = time.monotonic() + LISTEN_DELAY_LIMIT_S
+        while (
+            self._turn_log.catching_up_shards or not self.is_ready()
+        ) and time.monotonic() < deadline:
+            await asyncio.sleep(READINESS_POLL_INTERVAL_S)
+
+
+def _get_process_status() -> dict[str, object]:
+    resident_pages = int(Path("/proc/self/statm").read_text().split()[1])
+    return {
+        "cpu_ids": sorted(os.sched_getaffinity(0)),
+        "cpu_seconds": time.process_time(),
+        "event_loop_cpu_seconds": time.thread_time(),
+        "resident_bytes": resident_pages * os.sysconf("SC_PAGE_SIZE"),
+    }
+
+
+async def run_node(config: NodeConfig) -> None:
+    node = Node(config)
+    stop_event = asyncio.Event()
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, stop_event.set)
+    loop.add_signal_handler(signal.SIGINT, stop_event.set)
+    loop.add_signal_handler(signal.SIGHUP, node.reload_keys)
+    await node.run(stop_event)

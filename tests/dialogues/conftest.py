@@ -1,0 +1,1 @@
+from tests.support.dialogue_cluster import cluster  # noqa: F401

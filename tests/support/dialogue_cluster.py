@@ -1,0 +1,203 @@
+"""Nodes in one event loop, with real HTTP, transport and turn log, and a fake engine."""
+
+import asyncio
+import contextlib
+import math
+from types import SimpleNamespace
+
+import pytest
+
+from stickymoe.api.server import HttpServer
+from stickymoe.client import NodeClient, create_session
+from stickymoe.config.api_keys import ApiKeys, KeyStore, Tenant, hash_key
+from stickymoe.config.files import write_json_file
+from stickymoe.dialogues.balancer import LOAD_TOPIC
+from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.model.registry import load_model
+from stickymoe.model.sampling import SamplingParams
+from stickymoe.schema import TurnRequest
+from stickymoe.transport.membership import Membership
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.service import TurnLog
+from tests.support.configs import create_node_configs, create_topology
+from tests.support.fake_engine import FakeEngine, compute_reply
+from tests.support.waiting import wait_until
+
+MODEL = load_model("synthetic-small")
+# Each owner's key equals its name.
+API_KEYS = ApiKeys(
+    admin_key_hashes=(hash_key("admin"),),
+    tenants=(
+        Tenant(name="alice", key_hashes=(hash_key("alice"),)),
+        Tenant(name="bob", key_hashes=(hash_key("bob"),)),
+        Tenant(name="limited", key_hashes=(hash_key("limited"),), max_concurrent_turns=1),
+    ),
+)
+
+
+class StreamedTurn:
+    """A request in progress. Await it for the `complete` event."""
+
+    def __init__(self, client, dialogue_id, index, request):
+        self.events = []
+        self._is_streamed = request.stream
+        self.task = asyncio.create_task(
+            client.put_turn(dialogue_id, index, request, self.events.append)
+        )
+
+    @property
+    def token_count(self):
+        return sum(event.token_count for event in self.events)
+
+    async def wait_for_tokens(self, token_count):
+        await wait_until(lambda: self.token_count >= token_count or self.task.done())
+        assert self.token_count == token_count, self.task.result()
+
+    def __await__(self):
+        complete = yield from self.task.__await__()
+        if self._is_streamed:
+            assert "".join(event.text for event in self.events) == complete.reply
+            assert self.token_count == complete.usage.completion_tokens
+        return complete
+
+
+class DialogueNode:
+    def __init__(self, config, cluster):
+        self.config = config
+        self.site = config.address.site
+        self.url = f"http://{config.address.host}:{config.address.http_port}"
+        self.forecast = SimpleNamespace(meets_slo=True)
+        self.is_running = False
+        self._cluster = cluster
+        self.client = self.connect("alice")
+        self.admin = self.connect("admin")
+        write_json_file(config.api_keys_file, API_KEYS)
+
+    def connect(self, key):
+        return NodeClient(self._cluster.session, self.url, key)
+
+    def put_turn(self, dialogue_id, index, message="hello", key="alice", **fields):
+        request = TurnRequest(message=message, **({"max_tokens": 12} | fields))
+        return StreamedTurn(self.connect(key), dialogue_id, index, request)
+
+    def is_ready(self):
+        return self.forecast is not None
+
+    def get_status(self, includes_routing_counts):
+        return self.dialogues.get_status()
+
+    def set_isolated(self, is_isolated):
+        sites = [node.site for node in self._cluster.nodes if node is not self]
+        self.transport.set_blocked_sites(sites if is_isolated else [])
+
+    async def start(self):
+        self.engine = FakeEngine()
+        self.transport = Transport(self.config, MODEL.fingerprint)
+        self.membership = Membership(self.transport)
+        self.log = TurnLog(self.config, MODEL.fingerprint, self.transport, self.membership)
+        services = (self.transport, self.membership, self.log)
+        self.dialogues = DialogueLayer(
+            MODEL, *services, self.engine, lambda: self.forecast, self._send_cache
+        )
+        key_store = KeyStore(self.config.api_keys_file)
+        self.server = HttpServer(self.transport, key_store, self.dialogues, self)
+        for service in (*services, self.server):
+            await service.start()
+        self._background_task = asyncio.create_task(self.dialogues.run_background_tasks())
+        self.is_running = True
+
+    async def stop(self, is_graceful=False):
+        """Without `is_graceful`, peers lose their connections at once, as in a crash."""
+        if not self.is_running:
+            return
+        self.is_running = False
+        if not is_graceful:
+            await self.transport.close()
+            self.engine.token_limit = math.inf
+        for service in (self.server, self.membership, self.transport, self.log):
+            await service.close()
+        assert self._background_task.cancel(), self._background_task.exception()
+
+    async def _send_cache(self, node_name, key):
+        target = next(node for node in self._cluster.nodes if node.config.name == node_name)
+        if key in self.engine.caches:
+            target.engine.caches[key] = list(self.engine.caches[key])
+        return key in self.engine.caches
+
+
+class DialogueCluster:
+    def __init__(self, configs, session):
+        self.session = session
+        self.nodes = [DialogueNode(config, self) for config in configs]
+
+    def get_node(self, site):
+        return next(node for node in self.nodes if node.site == site)
+
+    def configure_engines(self, **attributes):
+        for node in self.nodes:
+            vars(node.engine).update(attributes)
+
+    def count_generations(self):
+        return sum(len(node.engine.requests) for node in self.nodes)
+
+    async def wait_until_idle(self):
+        await wait_until(
+            lambda: (
+                not any(
+                    node.engine.running_count or node.dialogues.home.running_turn_count
+                    for node in self.nodes
+                )
+            )
+        )
+
+    async def wait_until_converged(self):
+        """Wait until every node has caught up, and has every node's current load report."""
+
+        def is_current(observer, node):
+            report = observer.membership.get_value(LOAD_TOPIC, node.config.name)
+            return (
+                observer.membership.is_alive(node.config.name)
+                and not node.log.catching_up_shards
+                and report == node.dialogues.balancer.report
+                and report.has_expert_coverage
+                and report.meets_slo == node.forecast.meets_slo
+            )
+
+        await wait_until(lambda: all(is_current(a, b) for a in self.nodes for b in self.nodes))
+
+
+@contextlib.asynccontextmanager
+async def run_dialogue_cluster(root, topology=None):
+    async with create_session() as session:
+        cluster = DialogueCluster(create_node_configs(root, topology), session)
+        try:
+            await asyncio.gather(*(node.start() for node in cluster.nodes))
+            await cluster.wait_until_converged()
+            yield cluster
+        finally:
+            await session.close()
+            await asyncio.gather(*(node.stop() for node in cluster.nodes))
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with run_dialogue_cluster(tmp_path, create_topology(3)) as running_cluster:
+        yield running_cluster
+
+
+async def verify_history(node, dialogue_id, turn_count):
+    """Check that the dialogue has `turn_count` turns, each computed from the ones before it."""
+    turns = (await node.client.get_dialogue(dialogue_id)).turns
+    assert [turn.index for turn in turns] == list(range(turn_count))
+    context_ids = []
+    for turn in turns:
+        context_ids.extend(
+            MODEL.tokenizer.encode_prompt(turn.message, turn.system, turn.index == 0)
+        )
+        sampling = SamplingParams(
+            turn.max_tokens, turn.temperature, turn.top_p, turn.seed, turn.ignore_eos
+        )
+        reply_ids, digest = compute_reply(context_ids, sampling)
+        assert (turn.reply, turn.state_digest) == (bytes(reply_ids).decode(), digest)
+        context_ids.extend([*reply_ids, *MODEL.tokenizer.reply_suffix_token_ids])
+    return turns

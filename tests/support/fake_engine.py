@@ -1,0 +1,75 @@
+"""An engine whose reply is a hash of the context and sampling parameters, with pause points."""
+
+import asyncio
+import hashlib
+import math
+import os
+
+from stickymoe.engine.interface import EngineLoad, GenerationResult
+
+
+def compute_reply(context_ids, sampling):
+    """Return the reply's token ids and state digest."""
+    state = hashlib.shake_128(repr((list(map(int, context_ids)), sampling)).encode())
+    return [32 + byte % 95 for byte in state.digest(sampling.max_tokens)], state.hexdigest(8)
+
+
+class FakeGeneration:
+    def __init__(self, coroutine):
+        self.task = asyncio.create_task(coroutine)
+
+    async def wait(self):
+        return await asyncio.shield(self.task)
+
+    def abort(self):
+        self.task.cancel()
+
+
+class FakeEngine:
+    """Generations pause after `token_limit` tokens, until the test raises it or sets `failure`."""
+
+    def __init__(self):
+        self.caches = {}
+        self.generations = []
+        self.reset()
+
+    def reset(self):
+        self.token_limit = math.inf
+        self.refusal = None
+        self.failure = None
+        self.forced_reply = None
+        self.requests = []
+
+    @property
+    def running_count(self):
+        return sum(not generation.task.done() for generation in self.generations)
+
+    def submit(self, request, on_tokens):
+        if self.refusal is not None:
+            raise self.refusal
+        self.requests.append(request)
+        self.generations.append(FakeGeneration(self._generate(request, on_tokens)))
+        return self.generations[-1]
+
+    def drop_cache(self, cache_key):
+        self.caches.pop(cache_key, None)
+
+    def get_load(self):
+        return EngineLoad(0.0, self.running_count, 0.0, is_overloaded=False)
+
+    async def _generate(self, request, on_tokens):
+        context_ids = request.prompt_token_ids.tolist()
+        cached_ids = os.path.commonprefix([self.caches.get(request.cache_key, []), context_ids])
+        cache = self.caches[request.cache_key] = list(context_ids)
+        reply_ids, digest = compute_reply(context_ids, request.sampling)
+        if self.forced_reply is not None:
+            reply_ids = list(self.forced_reply[: request.sampling.max_tokens])
+        for token_index, token_id in enumerate(reply_ids):
+            while token_index >= self.token_limit:
+                if self.failure is not None:
+                    raise self.failure
+                await asyncio.sleep(0.005)
+            cache.append(token_id)
+            on_tokens([token_id])
+            await asyncio.sleep(0)
+        return GenerationResult(reply_ids, "length", digest, len(cached_ids))
