@@ -1,0 +1,1 @@
+"""The paged KV cache: block pool, eviction, disk spill and transfer between nodes."""

@@ -1,0 +1,85 @@
+"""The state of one dialogue's cache."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+
+TokenIds = NDArray[np.int32]
+Checksums = NDArray[np.uint64]
+
+
+def count_blocks(token_count: int) -> int:
+    return -(-token_count // BLOCK_SIZE)
+
+
+def round_down_to_block(token_count: int) -> int:
+    return token_count - token_count % BLOCK_SIZE
+
+
+@dataclass(eq=False, slots=True)
+class SpillFile:
+    """The copy on disk of a cache's first `token_count` tokens. `checksums` is [block, layer]."""
+
+    name: str
+    size_bytes: int = 0
+    token_count: int = 0
+    checksums: Checksums = field(default_factory=lambda: np.empty((0, 0), np.uint64))
+
+
+@dataclass(eq=False, slots=True)
+class CacheEntry:
+    """Memory and disk each hold a prefix of `token_ids`, and at least one of them holds all.
+
+    `version` is 0 until the first lease and changes with each. Only a lease changes a block.
+    """
+
+    key: str
+    token_ids: TokenIds = field(default_factory=lambda: np.empty(0, np.int32))
+    block_ids: list[int] = field(default_factory=list)
+    file: SpillFile | None = None
+    last_used_s: float = 0.0
+    eviction_weight: float = 1.0
+    version: int = 0
+
+    @property
+    def saved_token_count(self) -> int:
+        return self.file.token_count if self.file else 0
+
+    @property
+    def is_dirty(self) -> bool:
+        return self.saved_token_count < len(self.token_ids)
+
+    @property
+    def is_resident(self) -> bool:
+        return len(self.block_ids) * BLOCK_SIZE >= len(self.token_ids)
+
+    def count_reusable_tokens(self, prompt_token_ids: TokenIds) -> int:
+        """Return the length of the common prefix, which leaves one prompt token to compute."""
+        limit = max(0, min(len(self.token_ids), len(prompt_token_ids) - 1))
+        mismatches = np.flatnonzero(self.token_ids[:limit] != prompt_token_ids[:limit])
+        return int(mismatches[0]) if len(mismatches) else limit
+
+    def truncate_tokens(self, token_count: int) -> None:
+        self.token_ids = self.token_ids[:token_count]
+        if self.file:
+            self.file.token_count = min(self.file.token_count, token_count)
+
+
+@dataclass(eq=False, slots=True)
+class CacheLease:
+    """Exclusive use of the blocks of one turn.
+
+    The first `num_cached_tokens` positions are valid, after a load if `needs_load` is set.
+    """
+
+    entry: CacheEntry
+    block_table: NDArray[np.int32]
+    num_cached_tokens: int
+    is_dropped: bool = False
+
+    @property
+    def needs_load(self) -> bool:
+        return not self.entry.is_resident

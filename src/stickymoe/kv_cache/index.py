@@ -1,0 +1,256 @@
+"""Bookkeeping of the memory and disk tiers, free of I/O and clocks.
+
+While the disk has room, every idle cache is written behind, so its memory can be reused at once.
+When the disk is full, recently used caches give up their disk copies, and only enough idle
+caches are written to keep a reserve of reusable memory. The capacity is then nearly the sum of
+both budgets. Only beyond it does the eviction policy discard a cache.
+"""
+
+import itertools
+import random
+import uuid
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.entry import (
+    CacheEntry,
+    CacheLease,
+    SpillFile,
+    TokenIds,
+    count_blocks,
+    round_down_to_block,
+)
+from stickymoe.kv_cache.eviction import EvictionPolicy
+
+_RESERVE_FRACTION = 1 / 16
+# Keeping a cache that is idle for longer is not worth writing whole caches instead of new blocks.
+_ABANDONED_AFTER_S = 1800
+_MAX_DISCARDED_BLOCKS_DURING_WRITE = 16
+
+
+@dataclass(slots=True)
+class SpillWrite:
+    """A write of `block_ids` to `file` from block index `first_block`.
+
+    Writes do not pin their blocks. Reusing one lowers `token_count`, the prefix that is intact.
+    """
+
+    entry: CacheEntry
+    file: SpillFile
+    first_block: int
+    block_ids: list[int]
+    token_count: int
+
+
+class CacheIndex:
+    """`get_file_bytes` maps a block count to a file size. `delete_file` gets each unused file."""
+
+    def __init__(
+        self,
+        block_count: int,
+        disk_bytes: int,
+        policy: EvictionPolicy,
+        get_file_bytes: Callable[[int], int],
+        delete_file: Callable[[SpillFile], object],
+    ) -> None:
+        self.entries: dict[str, CacheEntry] = {}
+        self.leases: dict[str, CacheLease] = {}
+        self.free_block_ids = list(reversed(range(block_count)))
+        self.disk_limit_bytes = disk_bytes
+        self.disk_used_bytes = 0
+        self.discarded_token_count = 0
+        self._reserve_block_count = block_count * _RESERVE_FRACTION
+        self._policy = policy
+        self._get_file_bytes = get_file_bytes
+        self._delete_file = delete_file
+        # The idle entries that hold blocks, in the order in which they became clean or dirty.
+        self._clean_entries: dict[str, CacheEntry] = {}
+        self._dirty_entries: dict[str, CacheEntry] = {}
+        self._write: SpillWrite | None = None
+
+    def acquire(
+        self, key: str, prompt_token_ids: TokenIds, total_token_count: int, now_s: float
+    ) -> CacheLease | None:
+        """Return a lease, or None, without any change, if `key` is leased or there is no room."""
+        entry = self.entries.get(key) or CacheEntry(key)
+        block_count = count_blocks(total_token_count)
+        if key in self.leases or not self._has_room(entry, block_count):
+            return None
+        cached_count = entry.count_reusable_tokens(prompt_token_ids)
+        entry.truncate_tokens(cached_count)
+        entry.version = random.getrandbits(63)
+        self._limit_write(entry, round_down_to_block(cached_count))
+        self._free_blocks(entry, count_blocks(cached_count))
+        self._dequeue_entry(entry)
+        new_block_ids = self._allocate_blocks(block_count - len(entry.block_ids), now_s)
+        lease = CacheLease(entry, np.array(entry.block_ids + new_block_ids, np.int32), cached_count)
+        self.entries[key], self.leases[key] = entry, lease
+        return lease
+
+    def finish_load(self, lease: CacheLease, is_intact: bool) -> None:
+        entry = lease.entry
+        if not is_intact:
+            lease.num_cached_tokens = 0
+            entry.truncate_tokens(0)
+            self._remove_file(entry)
+        entry.block_ids = lease.block_table[: count_blocks(lease.num_cached_tokens)].tolist()
+
+    def release(self, lease: CacheLease, computed_token_ids: TokenIds, now_s: float) -> None:
+        entry = lease.entry
+        del self.leases[entry.key]
+        if not lease.needs_load:
+            entry.truncate_tokens(len(computed_token_ids))
+            self._limit_write(entry, round_down_to_block(len(computed_token_ids)))
+            entry.token_ids = computed_token_ids
+            entry.block_ids = lease.block_table[: count_blocks(len(computed_token_ids))].tolist()
+        self.free_block_ids += lease.block_table[len(entry.block_ids) :][::-1].tolist()
+        entry.last_used_s = now_s
+        if lease.is_dropped:
+            self.drop(entry.key)
+        else:
+            self._requeue_entry(entry)
+
+    def drop(self, key: str) -> None:
+        """Remove `key` from both tiers; if it is leased, at its release."""
+        if lease := self.leases.get(key):
+            lease.is_dropped = True
+        elif entry := self.entries.pop(key, None):
+            self._dequeue_entry(entry)
+            self._free_blocks(entry, 0)
+            self._remove_file(entry)
+
+    def add_recovered_entry(self, entry: CacheEntry) -> None:
+        """Add an entry that is only on disk, replacing any other of the same key."""
+        assert entry.file is not None
+        self.drop(entry.key)
+        self.entries[entry.key] = entry
+        self.disk_used_bytes += entry.file.size_bytes
+        self._requeue_entry(entry)
+
+    def start_write(self, now_s: float) -> SpillWrite | None:
+        """Reserve disk space for the next write, if one is due. One write runs at a time."""
+        for entry in self._dirty_entries.values():
+            size_bytes = self._get_file_bytes(len(entry.block_ids))
+            if size_bytes <= self.disk_limit_bytes:
+                break
+        else:
+            return None
+        file = entry.file or SpillFile(uuid.uuid4().hex)
+        added_bytes = max(0, size_bytes - file.size_bytes)
+        if self.disk_used_bytes + added_bytes > self.disk_limit_bytes:
+            has_reserve = self._count_reusable_blocks() >= self._reserve_block_count
+            if has_reserve or not self.free_disk_space(added_bytes, now_s, file):
+                return None
+        entry.file = file
+        file.size_bytes += added_bytes
+        self.disk_used_bytes += added_bytes
+        file.token_count = round_down_to_block(file.token_count)
+        first = file.token_count // BLOCK_SIZE
+        self._write = SpillWrite(entry, file, first, entry.block_ids[first:], len(entry.token_ids))
+        return self._write
+
+    def finish_write(self, write: SpillWrite) -> None:
+        """Mark the first `write.token_count` tokens as saved. The file is cut to that length."""
+        self._write = None
+        if write.entry.file is not write.file:
+            return
+        if write.token_count == 0:
+            self._remove_file(write.entry)
+        else:
+            size_bytes = self._get_file_bytes(count_blocks(write.token_count))
+            self.disk_used_bytes += size_bytes - write.file.size_bytes
+            write.file.size_bytes, write.file.token_count = size_bytes, write.token_count
+        self._requeue_entry(write.entry)
+
+    def free_disk_space(self, byte_count: int, now_s: float, kept_file: SpillFile | None) -> bool:
+        """Delete files until `byte_count` more bytes fit. Return False if they cannot."""
+        while self.disk_used_bytes + byte_count > self.disk_limit_bytes:
+            keys = self.entries.keys() - self.leases.keys() - self._dirty_entries.keys()
+            victim = _select_victim(map(self.entries.__getitem__, keys), now_s) if keys else None
+            is_abandoned = victim is not None and now_s - victim.last_used_s > _ABANDONED_AFTER_S
+            if not is_abandoned and (redundant := self._find_redundant_copy(kept_file)):
+                self._remove_file(redundant)
+            elif victim:
+                self.discarded_token_count += len(victim.token_ids)
+                self.drop(victim.key)
+            else:
+                return False
+        return True
+
+    def _find_redundant_copy(self, kept_file: SpillFile | None) -> CacheEntry | None:
+        """Return the most recently used entry whose file does not make its memory reusable."""
+        leased_entries = [lease.entry for lease in self.leases.values()]
+        for entry in itertools.chain(leased_entries, reversed(self._dirty_entries.values())):
+            if entry.file and entry.file is not kept_file and entry.is_resident:
+                return entry
+        return None
+
+    def _count_reusable_blocks(self) -> int:
+        return len(self.free_block_ids) + _count_held_blocks(self._clean_entries)
+
+    def _has_room(self, entry: CacheEntry, block_count: int) -> bool:
+        own_dirty_count = len(entry.block_ids) if entry.is_dirty else 0
+        missing_count = block_count - own_dirty_count - self._count_reusable_blocks()
+        if missing_count <= 0:
+            return True
+        if self._write and missing_count > _MAX_DISCARDED_BLOCKS_DURING_WRITE:
+            return False  # a retry after the write costs less than a rebuild
+        return missing_count <= _count_held_blocks(self._dirty_entries) - own_dirty_count
+
+    def _allocate_blocks(self, block_count: int, now_s: float) -> list[int]:
+        """Take blocks from the free list, then from the ends of clean and of dirty entries."""
+        while (missing_count := block_count - len(self.free_block_ids)) > 0:
+            victim = next(iter(self._clean_entries.values()), None)
+            victim = victim or _select_victim(self._dirty_entries.values(), now_s)
+            self._free_blocks(victim, max(0, len(victim.block_ids) - missing_count))
+            self._requeue_entry(victim)
+        return [self.free_block_ids.pop() for _ in range(block_count)]
+
+    def _free_blocks(self, entry: CacheEntry, kept_count: int) -> None:
+        self._limit_write(entry, kept_count * BLOCK_SIZE)
+        self.free_block_ids += reversed(entry.block_ids[kept_count:])
+        del entry.block_ids[kept_count:]
+
+    def _limit_write(self, entry: CacheEntry, token_count: int) -> None:
+        if self._write and self._write.entry is entry:
+            intact_count = max(token_count, entry.saved_token_count)
+            self._write.token_count = min(self._write.token_count, intact_count)
+
+    def _remove_file(self, entry: CacheEntry) -> None:
+        if entry.file:
+            self.disk_used_bytes -= entry.file.size_bytes
+            self._delete_file(entry.file)
+            entry.file = None
+
+    def _dequeue_entry(self, entry: CacheEntry) -> None:
+        self._clean_entries.pop(entry.key, None)
+        self._dirty_entries.pop(entry.key, None)
+
+    def _requeue_entry(self, entry: CacheEntry) -> None:
+        """Cut an idle entry to the tokens that a tier still holds, and put it in its queue."""
+        if entry.key in self.leases:
+            return
+        stored_count = max(len(entry.block_ids) * BLOCK_SIZE, entry.saved_token_count)
+        self.discarded_token_count += max(0, len(entry.token_ids) - stored_count)
+        entry.truncate_tokens(stored_count)
+        entry.eviction_weight = self._policy(len(entry.token_ids))
+        if len(entry.token_ids) == 0:
+            self.drop(entry.key)
+        elif not entry.block_ids:
+            self._dequeue_entry(entry)
+        else:
+            queue = self._dirty_entries if entry.is_dirty else self._clean_entries
+            if entry.key not in queue:
+                self._dequeue_entry(entry)
+                queue[entry.key] = entry
+
+
+def _count_held_blocks(entries: dict[str, CacheEntry]) -> int:
+    return sum(len(entry.block_ids) for entry in entries.values())
+
+
+def _select_victim(entries: Iterable[CacheEntry], now_s: float) -> CacheEntry:
+    return max(entries, key=lambda entry: (now_s - entry.last_used_s) * entry.eviction_weight)

@@ -1,0 +1,247 @@
+"""A node's KV cache: owns the block pool, and runs the disk I/O that `CacheIndex` plans."""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from stickymoe.kernels.kv_layout import get_block_bytes
+from stickymoe.kv_cache.direct_io import allocate_aligned
+from stickymoe.kv_cache.entry import CacheEntry, CacheLease, SpillFile, TokenIds, count_blocks
+from stickymoe.kv_cache.eviction import get_cost_aware_weight
+from stickymoe.kv_cache.index import CacheIndex, SpillWrite
+from stickymoe.kv_cache.spill_store import Pool, SpillStore
+from stickymoe.model.config import ModelConfig
+
+__all__ = ["CacheLease", "CacheUsage", "KvCacheManager"]
+
+logger = logging.getLogger(__name__)
+
+# A dialogue may have been deleted while the node was down.
+RECOVERED_CACHE_TTL_S = 3600.0
+DISK_RETRY_INTERVAL_S = 30.0
+
+_READER_THREAD_COUNT = 4
+_CLOSE_TIMEOUT_S = 5.0
+
+
+class CacheUsage(msgspec.Struct, frozen=True):
+    """Current sizes, then counters since the start. `memory_used_bytes` includes the leases."""
+
+    memory_bytes: int
+    memory_used_bytes: int
+    leased_bytes: int
+    disk_bytes: int
+    disk_used_bytes: int
+    cache_count: int
+    lease_count: int
+    discarded_tokens: int
+    written_bytes: int = 0
+    loaded_bytes: int = 0
+    failed_writes: int = 0
+    failed_loads: int = 0
+
+
+class KvCacheManager:
+    """Used from one event loop. `pool` has the shape [layer, block, block bytes]."""
+
+    def __init__(
+        self,
+        model_config: ModelConfig,
+        fingerprint: str,
+        memory_bytes: int,
+        disk_bytes: int,
+        directory: Path,
+    ) -> None:
+        block_bytes = get_block_bytes(model_config)
+        self._stride_bytes = model_config.num_layers * block_bytes
+        block_count = memory_bytes // self._stride_bytes
+        memory = allocate_aligned(block_count * self._stride_bytes)
+        self.pool: Pool = memory.reshape(model_config.num_layers, block_count, block_bytes)
+        self._disk_bytes = disk_bytes
+        self._store = store = SpillStore(directory, model_config, fingerprint)
+        self.layer_groups = store.layer_groups
+        self._index = CacheIndex(
+            block_count, disk_bytes, get_cost_aware_weight, store.get_file_bytes, self._delete_file
+        )
+        # One thread keeps writes and deletions in order. Reloads do not wait behind them.
+        self._writer = ThreadPoolExecutor(1, "kv-writer")
+        self._readers = ThreadPoolExecutor(_READER_THREAD_COUNT, "kv-reader")
+        self._write_task: asyncio.Task[None] | None = None
+        self._load_tasks: dict[CacheLease, asyncio.Task[bool]] = {}
+        self._counters: Counter[str] = Counter()
+        self._is_closed = False
+
+    async def start(self) -> None:
+        """Recover the caches that an earlier process spilled. Call it before the first lease."""
+        loop = asyncio.get_running_loop()
+        for entry in await loop.run_in_executor(self._writer, self._store.recover_entries):
+            self._index.add_recovered_entry(entry)
+        self._index.free_disk_space(0, time.monotonic(), kept_file=None)
+        loop.call_later(RECOVERED_CACHE_TTL_S, self._drop_unused_caches)
+
+    async def close(self) -> None:
+        """Finish pending I/O, so that the next process finds the idle caches on disk."""
+        if self._write_task:
+            await asyncio.wait([self._write_task], timeout=_CLOSE_TIMEOUT_S)
+        self._is_closed = True
+        await asyncio.gather(*filter(None, [self._write_task, *self._load_tasks.values()]))
+        for executor in (self._writer, self._readers):
+            await asyncio.to_thread(executor.shutdown)
+
+    def count_cached_tokens(self, key: str, prompt_token_ids: TokenIds) -> int:
+        entry = self.get_entry(key)
+        return entry.count_reusable_tokens(prompt_token_ids) if entry else 0
+
+    def acquire(
+        self, key: str, prompt_token_ids: TokenIds, total_token_count: int
+    ) -> CacheLease | None:
+        """Reserve blocks for `total_token_count` tokens. None: no room, or `key` is leased."""
+        lease = self._index.acquire(key, prompt_token_ids, total_token_count, time.monotonic())
+        self._start_writes()
+        return lease
+
+    async def load(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
+        """Reload a lease that `needs_load`. False: the cache is damaged and now has no tokens.
+
+        An I/O thread calls `on_progress(layer_count)`. Until then, the caller must not write to
+        those layers either: the block of the first new position is loaded whole.
+        """
+        task = self._load_tasks[lease] = asyncio.create_task(self._load_blocks(lease, on_progress))
+        return await asyncio.shield(task)
+
+    def release(self, lease: CacheLease, computed_token_ids: TokenIds) -> None:
+        """Keep the KV of `computed_token_ids` (counted from position 0) and free the rest."""
+        if task := self._load_tasks.get(lease):
+            # An I/O thread still writes to the blocks, and decides which tokens are valid.
+            task.add_done_callback(lambda _task: self.release(lease, lease.entry.token_ids))
+        else:
+            self._index.release(lease, np.array(computed_token_ids, np.int32), time.monotonic())
+            self._start_writes()
+
+    def drop(self, key: str) -> None:
+        """Remove a cache from memory and disk; if it is leased, at its release."""
+        self._index.drop(key)
+        self._start_writes()
+
+    def get_entry(self, key: str) -> CacheEntry | None:
+        return self._index.entries.get(key)
+
+    async def read_block(self, entry: CacheEntry, block_index: int, layers: range) -> bytes:
+        """Return a copy of `layers` of one block, from either tier. Raises OSError."""
+        if block_index < len(entry.block_ids):
+            return self.pool[layers.start : layers.stop, entry.block_ids[block_index]].tobytes()
+        file = entry.file
+        assert file is not None
+        scratch = allocate_aligned(len(layers) * self.pool.shape[2]).reshape(len(layers), 1, -1)
+        await asyncio.get_running_loop().run_in_executor(
+            self._readers, self._store.read_blocks, file, block_index, scratch, [0], layers
+        )
+        return scratch.tobytes()
+
+    def get_usage(self) -> CacheUsage:
+        index = self._index
+        leased_count = sum(len(lease.block_table) for lease in index.leases.values())
+        return CacheUsage(
+            memory_bytes=self.pool.size,
+            memory_used_bytes=self.pool.size - len(index.free_block_ids) * self._stride_bytes,
+            leased_bytes=leased_count * self._stride_bytes,
+            disk_bytes=index.disk_limit_bytes,
+            disk_used_bytes=index.disk_used_bytes,
+            cache_count=len(index.entries),
+            lease_count=len(index.leases),
+            discarded_tokens=index.discarded_token_count,
+            **self._counters,
+        )
+
+    async def _load_blocks(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
+        file, first_block = lease.entry.file, len(lease.entry.block_ids)
+        assert file is not None
+        block_ids = lease.block_table[first_block : count_blocks(lease.num_cached_tokens)].tolist()
+
+        def read_layers(file: SpillFile) -> None:
+            for layers in self.layer_groups:
+                target = self.pool[layers.start : layers.stop]
+                self._store.read_blocks(file, first_block, target, block_ids, layers)
+                on_progress(layers.stop)
+
+        is_intact = False
+        try:
+            await asyncio.wrap_future(self._readers.submit(read_layers, file))
+            self._counters["loaded_bytes"] += len(block_ids) * self._stride_bytes
+            is_intact = True
+        except OSError as error:
+            self._counters["failed_loads"] += 1
+            logger.warning("spilled cache is unusable", extra={"error": str(error)})
+        finally:
+            del self._load_tasks[lease]
+            self._index.finish_load(lease, is_intact)
+        return is_intact
+
+    def _start_writes(self) -> None:
+        can_start = self._write_task is None and not self._is_closed
+        if can_start and (write := self._index.start_write(time.monotonic())):
+            self._write_task = asyncio.create_task(self._run_writes(write))
+
+    async def _run_writes(self, write: SpillWrite | None) -> None:
+        while write:
+            try:
+                await self._write_cache(write)
+            except OSError as error:
+                self._reduce_disk_limit(error)
+            write = None if self._is_closed else self._index.start_write(time.monotonic())
+        self._write_task = None
+
+    async def _write_cache(self, write: SpillWrite) -> None:
+        run = asyncio.get_running_loop().run_in_executor
+        store, entry, file = self._store, write.entry, write.file
+        if entry.file is not file:  # its deletion is already queued
+            self._index.finish_write(write)
+            return
+        try:
+            file.checksums = await run(
+                self._writer,
+                store.write_blocks,
+                file,
+                write.first_block,
+                self.pool,
+                write.block_ids,
+            )
+        except BaseException:
+            write.token_count = 0
+            raise
+        finally:
+            self._index.finish_write(write)
+        self._counters["written_bytes"] += len(write.block_ids) * self._stride_bytes
+        # Only now is it known which blocks stayed unchanged while they were written.
+        if entry.file is file:
+            saved_token_ids = entry.token_ids[: file.token_count]
+            await run(self._writer, store.write_manifest, file, entry.key, saved_token_ids)
+
+    def _reduce_disk_limit(self, error: OSError) -> None:
+        """Lower the limit below the current use for a while, to leave room for the turn log."""
+        self._counters["failed_writes"] += 1
+        logger.warning("cannot spill a cache", extra={"error": str(error)})
+        self._index.disk_limit_bytes = self._index.disk_used_bytes * 9 // 10
+        asyncio.get_running_loop().call_later(DISK_RETRY_INTERVAL_S, self._restore_disk_limit)
+
+    def _restore_disk_limit(self) -> None:
+        self._index.disk_limit_bytes = self._disk_bytes
+        self._start_writes()
+
+    def _delete_file(self, file: SpillFile) -> None:
+        if self._is_closed and self._write_task is None:
+            self._store.delete_file(file)
+        else:
+            self._writer.submit(self._store.delete_file, file)
+
+    def _drop_unused_caches(self) -> None:
+        for entry in list(self._index.entries.values()):
+            if entry.version == 0:
+                self.drop(entry.key)

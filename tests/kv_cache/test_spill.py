@@ -1,0 +1,208 @@
+import asyncio
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import random
+import threading
+
+import numpy as np
+import pytest
+
+from stickymoe.kv_cache import manager as manager_module
+from tests.support.kv_caches import (
+    SMALL_BLOCK_BYTES,
+    WIDE_CONFIG,
+    create_manager,
+    create_tokens,
+    evict_from_memory,
+    run_turn,
+    wait_for_writes,
+    write_and_verify_kv,
+)
+from tests.support.transports import start_services
+from tests.support.waiting import wait_until
+
+TOKEN_IDS = create_tokens(2000)
+
+
+@pytest.fixture
+async def manager(tmp_path):
+    """A manager whose cache "a" has 1,000 tokens, on disk only."""
+    async with start_services([create_manager(tmp_path, 8, 100)]) as (manager,):
+        await run_turn(manager, "a", TOKEN_IDS[:1000])
+        await evict_from_memory(manager)
+        yield manager
+
+
+def block_system_call(monkeypatch, name):
+    """Make `os.<name>` wait for the returned event."""
+    gate, system_call = threading.Event(), getattr(os, name)
+    monkeypatch.setattr(os, name, lambda *arguments: gate.wait(30) and system_call(*arguments))
+    return gate
+
+
+def count_cached_pages(path):
+    with path.open("rb") as file:
+        mapping = np.frombuffer(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ), np.uint8)
+    flags = (ctypes.c_uint8 * (mapping.size // mmap.PAGESIZE + 1))()
+    assert ctypes.CDLL(None).mincore(ctypes.c_void_p(mapping.ctypes.data), mapping.size, flags) == 0
+    return sum(flag & 1 for flag in flags)
+
+
+async def test_only_changed_blocks_are_written(manager):
+    assert await run_turn(manager, "a", TOKEN_IDS[:1100]) == 1000
+    await evict_from_memory(manager)
+    assert manager.get_usage().written_bytes == (4 + 2) * SMALL_BLOCK_BYTES
+    assert await run_turn(manager, "a", TOKEN_IDS) == 1100
+
+
+async def test_another_key_gets_no_hit_for_equal_tokens(manager):
+    assert await run_turn(manager, "b", TOKEN_IDS) == 0
+    assert await run_turn(manager, "a", TOKEN_IDS) == 1000
+
+
+async def test_large_blocks_are_loaded_layer_by_layer(tmp_path):
+    async with start_services([create_manager(tmp_path, 4, 10, WIDE_CONFIG)]) as (manager,):
+        await run_turn(manager, "a", TOKEN_IDS[:700])
+        await evict_from_memory(manager)
+        lease, progress = manager.acquire("a", TOKEN_IDS[:800], 800), []
+        assert await manager.load(lease, progress.append)
+        assert (progress, lease.num_cached_tokens) == ([1, 2, 3], 700)
+        write_and_verify_kv(manager, lease, TOKEN_IDS[:800])
+
+
+@pytest.mark.parametrize("supports_direct_io", [True, False])
+async def test_spill_does_not_stay_in_the_page_cache(
+    manager, tmp_path, monkeypatch, supports_direct_io
+):
+    def reject_direct_io(system_call):
+        def call(descriptor, *arguments):
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+                raise OSError(errno.EINVAL, "Invalid argument")
+            return system_call(descriptor, *arguments)
+
+        return call
+
+    with (tmp_path / "probe").open("wb", buffering=0) as probe:
+        probe.write(bytes(4096))
+        os.fsync(probe.fileno())
+        os.posix_fadvise(probe.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    if count_cached_pages(tmp_path / "probe"):
+        pytest.skip("the file system of tmp_path is memory-backed")
+    if not supports_direct_io:
+        monkeypatch.setattr(os, "preadv", reject_direct_io(os.preadv))
+        monkeypatch.setattr(os, "pwritev", reject_direct_io(os.pwritev))
+    assert await run_turn(manager, "a", TOKEN_IDS) == 1000
+    await evict_from_memory(manager)
+    assert manager.count_cached_tokens("a", TOKEN_IDS) == 1999
+    assert [count_cached_pages(path) for path in tmp_path.glob("*.kv")] == [0]
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
+async def test_damage_is_detected_and_the_cache_is_rebuilt(manager, tmp_path, damage):
+    (path,) = tmp_path.iterdir()
+    content = bytearray(path.read_bytes())
+    content[50_000] ^= 1
+    path.write_bytes(content if damage == "flip" else content[:40_960])
+    if damage == "delete":
+        path.unlink()
+    assert await run_turn(manager, "a", TOKEN_IDS[:1500]) == 0
+    assert manager.get_usage().failed_loads == 1
+    await evict_from_memory(manager)
+    assert await run_turn(manager, "a", TOKEN_IDS) == 1500
+
+
+@pytest.mark.parametrize(("fingerprint", "expected_count"), [("model", 1000), ("other", 0)])
+async def test_restart_recovers_caches_of_the_same_model(
+    manager, tmp_path, fingerprint, expected_count
+):
+    restarted = create_manager(tmp_path, 8, 100, fingerprint=fingerprint)
+    async with start_services([restarted]):
+        assert len(list(tmp_path.iterdir())) == (expected_count > 0)
+        assert await run_turn(restarted, "a", TOKEN_IDS) == expected_count
+
+
+async def test_unused_recovered_caches_expire(manager, tmp_path, monkeypatch):
+    monkeypatch.setattr(manager_module, "RECOVERED_CACHE_TTL_S", 0.01)
+    async with start_services([create_manager(tmp_path, 8, 100)]):
+        await wait_until(lambda: not list(tmp_path.iterdir()))
+
+
+async def test_fuzzed_files_never_give_wrong_kv_after_a_restart(manager, tmp_path):
+    (path,) = tmp_path.iterdir()
+    rng = random.Random(0)
+    for index in range(60):
+        content = bytearray(path.read_bytes())
+        content[-rng.randint(1, rng.choice([16, 8192, len(content)]))] ^= rng.randint(1, 255)
+        directory = tmp_path / str(index)
+        directory.mkdir()
+        size_bytes = rng.choice([None, None, None, 0, rng.randrange(len(content))])
+        (directory / path.name).write_bytes(content[:size_bytes])
+        async with start_services([create_manager(directory, 8, 100)]) as (restarted,):
+            assert await run_turn(restarted, "a", TOKEN_IDS) in (0, 1000)
+
+
+async def test_full_disk_costs_only_caches_and_spilling_resumes(manager, monkeypatch):
+    def raise_no_space(*_arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(manager_module, "DISK_RETRY_INTERVAL_S", 0.2)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwritev", raise_no_space)
+        await run_turn(manager, "a", TOKEN_IDS[:1500])
+        await wait_until(lambda: manager.get_usage().failed_writes)
+        assert await run_turn(manager, "a", TOKEN_IDS[:1600]) == 1500
+    await wait_until(lambda: manager.get_usage().written_bytes > 4 * SMALL_BLOCK_BYTES)
+    await evict_from_memory(manager)
+    assert await run_turn(manager, "a", TOKEN_IDS) == 1600
+
+
+@pytest.mark.parametrize("state", ["idle", "leased", "writing"])
+async def test_drop_purges_memory_and_disk(manager, tmp_path, state):
+    if state == "writing":
+        await run_turn(manager, "a", TOKEN_IDS)
+    lease = manager.acquire("a", TOKEN_IDS, 2000) if state == "leased" else None
+    manager.drop("a")
+    if lease:
+        assert await manager.load(lease, lambda _layer_count: None)
+        manager.release(lease, TOKEN_IDS)
+    await wait_for_writes(manager)
+    usage = manager.get_usage()
+    assert usage.cache_count == usage.memory_used_bytes == usage.disk_used_bytes == 0
+    assert list(tmp_path.iterdir()) == []
+
+
+async def test_blocks_stay_reserved_until_a_cancelled_load_ends(manager, monkeypatch):
+    gate = block_system_call(monkeypatch, "preadv")
+    lease = manager.acquire("a", TOKEN_IDS, 2000)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(manager.load(lease, lambda _layer_count: None), 0.05)
+    manager.release(lease, TOKEN_IDS[:0])
+    assert manager.acquire("b", TOKEN_IDS, 2000) is None
+    gate.set()
+    await wait_until(lambda: manager.get_usage().lease_count == 0)
+    assert await run_turn(manager, "a", TOKEN_IDS) == 1000
+
+
+async def test_blocks_reused_during_their_write_are_not_saved(manager, tmp_path, monkeypatch):
+    gate = block_system_call(monkeypatch, "pwritev")
+    await run_turn(manager, "a", TOKEN_IDS)
+    await asyncio.sleep(0.01)
+    await run_turn(manager, "b", TOKEN_IDS[:700])
+    gate.set()
+    await manager.close()
+    async with start_services([create_manager(tmp_path, 8, 100)]) as (restarted,):
+        assert await run_turn(restarted, "a", TOKEN_IDS) == 5 * 256
+
+
+async def test_large_cache_is_not_discarded_while_it_is_written(tmp_path, monkeypatch):
+    token_ids = create_tokens(8000)
+    async with start_services([create_manager(tmp_path, 32, 100)]) as (manager,):
+        gate = block_system_call(monkeypatch, "pwritev")
+        await run_turn(manager, "a", token_ids)
+        assert manager.acquire("b", token_ids, 8000) is None
+        gate.set()
+        await evict_from_memory(manager)
+        assert await run_turn(manager, "a", token_ids) == 7999

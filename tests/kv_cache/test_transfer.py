@@ -1,0 +1,84 @@
+import asyncio
+import contextlib
+
+import pytest
+
+from stickymoe.kv_cache.transfer import CacheTransfer
+from tests.support.configs import create_topology
+from tests.support.kv_caches import (
+    SMALL_CONFIG,
+    WIDE_CONFIG,
+    create_manager,
+    create_tokens,
+    evict_from_memory,
+    run_turn,
+)
+from tests.support.transports import start_services, start_transports
+from tests.support.waiting import wait_until
+
+TOKEN_IDS = create_tokens(10_000)
+TARGET = "edge-2-0"
+SLOW_LINK = {"rtt_ms": 100, "bandwidth_mbps": 8}
+
+
+@contextlib.asynccontextmanager
+async def start_pair(root, link_fields=None, config=SMALL_CONFIG):
+    """Yield the source's transfer, the source with 9,000 tokens of "a", and the target."""
+    managers = [create_manager(root / name, 40, 100, config) for name in ("source", "target")]
+    topology = create_topology(link_fields=link_fields)
+    async with start_services(managers), start_transports(root, topology) as transports:
+        transfers = list(map(CacheTransfer, managers, transports))
+        await run_turn(managers[0], "a", TOKEN_IDS[:9000])
+        yield transfers[0], *managers
+
+
+@pytest.mark.parametrize("config", [SMALL_CONFIG, WIDE_CONFIG])
+@pytest.mark.parametrize("is_spilled", [False, True])
+async def test_copy_is_exact_and_extends_a_prefix(tmp_path, config, is_spilled):
+    async with start_pair(tmp_path, config=config) as (transfer, source, target):
+        await run_turn(target, "a", TOKEN_IDS[:600])
+        if is_spilled:
+            await evict_from_memory(source)
+            await evict_from_memory(target)
+        assert await transfer.send(TARGET, "a")
+        assert await transfer.send(TARGET, "a")
+        assert target.count_cached_tokens("b", TOKEN_IDS) == 0
+        assert await run_turn(target, "a", TOKEN_IDS) == 9000
+
+
+async def test_send_reports_failures(tmp_path):
+    async with start_pair(tmp_path) as (transfer, source, target):
+        assert not await transfer.send(TARGET, "absent")
+        assert not await transfer.send("edge-3-0", "a")
+        lease = target.acquire("running", TOKEN_IDS, 10_000)
+        assert not await transfer.send(TARGET, "a")
+        target.release(lease, TOKEN_IDS[:0])
+
+        await evict_from_memory(source)
+        (path,) = (tmp_path / "source").iterdir()
+        with path.open("r+b") as file:
+            file.seek(60_000)
+            file.write(b"damage")
+        assert not await transfer.send(TARGET, "a")
+        assert await run_turn(target, "a", TOKEN_IDS) == 512
+
+
+async def test_frames_of_a_cancelled_copy_do_not_reach_reused_blocks(tmp_path):
+    async with start_pair(tmp_path, SLOW_LINK) as (transfer, _, target):
+        copy = asyncio.create_task(transfer.send(TARGET, "a"))
+        await wait_until(target.pool.any)
+        copy.cancel()
+        await wait_until(lambda: target.get_usage().leased_bytes == 0)
+        target.drop("a")
+        await run_turn(target, "b", TOKEN_IDS)
+        await asyncio.sleep(0.5)
+        assert await run_turn(target, "b", TOKEN_IDS) == 9999
+
+
+async def test_copy_stops_when_the_source_gets_another_history(tmp_path):
+    async with start_pair(tmp_path, SLOW_LINK) as (transfer, source, target):
+        copy = asyncio.create_task(transfer.send(TARGET, "a"))
+        await wait_until(lambda: target.get_usage().lease_count)
+        await run_turn(source, "a", create_tokens(9000, seed=1))
+        assert not await copy
+        assert await run_turn(target, "a", TOKEN_IDS) < 9000
