@@ -1,0 +1,148 @@
+"""Raw measurements, as passed from generator processes and stored in shard files.
+
+Times are in seconds from the start of the measured window, so the lead-in is negative.
+"""
+
+import operator
+from collections.abc import Sequence
+from typing import Literal, Self
+
+from msgspec import Struct, field, structs
+
+from stickymoe.bench.history import Violation
+from stickymoe.bench.slo import Outcome
+from stickymoe.bench.workload import Burst, FaultAction
+from stickymoe.errors import UsageError
+
+
+class TurnRecord(Struct, array_like=True, gc=False):
+    dialogue_id: str
+    due_s: float
+    message_tokens: int
+    prompt_tokens: int
+    entry_site: str
+    previous_home: str | None
+    home: str | None = None
+    """None if the turn never completed."""
+    outcome: Outcome = Outcome.UNFINISHED
+    is_roaming: bool = False
+    is_rebuilt: bool = False
+    """Whether the home recomputed most of the earlier turns' KV cache."""
+    ttft_s: float | None = None
+    """Of the first attempt, as are the gaps."""
+    mean_gap_s: float | None = None
+    slowest_tenth_gap_s: float | None = None
+    recovery_s: float | None = None
+    """From the turn's start, or its first stream's break, to the last attempt's first token."""
+    duration_s: float | None = None
+    end_s: float | None = None
+
+
+class ProcessResult(Struct):
+    """One generator process's measurements. The counts and histograms cover the window."""
+
+    turns: list[TurnRecord]
+    token_count: int
+    gap_histogram: list[int]
+    loop_lag_histogram: list[int]
+    cpu_seconds: float
+    home_counts: dict[str, int]
+
+
+class NodeUsage(Struct):
+    """The growth of one node's counters during the window."""
+
+    name: str
+    site: str
+    core_count: int
+    cpu_seconds: float = 0.0
+    statistics: dict[str, int] = field(default_factory=dict)
+
+
+class ServerUsage(Struct):
+    nodes: list[NodeUsage]
+    routing_counts: list[list[int]]
+
+
+class FaultEvent(Struct):
+    action: FaultAction
+    site: str
+    start_s: float
+    end_s: float
+
+
+class StepResult(Struct):
+    """One measured window at one load. `server` and `faults` come from shard 0."""
+
+    dialogue_count: int
+    history_load_s: float
+    processes: list[ProcessResult]
+    server: ServerUsage
+    faults: list[FaultEvent]
+
+
+class Totals(Struct):
+    """A struct that is added field by field."""
+
+    def __add__(self, other: Self) -> Self:
+        return type(self)(*map(operator.add, structs.astuple(self), structs.astuple(other)))
+
+
+class Audit(Totals):
+    checked_dialogues: int = 0
+    saved_turns: int = 0
+    sampled_turns: int = 0
+    verified_turns: int = 0
+    violations: list[Violation] = field(default_factory=list)
+
+
+class RunDescription(Struct, frozen=True):
+    """What all shards of one run have in common."""
+
+    model: str
+    model_fingerprint: str
+    workload: str
+    workload_digest: str
+    seed: int
+    duration_s: float
+    lead_in_s: float
+    start_at: float | None
+    bursts: tuple[Burst, ...]
+    server_cores: int
+    zones_by_site: dict[str, str]
+    shard_count: int
+    contract_deviations: tuple[str, ...]
+
+
+class RunResult(Struct):
+    description: RunDescription
+    shard_index: int
+    steps: list[StepResult]
+    audit: Audit
+    warnings: list[str]
+    format_version: Literal[1] = 1
+
+
+def merge_shards(shards: Sequence[RunResult]) -> RunResult:
+    """Combine the results of every shard of one run."""
+    shards = sorted(shards, key=lambda shard: shard.shard_index)
+    description = shards[0].description
+    for shard in shards:
+        for name in RunDescription.__struct_fields__:
+            value, expected = getattr(shard.description, name), getattr(description, name)
+            if value != expected:
+                raise UsageError(
+                    f"shards are from different runs: {name} is both {expected!r} and {value!r}"
+                )
+    indices = [shard.shard_index for shard in shards]
+    if indices != list(range(description.shard_count)):
+        raise UsageError(
+            f"expected each of {description.shard_count} shards once, but got shards {indices}"
+        )
+    steps = [
+        structs.replace(parts[0], processes=[item for part in parts for item in part.processes])
+        for parts in zip(*(shard.steps for shard in shards), strict=True)
+    ]
+    audit = sum((shard.audit for shard in shards), Audit())
+    warnings = [f"shard {shard.shard_index}: {text}" for shard in shards for text in shard.warnings]
+    return RunResult(description, 0, steps, audit, warnings)

@@ -1,0 +1,280 @@
+"""`stickymoe bench`, `capacity` and `bench-merge`: load tests against a running cluster."""
+
+import math
+import re
+import signal
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from stickymoe.cli.options import DEFAULT_CLUSTER_FILE, ClusterFileOption
+from stickymoe.config.cluster_file import CLUSTER_FILE_NAME
+from stickymoe.errors import UsageError
+
+if TYPE_CHECKING:
+    from stickymoe.bench.capacity import LoadSteps
+    from stickymoe.bench.options import BenchOptions
+    from stickymoe.bench.results import RunResult
+    from stickymoe.bench.workload import Workload
+
+MAX_DIALOGUES = 10_000_000
+DEFAULT_OUTPUT = Path("bench-report.json")
+EXPLORATORY_PANEL = "Exploratory runs (reported as not contract runs)"
+SCALING_PANEL = "Processes and machines"
+
+
+def _check_finite(value: float | None) -> float | None:
+    if value is not None and not math.isfinite(value):
+        raise typer.BadParameter(f"{value} is not a finite number")
+    return value
+
+
+def _create_number_option(
+    name: str, help_text: str, panel: str | None = None, low: float = 1, high: float | None = None
+) -> object:
+    return typer.Option(
+        name, help=help_text, rich_help_panel=panel, min=low, max=high, callback=_check_finite
+    )
+
+
+WorkloadOption = Annotated[
+    Path, typer.Option("--workload", metavar="FILE", help="A TOML workload or a .jsonl trace.")
+]
+OutputOption = Annotated[
+    Path,
+    typer.Option(
+        "--output", metavar="FILE", help="The JSON report. The HTML is written beside it."
+    ),
+]
+DurationOption = Annotated[
+    float | None,
+    _create_number_option("--duration", "Overrides duration_s.", EXPLORATORY_PANEL, 0.1, 1e7),
+]
+LeadInOption = Annotated[
+    float | None,
+    _create_number_option("--lead-in", "Seconds of lead-in instead of 60.", EXPLORATORY_PANEL, 0),
+]
+DrainOption = Annotated[
+    float | None,
+    _create_number_option(
+        "--drain",
+        "Stop this many seconds after the window, and judge running turns up to then.",
+        EXPLORATORY_PANEL,
+        0,
+    ),
+]
+SeedOption = Annotated[
+    int | None,
+    _create_number_option("--seed", "Overrides the seed.", EXPLORATORY_PANEL, 0, (1 << 32) - 1),
+]
+VerifyOption = Annotated[
+    float | None,
+    _create_number_option(
+        "--verify-fraction", "The share of dialogues to verify.", EXPLORATORY_PANEL, 0, 1
+    ),
+]
+ProcessesOption = Annotated[
+    int | None,
+    _create_number_option(
+        "--processes",
+        "Generator processes. Default: one per 1,000 dialogues.",
+        SCALING_PANEL,
+        1,
+        512,
+    ),
+]
+ConcurrencyOption = Annotated[
+    int | None,
+    _create_number_option(
+        "--history-concurrency",
+        "Concurrent history loads. Default: two per server core.",
+        SCALING_PANEL,
+        high=100_000,
+    ),
+]
+
+
+def run_bench(
+    workload_path: WorkloadOption,
+    cluster_path: ClusterFileOption = DEFAULT_CLUSTER_FILE,
+    dialogue_count: Annotated[
+        int | None,
+        _create_number_option(
+            "--dialogues", "Live dialogues. A trace is always replayed whole.", high=MAX_DIALOGUES
+        ),
+    ] = None,
+    output_path: OutputOption = DEFAULT_OUTPUT,
+    duration_s: DurationOption = None,
+    lead_in_s: LeadInOption = None,
+    drain_s: DrainOption = None,
+    seed: SeedOption = None,
+    verify_fraction: VerifyOption = None,
+    process_count: ProcessesOption = None,
+    history_concurrency: ConcurrencyOption = None,
+    shard: Annotated[
+        str,
+        typer.Option(
+            metavar="I/N",
+            help="Run share I (from 0) of N, and write raw results for `bench-merge`.",
+            rich_help_panel=SCALING_PANEL,
+        ),
+    ] = "0/1",
+    start_at: Annotated[
+        float | None,
+        _create_number_option(
+            "--start-at", "Unix time at which the lead-in starts.", SCALING_PANEL
+        ),
+    ] = None,
+    external_faults: Annotated[
+        bool,
+        typer.Option(
+            "--external-faults",
+            help="Print each fault's site and time for another tool to apply.",
+            rich_help_panel=SCALING_PANEL,
+        ),
+    ] = False,
+) -> None:
+    """Measure one load on a running cluster. Exits with 1 if a promise was violated."""
+    from stickymoe.bench.capacity import LoadSteps
+    from stickymoe.bench.options import BenchOptions
+    from stickymoe.bench.workload import TraceWorkload, load_workload
+
+    shard_index, shard_count = _parse_shard(shard, start_at)
+    workload = load_workload(workload_path)
+    if isinstance(workload, TraceWorkload):
+        dialogue_count = len(workload.dialogues)
+    elif dialogue_count is None:
+        raise UsageError(f"--dialogues is required for the workload {workload_path}")
+    options = BenchOptions(
+        cluster_path=_resolve_cluster_path(cluster_path),
+        workload_path=workload_path,
+        duration_s=duration_s,
+        lead_in_s=lead_in_s,
+        drain_s=drain_s,
+        seed=seed,
+        verify_fraction=verify_fraction,
+        process_count=process_count,
+        history_concurrency=history_concurrency,
+        shard_index=shard_index,
+        shard_count=shard_count,
+        start_at=start_at,
+        external_faults=external_faults,
+    )
+    _execute_run(options, workload, LoadSteps.create_single(dialogue_count), output_path)
+
+
+def search_capacity(
+    workload_path: WorkloadOption,
+    start: Annotated[int, _create_number_option("--start", "Dialogues of the first step.")],
+    increment: Annotated[
+        int | None,
+        _create_number_option("--step", "Dialogues added per step. Default: a quarter of --start."),
+    ] = None,
+    maximum: Annotated[
+        int, _create_number_option("--max", "The highest load to try.", high=MAX_DIALOGUES)
+    ] = MAX_DIALOGUES,
+    resolution: Annotated[
+        int | None,
+        _create_number_option("--resolution", "Bisect to this many dialogues. Default: --step."),
+    ] = None,
+    cluster_path: ClusterFileOption = DEFAULT_CLUSTER_FILE,
+    output_path: OutputOption = DEFAULT_OUTPUT,
+    duration_s: DurationOption = None,
+    lead_in_s: LeadInOption = None,
+    drain_s: DrainOption = None,
+    seed: SeedOption = None,
+    verify_fraction: VerifyOption = None,
+    process_count: ProcessesOption = None,
+    history_concurrency: ConcurrencyOption = None,
+) -> None:
+    """Raise the load on a running cluster in steps, until it misses the SLO."""
+    from stickymoe.bench.capacity import LoadSteps
+    from stickymoe.bench.options import BenchOptions
+    from stickymoe.bench.workload import TraceWorkload, load_workload
+
+    if start > maximum:
+        raise UsageError(f"--start={start} is greater than --max={maximum}")
+    workload = load_workload(workload_path)
+    if isinstance(workload, TraceWorkload):
+        raise UsageError(f"{workload_path} is a trace, whose load is fixed: use `stickymoe bench`")
+    options = BenchOptions(
+        cluster_path=_resolve_cluster_path(cluster_path),
+        workload_path=workload_path,
+        duration_s=duration_s,
+        lead_in_s=lead_in_s,
+        drain_s=drain_s,
+        seed=seed,
+        verify_fraction=verify_fraction,
+        process_count=process_count,
+        history_concurrency=history_concurrency,
+    )
+    increment = increment or math.ceil(start / 4)
+    load_steps = LoadSteps(start, maximum, increment, resolution or increment)
+    _execute_run(options, workload, load_steps, output_path)
+
+
+def merge_shard_files(
+    shard_paths: Annotated[list[Path], typer.Argument(metavar="SHARD_FILE...")],
+    output_path: OutputOption = DEFAULT_OUTPUT,
+) -> None:
+    """Combine the outputs of `bench --shard` into one report."""
+    from stickymoe.bench.output import prepare_output_path
+    from stickymoe.bench.results import RunResult, merge_shards
+    from stickymoe.config.files import load_file
+
+    prepare_output_path(output_path)
+    shards = [load_file(path, RunResult, "json") for path in shard_paths]
+    _publish_report(merge_shards(shards), output_path)
+
+
+def _resolve_cluster_path(path: Path) -> Path:
+    return path / CLUSTER_FILE_NAME if path.is_dir() else path
+
+
+def _parse_shard(text: str, start_at: float | None) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d{1,4})/(\d{1,4})", text)
+    if match is None or int(match[1]) >= int(match[2]):
+        raise UsageError(f"--shard={text!r} is not I/N with 0 <= I < N")
+    if int(match[2]) > 1 and start_at is None:
+        raise UsageError(f"--shard={text} needs --start-at, with the same value on every shard")
+    if start_at is not None and start_at < time.time():
+        raise UsageError(f"--start-at={start_at:.0f} is a Unix time in the past")
+    return int(match[1]), int(match[2])
+
+
+def _execute_run(
+    options: "BenchOptions", workload: "Workload", load_steps: "LoadSteps", output_path: Path
+) -> None:
+    import msgspec
+    import uvloop
+
+    from stickymoe.bench.output import prepare_output_path
+    from stickymoe.bench.runner import run_benchmark
+    from stickymoe.bench.summary import format_step
+
+    prepare_output_path(output_path)
+    # asyncio turns SIGINT into a cancellation, during which the active faults are reverted.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    run = uvloop.run(
+        run_benchmark(options, workload, load_steps, lambda step: typer.echo(format_step(step)))
+    )
+    if options.shard_count == 1:
+        _publish_report(run, output_path)
+    else:
+        output_path.write_bytes(msgspec.json.encode(run))
+        typer.echo(f"Wrote {output_path}; combine all shards with `stickymoe bench-merge`")
+
+
+def _publish_report(run: "RunResult", output_path: Path) -> None:
+    from stickymoe.bench.output import write_report
+    from stickymoe.bench.report import build_report
+    from stickymoe.bench.summary import format_conclusion
+
+    report = build_report(run)
+    typer.echo(f"Wrote {output_path} and {write_report(report, output_path)}")
+    typer.echo(format_conclusion(report))
+    if report.violations:
+        raise typer.Exit(1)
