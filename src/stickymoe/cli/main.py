@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from stickymoe.cli import chat, demo, drain, init, keys, prepare, reference, serve, up
+from stickymoe.cli import bench, chat, demo, drain, init, keys, prepare, reference, serve, up
 from stickymoe.cluster.process import set_parent_death_signal
 from stickymoe.errors import UsageError
 
@@ -19,6 +19,9 @@ app.command("init")(init.initialize_cluster)
 app.command("prepare")(prepare.prepare_model)
 app.command("serve")(serve.serve_node)
 app.command("drain")(drain.drain_site)
+app.command("bench")(bench.run_bench)
+app.command("capacity")(bench.search_capacity)
+app.command("bench-merge")(bench.merge_shard_files)
 app.add_typer(keys.app, name="keys")
 
 
