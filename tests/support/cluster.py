@@ -87,6 +87,7 @@ class RunningCluster:
         self.kill(*sites)
         self.local.start_nodes(self._get_names(sites))
         await asyncio.to_thread(self.local.wait_until_ready, self._get_names(sites))
+        self.local.write_cluster_file()
 
     async def block(self, site, blocked_sites=None):
         """Make `site` drop its traffic with `blocked_sites` (default: all others; [] heals)."""
@@ -117,9 +118,8 @@ def run_cluster(root, topology=None):
             local_cluster.prepare_model()
             _prepared_models.add(topology.model)
         cluster = RunningCluster(local_cluster)
-        local_cluster.start_nodes(local_cluster.nodes)
         try:
-            local_cluster.wait_until_ready(local_cluster.nodes)
+            local_cluster.start_cluster()
             yield cluster
         except BaseException:
             for site in cluster.sites:

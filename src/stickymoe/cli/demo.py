@@ -34,8 +34,7 @@ def run_demo(
         cluster.prepare_model()
         typer.echo(f"Starting {len(cluster.nodes)} node processes at {len(topology.sites)} sites")
         start_time = time.monotonic()
-        cluster.start_nodes(cluster.nodes)
-        cluster.wait_until_ready(cluster.nodes)
+        cluster.start_cluster()
         typer.echo(f"Ready in {time.monotonic() - start_time:.1f} s")
         is_verified = asyncio.run(DemoScenario(cluster).run_scenario())
     if not is_verified:

@@ -4,7 +4,19 @@ import sys
 
 import typer
 
-from stickymoe.cli import bench, chat, demo, drain, init, keys, prepare, reference, serve, up
+from stickymoe.cli import (
+    bench,
+    chat,
+    demo,
+    drain,
+    init,
+    keys,
+    prepare,
+    reference,
+    serve,
+    status,
+    up,
+)
 from stickymoe.cluster.process import set_parent_death_signal
 from stickymoe.errors import UsageError
 
@@ -15,6 +27,7 @@ app.command("demo")(demo.run_demo)
 app.command("up")(up.run_cluster)
 app.command("chat")(chat.run_chat)
 app.command("reference")(reference.run_reference)
+app.command("status")(status.print_status)
 app.command("init")(init.initialize_cluster)
 app.command("prepare")(prepare.prepare_model)
 app.command("serve")(serve.serve_node)

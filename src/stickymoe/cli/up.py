@@ -35,8 +35,7 @@ def run_cluster(
     ):
         cluster.prepare_model()
         typer.echo(f"Starting {len(cluster.nodes)} nodes")
-        cluster.start_nodes(cluster.nodes)
-        cluster.wait_until_ready(cluster.nodes)
+        cluster.start_cluster()
         _print_summary(cluster.description, cluster.directory.cluster_file)
         while True:
             time.sleep(EXIT_POLL_INTERVAL_S)

@@ -2,11 +2,14 @@
 
 import contextlib
 import http.client
+import json
 import signal
 import subprocess
 import time
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
@@ -24,6 +27,7 @@ from stickymoe.errors import UsageError
 from stickymoe.model.registry import load_model
 
 READY_TIMEOUT_S = 600.0
+CATCH_UP_TIMEOUT_S = 30.0
 STOP_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.05
 
@@ -51,6 +55,19 @@ class LocalCluster:
         if return_code != 0:
             raise UsageError(f"`stickymoe prepare` {describe_exit(return_code)}")
 
+    def start_cluster(self) -> None:
+        """Start every node, and write cluster.json once the cluster can tolerate a site's loss."""
+        self.start_nodes(self.nodes)
+        self.wait_until_ready(self.nodes)
+        deadline = time.monotonic() + CATCH_UP_TIMEOUT_S
+        for name in self.nodes:
+            while self._is_catching_up(name) and time.monotonic() < deadline:
+                time.sleep(POLL_INTERVAL_S)
+        self.write_cluster_file()
+
+    def write_cluster_file(self) -> None:
+        write_json_file(self.directory.cluster_file, self.description)
+
     def start_nodes(self, names: Iterable[str]) -> None:
         for name in names:
             log_file = self.directory.get_log_file(name)
@@ -60,17 +77,16 @@ class LocalCluster:
             self.nodes[name] = replace(self.nodes[name], pid=self._processes[name].pid)
 
     def wait_until_ready(self, names: Collection[str]) -> None:
-        """Wait for each node's /health, then write cluster.json. Raises UsageError on failure."""
+        """Wait for each node's /health. Raises UsageError on failure."""
         deadline = time.monotonic() + READY_TIMEOUT_S
         for pending_name in names:
-            while not _is_healthy(self.nodes[pending_name].url):
+            while not self._fetch_json(pending_name, "/health"):
                 if exits := self.collect_exits(names):
                     raise UsageError(exits[0])
                 if time.monotonic() > deadline:
                     outcome = f"is not ready after {READY_TIMEOUT_S:g} s"
                     raise UsageError(self._describe_failure(pending_name, outcome))
                 time.sleep(POLL_INTERVAL_S)
-        write_json_file(self.directory.cluster_file, self.description)
 
     def signal_nodes(self, names: Iterable[str], signal_number: int) -> None:
         """Signal each running node, also one that another tool restarted from its `command`."""
@@ -107,6 +123,24 @@ class LocalCluster:
 
     def get_node_names(self, site: str) -> list[str]:
         return [node.name for node in self.nodes.values() if node.site == site]
+
+    def _is_catching_up(self, name: str) -> bool:
+        status = self._fetch_json(name, "/admin/status")
+        return bool(status.get("catching_up_shards") or status.get("unreachable_nodes"))
+
+    def _fetch_json(self, name: str, path: str) -> dict[str, Any]:
+        """Return the body of a successful GET, or an empty dict."""
+        headers = {"Authorization": f"Bearer {self._description.admin_key}"}
+        connection = http.client.HTTPConnection(urlsplit(self.nodes[name].url).netloc, timeout=5)
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, http.client.HTTPException),
+        ):
+            connection.request("GET", path, headers=headers)
+            response = connection.getresponse()
+            if response.status == http.HTTPStatus.OK:
+                return dict(json.load(response))
+        return {}
 
     def _is_child_running(self, name: str) -> bool:
         return name in self._processes and self._processes[name].poll() is None
@@ -145,13 +179,3 @@ def open_local_cluster(
         finally:
             directory.cluster_file.unlink(missing_ok=True)
             cluster.stop_nodes(cluster.nodes)
-
-
-def _is_healthy(url: str) -> bool:
-    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=2)
-    with contextlib.closing(connection):
-        try:
-            connection.request("GET", "/health")
-            return connection.getresponse().status == http.HTTPStatus.OK
-        except (OSError, http.client.HTTPException):
-            return False

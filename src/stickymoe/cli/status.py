@@ -1,0 +1,98 @@
+"""`stickymoe status`: shows the state of every node."""
+
+import asyncio
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from stickymoe.cli import options
+from stickymoe.config.cluster_file import ClusterFile, ClusterNode, load_cluster_file
+from stickymoe.errors import ServiceError
+
+STATUS_TIMEOUT_S = 5.0
+MIB = 1 << 20
+
+NodeStatus = dict[str, Any]
+
+
+def print_status(
+    cluster_file: options.ClusterFileOption = options.DEFAULT_CLUSTER_FILE,
+    as_json: Annotated[bool, typer.Option("--json", help="Print each /admin/status.")] = False,
+) -> None:
+    """Show each node's state, load and memory. Exits 1 if a node is down or still recovering."""
+    statuses = asyncio.run(_fetch_statuses(load_cluster_file(cluster_file)))
+    if as_json:
+        typer.echo(msgspec.json.encode(statuses))
+    else:
+        _print_table(statuses)
+    if any(
+        _get_state(status) in ("down", "starting", "catching up") for status in statuses.values()
+    ):
+        raise typer.Exit(1)
+
+
+async def _fetch_statuses(cluster: ClusterFile) -> dict[str, NodeStatus]:
+    from stickymoe.client import ConnectionFailedError, NodeClient, create_session
+
+    async def fetch_status(node: ClusterNode) -> tuple[str, NodeStatus]:
+        client = NodeClient(session, node.url, cluster.admin_key, STATUS_TIMEOUT_S)
+        try:
+            return node.name, await client.get_status()
+        except (ServiceError, ConnectionFailedError) as error:
+            return node.name, {"error": str(error)}
+
+    async with create_session() as session:
+        return dict(await asyncio.gather(*map(fetch_status, cluster.nodes)))
+
+
+def _get_state(status: NodeStatus) -> str:
+    if "error" in status:
+        return "down"
+    if not status["ready"]:
+        return "starting"
+    if status["catching_up_shards"]:
+        return "catching up"
+    if status["drain"]["draining"]:
+        return "draining"
+    return "overloaded" if status["load"]["is_overloaded"] else "ready"
+
+
+def _format_measurements(status: NodeStatus) -> list[str]:
+    if "error" in status:
+        return []
+    kv_cache = status["kv_cache"]
+    return [
+        f"{status['load']['utilization']:.0%}",
+        str(status["running_turns"]),
+        str(status["active_dialogues"]),
+        str(sum(map(len, status["experts"].values()))),
+        f"{kv_cache['memory_used_bytes'] // MIB}/{kv_cache['memory_bytes'] // MIB}",
+        f"{kv_cache['disk_used_bytes'] // MIB}/{kv_cache['disk_bytes'] // MIB}",
+    ]
+
+
+def _list_problems(status: NodeStatus) -> list[str]:
+    if "error" in status:
+        return [status["error"]]
+    problems = []
+    if status["catching_up_shards"]:
+        problems.append(f"{status['catching_up_shards']} log shards are catching up")
+    if status["unreachable_nodes"]:
+        problems.append(f"cannot reach {', '.join(status['unreachable_nodes'])}")
+    return problems
+
+
+def _print_table(statuses: dict[str, NodeStatus]) -> None:
+    from rich.console import Console
+    from rich.table import Column, Table
+
+    headings = ("load", "turns", "dialogues", "experts", "KV MiB", "disk MiB")
+    columns = (Column(heading, justify="right", overflow="fold") for heading in headings)
+    table = Table(Column("node", no_wrap=True), "state", *columns, box=None, pad_edge=False)
+    for name, status in statuses.items():
+        table.add_row(name, _get_state(status), *_format_measurements(status))
+    Console(markup=False).print(table)
+    for name, status in statuses.items():
+        for problem in _list_problems(status):
+            typer.echo(f"{name}: {problem}")
