@@ -1,58 +1,231 @@
-"""`TurnLog`, the interface that the rest of a node uses."""
+"""`TurnLog` and `DialogueLog`, the interface that the rest of a node uses."""
 
-from typing import Protocol
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from contextlib import asynccontextmanager, suppress
+from typing import Any
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
+from stickymoe.transport.membership import Membership
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.core.messages import GetProgress, Read, Register, Request, Vote
+from stickymoe.turn_log.core.proposer import Proposer
+from stickymoe.turn_log.core.reconfiguration import (
+    SHARD_MAP_KEY,
+    RebalanceStatus,
+    advance_shard_map,
+)
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, Location, ShardMap
+from stickymoe.turn_log.core.shard_planner import create_shard_map
+from stickymoe.turn_log.log_file import LogFile
+from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
+from stickymoe.turn_log.replica_worker import ReplicaWorker
+from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
+from stickymoe.turn_log.synchronizer import Synchronizer
+
+MAX_DIALOGUE_BYTES = 16 << 20
+OPERATION_TIMEOUT_S = 5.0
+HINT_TIMEOUT_MARGIN_S = 0.025
+HINT_FALLBACK_TIMEOUT_S = 0.5
 
 
-class DialogueLog(Protocol):
+class DialogueLog:
     """This node's view of one dialogue's log. Keep it between turns; drop it at any time.
 
     Methods run one at a time, are safe to cancel, transfer only entries missing from `payloads`,
-    and raise UnavailableError without a quorum.
+    and raise UnavailableError without a quorum within OPERATION_TIMEOUT_S.
     """
+
+    def __init__(self, proposer: Proposer) -> None:
+        self._proposer = proposer
+        self._lock = asyncio.Lock()
 
     @property
     def payloads(self) -> list[bytes]:
         """The decided payloads known here. The list only grows, until a deletion empties it."""
+        return [entry.payload for entry in self._proposer.entries]
 
     @property
-    def is_deleted(self) -> bool: ...
+    def is_deleted(self) -> bool:
+        return self._proposer.is_deleted
 
     @property
     def saved_on(self) -> list[str]:
-        """Two or more sites that had all of `payloads` on disk at the last operation."""
+        """Two sites that have confirmed having all of `payloads` on disk."""
+        return self._proposer.saved_on
 
     @property
     def home(self) -> str | None:
         """The home hint (a node name) seen by the last operation."""
+        return self._proposer.home
 
     async def read(self) -> bool:
         """Update the view linearizably. Returns whether it was already current."""
+        return await self._update_view(self._proposer.read)
 
     async def take_over(self) -> bool:
         """Like `read`, and make this node the proposer and the hinted home.
 
         One round trip: a prepare the first time, afterwards a ballot confirmation without fsync.
         """
+        return await self._update_view(self._proposer.take_over)
 
     async def append(self, index: int, payload: bytes) -> bool:
-        """Decide slot `index` (at most `len(payloads)`). Returns whether it holds `payload`."""
+        """Decide slot `index` (at most `len(payloads)`). Returns whether it holds `payload`.
+
+        After an error or a cancellation, `payload` may still be decided later.
+        """
+        if not payload:
+            raise ValueError("payload is empty, which is reserved for the tombstone")
+        byte_count = len(payload) + sum(map(len, self.payloads[:index]))
+        if byte_count > MAX_DIALOGUE_BYTES or index >= MAX_ENTRY_COUNT - 1:
+            raise RequestTooLargeError(
+                f"a dialogue of {index + 1} turns and {byte_count} bytes exceeds the limit of "
+                f"{MAX_ENTRY_COUNT - 1} turns or {MAX_DIALOGUE_BYTES} bytes"
+            )
+        async with self._run_operation():
+            return await self._proposer.append(index, payload)
 
     async def delete(self) -> None:
         """Decide a tombstone and purge the payloads, also if the log is empty."""
+        async with self._run_operation():
+            await self._proposer.delete()
+
+    async def _update_view(self, operation: Callable[[], Awaitable[None]]) -> bool:
+        previous = len(self._proposer.entries), self.is_deleted
+        async with self._run_operation():
+            await operation()
+        return previous == (len(self._proposer.entries), self.is_deleted)
+
+    @asynccontextmanager
+    async def _run_operation(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(OPERATION_TIMEOUT_S), self._lock:
+                yield
+        except TimeoutError:
+            raise self._proposer.create_quorum_error() from None
 
 
-class TurnLog(Protocol):
-    """Constructed as `TurnLog(node_config, fingerprint, transport, membership)`."""
+class TurnLog:
+    """A node's replica of its shards, and its client of all shards.
+
+    A node without a stored shard map computes version 0 from `config.nodes`. Once that list has
+    changed since the cluster's creation, pass `is_joining`: the map then comes from a peer.
+    """
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        fingerprint: str,
+        transport: Transport,
+        membership: Membership,
+        *,
+        is_joining: bool = False,
+    ) -> None:
+        def create_initial_map() -> ShardMap:
+            return UNKNOWN_SHARD_MAP if is_joining else create_shard_map(_get_locations(config))
+
+        self._transport = transport
+        self._membership = membership
+        self._log_file = LogFile(config.data_dir, fingerprint, create_initial_map)
+        self._worker = ReplicaWorker(config.name, self._log_file)
+        self._environment = NodeEnvironment(config.name, transport, self._worker)
+        self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
+        for method in METHODS.values():
+            transport.register(method, self._handle_request)
 
     @property
-    def catching_up_shards(self) -> int: ...
+    def catching_up_shards(self) -> int:
+        return self._worker.status.catching_up_shards
 
-    async def start(self) -> None: ...
+    @property
+    def shard_map(self) -> ShardMap:
+        return self._environment.shard_map
 
-    async def close(self) -> None: ...
+    async def start(self) -> None:
+        """Open the file and catch up from the reachable peers, without waiting for the others."""
+        try:
+            await self._environment.call(self._environment.name, GetProgress())
+        except UnavailableError as error:
+            raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
+        self._membership.subscribe_liveness(self._handle_liveness_change)
+        await self._synchronizer.start()
+
+    async def close(self) -> None:
+        await self._worker.close()
+        await self._environment.cancel_tasks()
 
     def open_dialogue(self, key: str) -> DialogueLog:
         """Return an empty view of the log named `key`, without any I/O."""
+        if key in ("", SHARD_MAP_KEY):
+            raise ValueError(f"key={key!r} is reserved")
+        return DialogueLog(Proposer(self._environment, key))
 
     async def find_home(self, key: str) -> str | None:
         """Return the nearest replica's home hint, which may be stale. Never raises."""
+        members = sorted(self.shard_map.get_members(key), key=self._get_distance)
+        if not members:
+            return None
+        _, rtt_s = self._get_distance(members[0])
+        timeout_s = rtt_s + HINT_TIMEOUT_MARGIN_S
+        vote = await self._request_first_vote(key, members[:1], timeout_s)
+        vote = vote or await self._request_first_vote(key, members, HINT_FALLBACK_TIMEOUT_S)
+        return vote.head.home if vote else None
+
+    async def rebalance_shards(
+        self, retiring_sites: Collection[str] = (), lost_sites: Collection[str] = ()
+    ) -> RebalanceStatus:
+        """Take one step toward an even spread of the shards over the other configured sites.
+
+        Repeat the call, at any node, until the status is complete. `retiring_sites` must run
+        until then; `lost_sites` are replaced without being read. Raises UsageError for an
+        impossible target.
+        """
+        configured = _get_locations(self._transport.config)
+        known = self.shard_map.locations | configured
+        excluded = {*retiring_sites, *lost_sites}
+        targets = {node: known[node] for node in configured if known[node].site not in excluded}
+        lost = {node for node, location in known.items() if location.site in lost_sites}
+        return await advance_shard_map(self._environment, targets, lost)
+
+    def _get_distance(self, node: str) -> tuple[bool, float]:
+        if not self._membership.is_alive(node):
+            return True, 0.0
+        return False, self._membership.get_rtt_s(node)
+
+    async def _request_first_vote(
+        self, key: str, nodes: list[str], timeout_s: float
+    ) -> Vote | None:
+        def find_vote(votes: list[Vote]) -> Vote | None:
+            return next((vote for vote in votes if vote.incarnations), None)
+
+        requests = dict.fromkeys(nodes, Read(key, start_index=None))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                return find_vote(
+                    await self._environment.broadcast(
+                        requests, lambda votes: find_vote(votes) is not None
+                    )
+                )
+        return None
+
+    def _list_other_nodes(self) -> list[str]:
+        config = self._transport.config
+        return [node.name for node in config.nodes if node.name != config.name]
+
+    async def _handle_request(self, peer: str, request: Request[Any]) -> Any:
+        if isinstance(request, Register):
+            self._synchronizer.handle_registration(peer, request.incarnation)
+        return await self._environment.call(self._environment.name, request)
+
+    def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
+        if is_alive:
+            self._synchronizer.request_sync(node)
+
+
+def _get_locations(config: NodeConfig) -> dict[str, Location]:
+    topology = config.topology
+    return {
+        node.name: Location(node.site, topology.get_site(node.site).zone) for node in config.nodes
+    }

@@ -1,0 +1,44 @@
+"""The effects that the protocol's coroutines await. A node and the simulation each provide them."""
+
+from collections.abc import Callable, Mapping
+from typing import Protocol, TypeVar, TypeVarTuple
+
+from stickymoe.turn_log.core.messages import Request, ResponseT
+from stickymoe.turn_log.core.records import Ballot
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import ShardMap
+
+ResultT = TypeVar("ResultT")
+ArgumentsT = TypeVarTuple("ArgumentsT")
+
+
+class Environment(Protocol):
+    name: str
+
+    @property
+    def shard_map(self) -> ShardMap:
+        """The local replica's map."""
+
+    def create_ballot(self, minimum_round: int) -> Ballot:
+        """Return a ballot that no proposer has used."""
+
+    async def back_off(self, attempt: int) -> None:
+        """Sleep for a random time that grows with `attempt`."""
+
+    async def run_on_replica(
+        self, function: Callable[[Replica, *ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT:
+        """Call `function` on the local replica, and return once its writes are durable."""
+
+    async def call(self, node: str, request: Request[ResponseT]) -> ResponseT:
+        """Raises UnavailableError if `node` fails or does not answer within a timeout."""
+
+    async def broadcast(
+        self,
+        requests: Mapping[str, Request[ResponseT]],
+        is_sufficient: Callable[[list[ResponseT]], bool],
+    ) -> list[ResponseT]:
+        """Call the nodes in parallel until the responses suffice or every call has ended.
+
+        Failed calls are omitted. Unfinished calls continue in the background.
+        """

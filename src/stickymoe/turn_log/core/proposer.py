@@ -1,0 +1,187 @@
+"""The Paxos proposer and learner of one key."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.environment import Environment
+from stickymoe.turn_log.core.messages import Accept, Prepare, Purge, Read, VoteRequest
+from stickymoe.turn_log.core.quorum import Quorum, is_decided, request_quorum
+from stickymoe.turn_log.core.records import (
+    NO_BALLOT,
+    TOMBSTONE,
+    Ballot,
+    Entry,
+    create_entry,
+    get_last_digest,
+)
+
+MAX_ATTEMPTS = 8
+
+
+class Proposer:
+    """Runs one operation at a time. `entries` holds only decided entries.
+
+    An operation may be abandoned at any await. It raises UnavailableError after MAX_ATTEMPTS.
+    Each `_try_*` method is one attempt, and returns whether it succeeded.
+    """
+
+    def __init__(self, environment: Environment, key: str) -> None:
+        self.entries: list[Entry] = []
+        self.is_deleted = False
+        self.home: str | None = None
+        self.saved_on: list[str] = []
+        self._environment = environment
+        self._key = key
+        self._highest_promise = NO_BALLOT
+        self._quorum_sites: list[str] = []
+        # A ballot that a quorum promised, and that has no proposal for slot `len(entries)`.
+        self._ballot: Ballot | None = None
+
+    async def read(self) -> None:
+        """Learn every entry decided before the call, and finish a half-accepted one if seen."""
+        await self._retry_operation(self._try_read)
+
+    async def take_over(self) -> None:
+        """Read, and hold a ballot with this node as the home hint."""
+        await self._retry_operation(self._try_take_over)
+
+    async def append(self, index: int, payload: bytes) -> bool:
+        """Decide slot `index`, and return whether it holds `payload`."""
+        if not self.is_deleted and not 0 <= index <= len(self.entries):
+            raise ValueError(f"index={index} is not in the range 0..{len(self.entries)}")
+        if not self.is_deleted and index == len(self.entries):
+            await self._retry_operation(partial(self._try_append, index, payload))
+        return not self.is_deleted and self.entries[index].payload == payload
+
+    async def delete(self) -> None:
+        await self._retry_operation(self._try_delete)
+
+    async def _retry_operation(self, try_operation: Callable[[], Awaitable[bool]]) -> None:
+        for attempt in range(MAX_ATTEMPTS):
+            if attempt > 1:
+                await self._environment.back_off(attempt)
+            if await try_operation():
+                return
+        raise self.create_quorum_error()
+
+    def create_quorum_error(self) -> UnavailableError:
+        members = list(self._environment.shard_map.get_members(self._key))
+        return UnavailableError(f"no quorum among the turn log replicas {members}")
+
+    async def _try_read(self) -> bool:
+        quorum = await self._send_to_members(Read(self._key, len(self.entries)))
+        if quorum is None:
+            return False
+        return await self._try_learn(quorum, None) or await self._try_prepare(home=None)
+
+    async def _try_take_over(self) -> bool:
+        if self._ballot is not None and not await self._try_read():
+            return False
+        name = self._environment.name
+        return (self._ballot is not None and self.home == name) or await self._try_prepare(name)
+
+    async def _try_append(self, index: int, payload: bytes) -> bool:
+        if self._ballot is None and not await self._try_prepare(home=None):
+            return False
+        if self.is_deleted or index < len(self.entries):
+            return True
+        ballot = self._consume_ballot()
+        entries = [*self.entries, create_entry(get_last_digest(self.entries), payload)]
+        if not await self._try_accept(ballot, entries):
+            return False
+        self._ballot = ballot
+        return await self._try_adopt(entries)
+
+    def _consume_ballot(self) -> Ballot:
+        """Remove the ballot, so that an unknown outcome cannot lead to a second value under it."""
+        ballot, self._ballot = self._ballot, None
+        assert ballot is not None
+        return ballot
+
+    async def _try_delete(self) -> bool:
+        if self._ballot is None and not await self._try_prepare(home=None):
+            return False
+        return await self._try_append(len(self.entries), TOMBSTONE)
+
+    async def _try_prepare(self, home: str | None) -> bool:
+        self._ballot = None
+        ballot = self._environment.create_ballot(self._highest_promise.round + 1)
+        quorum = await self._send_to_members(Prepare(self._key, len(self.entries), ballot, home))
+        if quorum is None or not all(vote.is_granted or vote.head.is_purged for vote in quorum):
+            return False
+        if not await self._try_learn(quorum, ballot):
+            return False
+        self._ballot = ballot
+        self.home = home or self.home
+        return True
+
+    async def _try_learn(self, quorum: Quorum, ballot: Ballot | None) -> bool:
+        """Adopt the quorum's latest log, first deciding its last entry under `ballot`.
+
+        `ballot=None` repeats the original proposal, so that a reader does not preempt the home.
+        """
+        heads = [vote.head for vote in quorum]
+        if any(head.is_purged for head in heads):
+            return await self._try_purge()
+        self.home = max(heads, key=lambda head: head.home_ballot).home
+        latest = max(quorum, key=lambda vote: vote.head.rank)
+        if not latest.entries:
+            if heads[0].digest == heads[1].digest:
+                self.saved_on = self._quorum_sites
+            return True
+        self._ballot = None
+        entries = [*self.entries, *latest.entries]
+        if is_decided(quorum) or await self._try_accept(ballot or latest.head.accepted, entries):
+            return await self._try_adopt(entries)
+        return False
+
+    async def _try_accept(self, ballot: Ballot, entries: list[Entry]) -> bool:
+        """Propose the last of `entries`, resending earlier ones to replicas that lack them."""
+        members = self._environment.shard_map.get_members(self._key)
+        start_indices = dict.fromkeys(members, len(entries) - 1)
+        while True:
+            quorum = await self._send_requests(
+                {
+                    node: Accept(self._key, start_index, ballot, entries[start_index:])
+                    for node, start_index in start_indices.items()
+                }
+            )
+            if quorum is None:
+                return False
+            refusals = [vote for vote in quorum if not vote.is_granted]
+            if not refusals:
+                return True
+            for vote in refusals:
+                is_lagging = vote.head.decided_length < start_indices[vote.node]
+                if vote.head.is_purged or vote.head.promised > ballot or not is_lagging:
+                    return False
+                start_indices[vote.node] = vote.head.decided_length
+
+    async def _try_adopt(self, entries: list[Entry]) -> bool:
+        """Record `entries`, which the latest quorum proved to be decided."""
+        if entries[-1].payload == TOMBSTONE:
+            return await self._try_purge()
+        self.entries, self.saved_on = entries, self._quorum_sites
+        return True
+
+    async def _try_purge(self) -> bool:
+        self._ballot = None
+        if await self._send_to_members(Purge(self._key)) is None:
+            return False
+        self.entries, self.is_deleted = [], True
+        return True
+
+    async def _send_to_members(self, request: VoteRequest) -> Quorum | None:
+        members = self._environment.shard_map.get_members(self._key)
+        return await self._send_requests(dict.fromkeys(members, request))
+
+    async def _send_requests(self, requests: dict[str, VoteRequest]) -> Quorum | None:
+        locations = self._environment.shard_map.locations
+        quorum = await request_quorum(self._environment, requests)
+        if quorum is not None:
+            self._quorum_sites = [locations[vote.node].site for vote in quorum]
+            self._highest_promise = max(vote.head.promised for vote in quorum)
+            if self._ballot is not None and self._ballot < self._highest_promise:
+                self._ballot = None
+        return quorum

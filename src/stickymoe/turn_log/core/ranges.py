@@ -1,0 +1,65 @@
+"""Bounded pages of work over many keys, so that catch-up never delays votes for long."""
+
+from collections.abc import Container
+
+from stickymoe.turn_log.core.messages import Fetch, HeadPage, ListHeads, LogSuffix
+from stickymoe.turn_log.core.records import EMPTY_HEAD, Head, merge_heads
+from stickymoe.turn_log.core.shard_map import get_bucket
+from stickymoe.turn_log.core.store import Store
+
+PAGE_HEAD_COUNT = 256
+PAGE_BYTES = 512 << 10
+PAGE_ERASE_COUNT = 32
+
+
+def list_different_heads(store: Store, request: ListHeads) -> HeadPage:
+    first_bucket = -1 if request.after_key is None else get_bucket(request.after_key)
+    buckets = sorted(
+        bucket
+        for shard, peer_digests in request.bucket_digests.items()
+        for bucket, digest in store.digests.buckets[shard].items()
+        if bucket >= first_bucket and digest != peer_digests.get(bucket)
+    )
+    heads: list[tuple[str, Head]] = []
+    for bucket in buckets:
+        after_key = request.after_key if bucket == first_bucket else None
+        heads += store.list_heads(bucket, after_key or "", PAGE_HEAD_COUNT - len(heads))
+        if len(heads) == PAGE_HEAD_COUNT:
+            return HeadPage(heads, is_last=False)
+    return HeadPage(heads, is_last=True)
+
+
+def find_missing_positions(store: Store, page: HeadPage) -> list[tuple[str, int]]:
+    """Return the (key, start index) pairs to fetch from the peer that sent `page`."""
+    positions = []
+    for key, peer_head in page.heads:
+        head = store.get_head(key)
+        if merge_heads(head, peer_head) != head:
+            positions.append((key, head.decided_length))
+    return positions
+
+
+def fetch_suffixes(store: Store, request: Fetch) -> list[LogSuffix]:
+    suffixes = []
+    byte_count = 0
+    for key, start_index in request.positions:
+        head = store.get_head(key)
+        entries = store.get_entries(key, start_index)
+        suffixes.append(LogSuffix(key, head, start_index, entries))
+        byte_count += sum(len(entry.payload) for entry in entries)
+        if byte_count >= PAGE_BYTES:
+            break
+    return suffixes
+
+
+def erase_other_shards(store: Store, retained_shards: Container[int]) -> bool:
+    """Erase one page of the keys outside `retained_shards`. Returns whether any may remain."""
+    remaining_count = PAGE_ERASE_COUNT
+    for shard in [shard for shard in store.digests.shards if shard not in retained_shards]:
+        for bucket in list(store.digests.buckets[shard]):
+            for key, _ in store.list_heads(bucket, "", remaining_count):
+                store.put_head(key, EMPTY_HEAD)
+                remaining_count -= 1
+            if remaining_count == 0:
+                return True
+    return False

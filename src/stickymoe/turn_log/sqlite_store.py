@@ -1,0 +1,258 @@
+"""The replica's store on SQLite, with checksums on every record."""
+
+import sqlite3
+import zlib
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log.core.records import (
+    EMPTY_HEAD,
+    ROOT_DIGEST,
+    Entry,
+    Head,
+    compute_head_checksum,
+    create_entry,
+)
+from stickymoe.turn_log.core.shard_map import (
+    UNKNOWN_SHARD_MAP,
+    ShardMap,
+    decode_shard_map,
+    encode_shard_map,
+    get_bucket,
+)
+from stickymoe.turn_log.core.store import RangeDigests
+
+FORMAT_VERSION = 1
+MAX_ENTRY_COUNT = 1 << 16
+
+_PAGE_BYTES = 1024
+# From "Cell Payload Overflow Pages" and "B-tree Pages" in SQLite's file format specification.
+_OVERFLOW_PAGE_BYTES = _PAGE_BYTES - 4
+_MIN_LOCAL_BYTES = (_PAGE_BYTES - 12) * 32 // 255 - 23
+
+_SETTINGS = f"""
+PRAGMA page_size = {_PAGE_BYTES};
+PRAGMA max_page_count = 4294967294;
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA wal_autocheckpoint = 4096;
+PRAGMA synchronous = FULL;
+PRAGMA secure_delete = ON;
+PRAGMA cell_size_check = ON;
+PRAGMA temp_store = MEMORY;
+"""
+# entries.id is heads.id * MAX_ENTRY_COUNT + the slot index, so a log is one range of rows.
+_SCHEMA = """
+BEGIN;
+CREATE TABLE metadata (identity BLOB, shard_map BLOB);
+CREATE TABLE heads (
+    id INTEGER PRIMARY KEY, bucket INTEGER, key TEXT, head BLOB, checksum INTEGER,
+    UNIQUE (bucket, key)
+);
+CREATE TABLE entries (
+    id INTEGER PRIMARY KEY, parent_digest BLOB, digest BLOB, padding BLOB, payload BLOB
+);
+"""
+_HEAD_DECODER = msgspec.msgpack.Decoder(Head)
+_DISK_ERROR_CODES = (
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_PERM,
+    sqlite3.SQLITE_BUSY,
+)
+
+
+class CorruptLogError(Exception):
+    """The file failed a checksum or one of SQLite's structural checks."""
+
+
+@contextmanager
+def translate_errors() -> Iterator[None]:
+    """Raise UnavailableError for a disk that refuses I/O, and CorruptLogError for bad contents."""
+    try:
+        yield
+    except sqlite3.ProgrammingError:
+        raise
+    except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error, UnicodeDecodeError) as error:
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DISK_ERROR_CODES:
+            raise UnavailableError(f"turn log storage failed: {error}") from error
+        raise CorruptLogError(getattr(error, "sqlite_errorname", type(error).__name__)) from error
+
+
+class SqliteStore:
+    """Implements core.store.Store. Writes accumulate in one transaction until `commit`."""
+
+    def __init__(self, path: Path) -> None:
+        self.shard_map = UNKNOWN_SHARD_MAP
+        self.digests = RangeDigests()
+        self.connection = sqlite3.connect(path)
+        self._path = path
+        self._uncommitted_checksums: list[tuple[int, int]] = []
+        self._wal_has_erased_entries = True
+
+    def load_metadata(self, fingerprint: str) -> None:
+        """Create or identify the file. Raises UsageError for another format or model."""
+        identity = f"format_version={FORMAT_VERSION} and model fingerprint={fingerprint}"
+        self.connection.executescript(_SETTINGS)
+        if self.connection.execute("SELECT count(*) FROM sqlite_master").fetchone() == (0,):
+            self.connection.executescript(_SCHEMA)
+            row = zlib.compress(identity.encode()), encode_shard_map(UNKNOWN_SHARD_MAP)
+            self.connection.execute("INSERT INTO metadata VALUES (?, ?)", row)
+        match self.connection.execute("SELECT identity, shard_map FROM metadata").fetchall():
+            case [(bytes(compressed_identity), bytes(encoded_map))]:
+                stored_identity = zlib.decompress(compressed_identity).decode()
+            case _:
+                raise CorruptLogError("the metadata row is missing")
+        if stored_identity != identity:
+            raise UsageError(
+                f"turn log {self._path} has {stored_identity}, but this node has {identity}: "
+                "use the model and release that wrote it, or another data directory"
+            )
+        self.shard_map = decode_shard_map(encoded_map)
+
+    def load_digests(self) -> None:
+        """Verify every head and its index entry, so that a later lookup cannot miss a key."""
+        if self.connection.execute("PRAGMA integrity_check(heads)").fetchall() != [("ok",)]:
+            raise CorruptLogError("table heads failed SQLite's integrity check")
+        for bucket, *row in self.connection.execute(
+            "SELECT bucket, key, head, checksum FROM heads"
+        ):
+            key, _ = _decode_head(*row)
+            if bucket != get_bucket(key):
+                raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
+            self.digests.toggle_checksum(bucket, row[-1])
+
+    def get_head(self, key: str) -> Head:
+        return self._find_head(key)[1]
+
+    def _find_head(self, key: str) -> tuple[int | None, Head]:
+        row = self.connection.execute(
+            "SELECT id, head, checksum FROM heads WHERE bucket = ? AND key = ?",
+            (get_bucket(key), key),
+        ).fetchone()
+        return (row[0], _decode_head(key, *row[1:])[1]) if row else (None, EMPTY_HEAD)
+
+    def list_heads(self, bucket: int, after_key: str, limit: int) -> list[tuple[str, Head]]:
+        rows = self.connection.execute(
+            "SELECT key, head, checksum FROM heads WHERE bucket = ? AND key > ? "
+            "ORDER BY key LIMIT ?",
+            (bucket, after_key, limit),
+        )
+        return [_decode_head(*row) for row in rows]
+
+    def list_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
+        """Return (row id, key) pairs in the order of the file."""
+        return self.connection.execute(
+            "SELECT id, key FROM heads WHERE id > ? AND typeof(key) = 'text' ORDER BY id LIMIT ?",
+            (after_id, limit),
+        ).fetchall()
+
+    def get_entries(self, key: str, start_index: int) -> list[Entry]:
+        head_id, head = self._find_head(key)
+        if head_id is None or start_index >= head.length:
+            return []
+        first_id = head_id * MAX_ENTRY_COUNT
+        rows = self.connection.execute(
+            "SELECT parent_digest, digest, payload FROM entries WHERE id >= ? AND id < ? "
+            "ORDER BY id",
+            (first_id + start_index, first_id + head.length),
+        )
+        entries = msgspec.convert(rows.fetchall(), list[Entry])
+        if len(entries) != head.length - start_index or not _is_valid_chain(entries, head.digest):
+            raise CorruptLogError(f"the entries of head id={head_id} do not match its digest")
+        return entries
+
+    def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
+        head_id, old_head = self._find_head(key)
+        bucket, checksum = get_bucket(key), compute_head_checksum(key, head)
+        if head_id is not None:
+            self._toggle_checksum(bucket, compute_head_checksum(key, old_head))
+        if head == EMPTY_HEAD:
+            self.connection.execute("DELETE FROM heads WHERE id = ?", (head_id,))
+        else:
+            self._toggle_checksum(bucket, checksum)
+            cursor = self.connection.execute(
+                "INSERT INTO heads VALUES (?, ?, ?, ?, ?) "
+                "ON CONFLICT (id) DO UPDATE SET head = excluded.head, checksum = excluded.checksum",
+                (head_id, bucket, key, msgspec.msgpack.encode(head), checksum),
+            )
+            head_id = head_id or cursor.lastrowid
+        assert head_id is not None
+        self._replace_entries(head_id, head.length - len(last_entries), old_head, last_entries)
+
+    def _replace_entries(
+        self, head_id: int, start_index: int, old_head: Head, entries: Sequence[Entry]
+    ) -> None:
+        first_id = head_id * MAX_ENTRY_COUNT
+        if start_index < old_head.length:
+            self._wal_has_erased_entries = True
+            self.connection.execute(
+                "DELETE FROM entries WHERE id >= ? AND id < ?",
+                (first_id + start_index, first_id + MAX_ENTRY_COUNT),
+            )
+        self.connection.executemany(
+            "INSERT INTO entries VALUES (?, ?, ?, zeroblob(?), ?)",
+            (
+                (entry_id, entry.parent_digest, entry.digest, _count_padding(entry), entry.payload)
+                for entry_id, entry in enumerate(entries, first_id + start_index)
+            ),
+        )
+
+    def _toggle_checksum(self, bucket: int, checksum: int) -> None:
+        self.digests.toggle_checksum(bucket, checksum)
+        self._uncommitted_checksums.append((bucket, checksum))
+
+    def commit_shard_map(self, shard_map: ShardMap) -> None:
+        self.connection.execute("UPDATE metadata SET shard_map = ?", (encode_shard_map(shard_map),))
+        self.commit()
+        self.shard_map = shard_map
+
+    def commit(self) -> None:
+        """Make all writes durable with one fsync. Without writes, this does no I/O."""
+        self.connection.commit()
+        self._uncommitted_checksums.clear()
+        if self._wal_has_erased_entries:
+            # A full disk can fail the checkpoint; the next commit then repeats it.
+            with suppress(UnavailableError), translate_errors():
+                self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+                self._wal_has_erased_entries = False
+
+    def roll_back(self) -> None:
+        self.connection.rollback()
+        while self._uncommitted_checksums:
+            self.digests.toggle_checksum(*self._uncommitted_checksums.pop())
+
+    def close(self) -> None:
+        self.connection.close()
+
+
+def _decode_head(key: object, data: object, checksum: object) -> tuple[str, Head]:
+    if isinstance(key, str) and isinstance(data, bytes):
+        head = _HEAD_DECODER.decode(data)
+        if compute_head_checksum(key, head) == checksum:
+            return key, head
+    raise CorruptLogError("a head does not match its checksum")
+
+
+def _is_valid_chain(entries: list[Entry], last_digest: bytes) -> bool:
+    for entry in reversed(entries):
+        if entry.digest != last_digest or entry != create_entry(entry.parent_digest, entry.payload):
+            return False
+        last_digest = entry.parent_digest
+    return True
+
+
+def _count_padding(entry: Entry) -> int:
+    """Return the number of padding bytes that put the whole payload on overflow pages.
+
+    SQLite zeroes those pages on deletion and never moves them. It does move the part of a row
+    that is on a b-tree page, and leaves old copies behind even with `secure_delete`
+    (journal/turn-log-storage.md).
+    """
+    return -len(entry.payload) % _OVERFLOW_PAGE_BYTES + _MIN_LOCAL_BYTES - 2 * len(ROOT_DIGEST)

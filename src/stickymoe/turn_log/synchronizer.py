@@ -1,0 +1,149 @@
+"""Schedules the sync passes that catch a replica up and then keep it repaired."""
+
+import asyncio
+import itertools
+import logging
+import random
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.catch_up import sync_from_peer
+from stickymoe.turn_log.core.messages import GetProgress
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.node_environment import NodeEnvironment
+from stickymoe.turn_log.replica_worker import ReplicaStatus, ReplicaWorker
+
+logger = logging.getLogger(__name__)
+
+REPAIR_INTERVAL_S = 2.0
+FIRST_RETRY_DELAY_S = 0.05
+MAX_RETRY_DELAY_S = 2.0
+START_TIMEOUT_S = 10.0
+START_POLL_INTERVAL_S = 0.02
+SEED_NODE_COUNT = 4
+
+
+@dataclass
+class _PendingSync:
+    is_requested: bool = True
+    retry_now: asyncio.Event = field(default_factory=asyncio.Event)
+    attempt_ended: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Synchronizer:
+    """Runs at most one pass per peer at a time, and retries it until it succeeds."""
+
+    def __init__(
+        self,
+        environment: NodeEnvironment,
+        worker: ReplicaWorker,
+        list_other_nodes: Callable[[], Sequence[str]],
+    ) -> None:
+        self._environment = environment
+        self._worker = worker
+        self._list_other_nodes = list_other_nodes
+        self._pending: dict[str, _PendingSync] = {}
+        self._seen_incarnations: dict[str, int] = {}
+
+    async def start(self) -> None:
+        """Return once this node and each reachable peer have caught up from each other.
+
+        Otherwise this node's crash just after start-up would block its peers' catch-up.
+        Catch-up that takes longer than START_TIMEOUT_S continues in the background.
+        """
+        if not self._worker.status.peers:
+            await self._fetch_shard_map()
+        self._worker.on_status_change = self._handle_status_change
+        self._request_all_syncs()
+        self._environment.spawn_task(self._repair_periodically())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(START_TIMEOUT_S):
+                await asyncio.gather(
+                    *itertools.starmap(self._wait_for_mutual_sync, self._pending.items())
+                )
+
+    def request_sync(self, peer: str) -> None:
+        """Schedule a pass that starts after this call, if `peer` shares a shard with this node."""
+        if peer in self._pending:
+            self._pending[peer].is_requested = True
+            self._pending[peer].retry_now.set()
+        elif peer in self._worker.status.peers:
+            self._pending[peer] = _PendingSync()
+            self._environment.spawn_task(self._run_passes(peer))
+
+    def handle_registration(self, peer: str, incarnation: int) -> None:
+        """End the retry delay of a failed pass if `peer` has just started."""
+        if peer in self._pending and self._seen_incarnations.get(peer) != incarnation:
+            self._pending[peer].retry_now.set()
+        self._seen_incarnations[peer] = incarnation
+
+    def _request_all_syncs(self) -> None:
+        for peer in self._worker.status.peers:
+            self.request_sync(peer)
+
+    def _handle_status_change(self, previous: ReplicaStatus) -> None:
+        status = self._worker.status
+        has_new_map = status.shard_map.version != previous.shard_map.version
+        # The pass after catch-up copies the writes on which this replica abstained.
+        has_caught_up = previous.catching_up_shards > 0 and status.catching_up_shards == 0
+        if has_new_map or has_caught_up or status.incarnation != previous.incarnation:
+            self._request_all_syncs()
+        if has_caught_up:
+            logger.info("turn log caught up", extra={"map_version": status.shard_map.version})
+
+    async def _wait_for_mutual_sync(self, peer: str, sync: _PendingSync) -> None:
+        await sync.attempt_ended.wait()
+        environment = self._environment
+        with suppress(UnavailableError):
+            while environment.name in (await environment.call(peer, GetProgress())).missing_sources:
+                await asyncio.sleep(START_POLL_INTERVAL_S)
+
+    async def _run_passes(self, peer: str) -> None:
+        sync, delay_s = self._pending[peer], FIRST_RETRY_DELAY_S
+        try:
+            while sync.is_requested and peer in self._worker.status.peers:
+                sync.is_requested = False
+                sync.retry_now.clear()
+                error = await self._try_pass(peer)
+                sync.attempt_ended.set()
+                if error is None:
+                    continue
+                if delay_s < MAX_RETRY_DELAY_S <= 2 * delay_s:
+                    logger.warning("turn log sync fails", extra={"peer": peer, "reason": error})
+                sync.is_requested = True
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(delay_s):
+                        await sync.retry_now.wait()
+                delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+        finally:
+            del self._pending[peer]
+
+    async def _try_pass(self, peer: str) -> str | None:
+        """Return the error message of a failed pass."""
+        try:
+            await sync_from_peer(self._environment, peer)
+        except UnavailableError as error:
+            return error.message
+        return None
+
+    async def _fetch_shard_map(self) -> None:
+        """A node without shards has no peers, so it follows the map of random nodes."""
+        nodes = self._list_other_nodes()
+        seeds = random.sample(nodes, min(len(nodes), SEED_NODE_COUNT))
+        await asyncio.gather(*map(self._try_pass, seeds))
+
+    async def _repair_periodically(self) -> None:
+        """Compare digests with one peer per interval, whatever the size of the cluster."""
+        for round_index in itertools.count():
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            if peers := self._worker.status.peers:
+                self.request_sync(peers[round_index % len(peers)])
+            else:
+                await self._fetch_shard_map()
+            with suppress(UnavailableError):
+                await self._worker.scrub_entries()
+                await self._worker.delete_quarantined_file()
+                while await self._worker.run_job(Replica.erase_moved_shards):
+                    pass

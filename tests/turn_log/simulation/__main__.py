@@ -1,0 +1,36 @@
+"""Runs many schedules: `python -m tests.turn_log.simulation --schedules 100000`."""
+
+import argparse
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+from tests.turn_log.simulation.mutations import MUTATIONS
+from tests.turn_log.simulation.search import find_violation
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--schedules", type=int, default=1000)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--mutation", nargs="+", choices=[*MUTATIONS, "all"], default=[None])
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.schedules)
+    has_unexpected_result = False
+    with ProcessPoolExecutor(options.processes) as pool:
+        for mutation in MUTATIONS if "all" in options.mutation else options.mutation:
+            totals, violations = Counter(), []
+            results = pool.map(partial(find_violation, mutation=mutation), seeds, chunksize=20)
+            for seed, (violation, counts) in zip(seeds, results, strict=True):
+                totals += counts
+                violations += [(seed, violation)] * (violation is not None)
+            label = mutation or f"{dict(totals)}\nunmodified"
+            print(f"{label}: {len(violations)} of {len(seeds)} fail {violations[:3]}", flush=True)
+            has_unexpected_result |= bool(violations) != bool(mutation)
+    return has_unexpected_result
+
+
+if __name__ == "__main__":
+    sys.exit(main())

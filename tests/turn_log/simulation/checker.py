@@ -1,0 +1,90 @@
+"""The safety properties of one key, checked against clients' results and replicas' disks."""
+
+from itertools import combinations
+
+from stickymoe.turn_log.core.shard_map import get_shard
+
+
+def get_payloads(entries):
+    return [entry.payload for entry in entries]
+
+
+class KeyChecker:
+    """Runs a proposer's operations, and raises AssertionError on a violation."""
+
+    def __init__(self, key, network):
+        self.key = key
+        self.decided = []
+        self.is_deleted = False
+        self._processes = network.processes
+        self._histories = {}
+        self._homes = {None}
+        self._is_delete_requested = False
+
+    async def run_read(self, proposer):
+        await self._run_linearizable(proposer, proposer.read)
+
+    async def run_take_over(self, proposer, node):
+        self._homes.add(node)
+        await self._run_linearizable(proposer, proposer.take_over)
+
+    async def run_append(self, proposer):
+        history = get_payloads(proposer.entries)
+        payload = b"value-%d" % len(self._histories)
+        self._histories[payload] = history
+        is_saved = await proposer.append(len(history), payload)
+        self._record_view(proposer)
+        if not proposer.is_deleted:
+            assert is_saved == (self.decided[len(history)] == payload), "wrong append result"
+
+    async def run_delete(self, proposer):
+        self._is_delete_requested = True
+        await proposer.delete()
+        assert proposer.is_deleted, "delete had no effect"
+        self._record_view(proposer)
+
+    async def _run_linearizable(self, proposer, operation):
+        decided_count, was_deleted = len(self.decided), self.is_deleted
+        await operation()
+        if not proposer.is_deleted:
+            assert not was_deleted, "deletion undone"
+            assert len(proposer.entries) >= decided_count, "stale read"
+        self._record_view(proposer)
+
+    def _record_view(self, proposer):
+        payloads = get_payloads(proposer.entries)
+        assert payloads[: len(self.decided)] == self.decided[: len(payloads)], "saved turn changed"
+        assert proposer.home in self._homes, "home hint moved without a takeover"
+        assert self._is_delete_requested or not proposer.is_deleted, "deleted without a request"
+        if payloads:
+            assert self._histories[payloads[-1]] == payloads[:-1], "turn saved on another history"
+            assert len(set(proposer.saved_on)) == 2, "saved on fewer than two sites"
+        self.decided = max(self.decided, payloads, key=len)
+        self.is_deleted |= proposer.is_deleted
+        self.check_voters()
+
+    def check_voters(self):
+        """Any two replicas that can vote together must recover everything that was decided."""
+        images = [
+            process.store.durable_image
+            for name, process in self._processes.items()
+            if name in process.shard_map.get_members(self.key)
+            and get_shard(self.key) not in process.replica.catching_up
+        ]
+        for first, second in combinations(images, 2):
+            logs = [first.get_log(self.key), second.get_log(self.key)]
+            is_purged = any(head.is_purged for head, _ in logs)
+            if first.shard_map.version == second.shard_map.version and not is_purged:
+                assert not self.is_deleted, "a quorum lacks the tombstone"
+                _, entries = max(logs, key=lambda log: log[0].rank)
+                recovered = get_payloads(entries)[: len(self.decided)]
+                assert recovered == self.decided, "a quorum lacks a saved turn"
+
+    def check_convergence(self):
+        """After repair, the three members and no other nodes store the decided log."""
+        for name, process in self._processes.items():
+            head, entries = process.store.durable_image.get_log(self.key)
+            is_member = name in process.shard_map.get_members(self.key)
+            expected = self.decided if is_member and not self.is_deleted else []
+            assert get_payloads(entries) == expected, "replica not repaired"
+            assert head.is_purged == (is_member and self.is_deleted), "tombstone not repaired"

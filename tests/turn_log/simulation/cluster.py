@@ -1,0 +1,94 @@
+"""Simulated nodes with their disks and background repair."""
+
+import random
+from functools import cache
+
+from msgspec.structs import replace
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.catch_up import sync_from_peer
+from stickymoe.turn_log.core.reconfiguration import SHARD_MAP_KEY
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, Location, get_shard
+from stickymoe.turn_log.core.shard_planner import create_shard_map
+from tests.turn_log.simulation.checker import KeyChecker
+from tests.turn_log.simulation.memory_store import DiskImage
+from tests.turn_log.simulation.process import Network, Process
+from tests.turn_log.simulation.scheduler import Scheduler
+
+LIVENESS_TIMEOUT_MS = 10_000
+
+
+def create_locations(nodes):
+    return {node: Location(f"site-{node}", "zone") for node in nodes}
+
+
+@cache
+def create_sparse_map(founders, keys):
+    """Return the real first map, reduced to the shards in use."""
+    shard_map = create_shard_map(create_locations(founders))
+    shards = sorted(map(get_shard, (*keys, SHARD_MAP_KEY)))
+    return replace(shard_map, shards={shard: shard_map.shards[shard] for shard in shards})
+
+
+class SimulatedCluster:
+    def __init__(self, seed, keys, founders=("a", "b", "c"), later_nodes=()):
+        self.rng = random.Random(seed)
+        self.scheduler = Scheduler()
+        self.network = Network(self.scheduler, self.rng)
+        self.processes = self.network.processes
+        self.nodes = [*founders, *later_nodes]
+        self.checkers = [KeyChecker(key, self.network) for key in keys]
+        self.repair_interval_ms = 1000
+        first_map = create_sparse_map(founders, keys)
+        # Per node: the empty disk first, and the image for the next start last.
+        self.disk_images = {
+            node: [DiskImage(first_map if node in founders else UNKNOWN_SHARD_MAP, {})]
+            for node in self.nodes
+        }
+
+    def run_scenario(self, coroutine):
+        try:
+            self.scheduler.run_until_complete(coroutine)
+        finally:
+            for node in self.nodes:
+                self.crash_node(node)
+
+    def start_node(self, node):
+        process = self.processes[node] = Process(node, self.network, self.disk_images[node][-1])
+        for peer in self.nodes:
+            if peer != node:
+                process.spawn_task(self._sync_repeatedly(process, peer))
+        return process
+
+    def crash_node(self, node):
+        if node in self.processes:
+            self.disk_images[node].append(self.processes.pop(node).crash())
+
+    def is_caught_up(self, node):
+        process = self.processes.get(node)
+        if process is None or process.replica.catching_up:
+            return False
+        stores = [*self.processes.values(), *(images[-1] for images in self.disk_images.values())]
+        return all(store.shard_map.version <= process.shard_map.version for store in stores)
+
+    async def wait_until_caught_up(self):
+        deadline_ms = self.scheduler.now_ms + LIVENESS_TIMEOUT_MS
+        while not all(map(self.is_caught_up, self.processes)):
+            assert self.scheduler.now_ms < deadline_ms, "catch-up never finished"
+            await self.scheduler.sleep(5)
+
+    async def _sync_repeatedly(self, process, peer):
+        while True:
+            map_version = process.shard_map.version
+            try:
+                await sync_from_peer(process, peer)
+            except UnavailableError:
+                await self.scheduler.sleep(self.rng.random() * 50)
+                continue
+            for checker in self.checkers:
+                checker.check_voters()
+            await process.run_on_replica(Replica.erase_moved_shards)
+            due_ms = self.scheduler.now_ms + self.rng.random() * self.repair_interval_ms
+            while self.scheduler.now_ms < due_ms and process.shard_map.version == map_version:
+                await self.scheduler.sleep(self.rng.random() * 100)

@@ -1,0 +1,56 @@
+"""An in-memory store, whose snapshots serve as disk images."""
+
+from typing import NamedTuple
+
+from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
+from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
+from stickymoe.turn_log.core.store import RangeDigests
+
+
+class DiskImage(NamedTuple):
+    shard_map: ShardMap
+    logs: dict
+
+    def get_log(self, key):
+        """Return (head, entries)."""
+        return self.logs.get(key, (EMPTY_HEAD, []))
+
+
+class MemoryStore:
+    def __init__(self, image):
+        self.durable_image = image
+        self.shard_map = image.shard_map
+        self.digests = RangeDigests()
+        self._logs = {}
+        for key, (head, entries) in image.logs.items():
+            self.put_head(key, head, entries)
+
+    def get_head(self, key):
+        return self._logs[key][0] if key in self._logs else EMPTY_HEAD
+
+    def get_entries(self, key, start_index):
+        return self._logs[key][1][start_index:] if key in self._logs else []
+
+    def list_heads(self, bucket, after_key, limit):
+        keys = sorted(key for key in self._logs if get_bucket(key) == bucket and key > after_key)
+        return [(key, self.get_head(key)) for key in keys[:limit]]
+
+    def put_head(self, key, head, last_entries=()):
+        entries = [*self.get_entries(key, 0)[: head.length - len(last_entries)], *last_entries]
+        assert len(entries) == head.length, f"the log of key={key} has a gap"
+        if key in self._logs:
+            old_head, _ = self._logs.pop(key)
+            self.digests.toggle_checksum(get_bucket(key), compute_head_checksum(key, old_head))
+        if head != EMPTY_HEAD:
+            self._logs[key] = head, entries
+            self.digests.toggle_checksum(get_bucket(key), compute_head_checksum(key, head))
+
+    def commit_shard_map(self, shard_map):
+        self.shard_map = shard_map
+        self.commit()
+
+    def commit(self):
+        self.durable_image = DiskImage(self.shard_map, dict(self._logs))
+
+    def has_uncommitted_writes(self):
+        return self._logs != self.durable_image.logs

@@ -1,0 +1,129 @@
+"""A simulated network, and node processes that implement the core's Environment on it."""
+
+from collections import Counter
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.records import BallotFactory
+from stickymoe.turn_log.core.replica import Replica
+from tests.turn_log.simulation.memory_store import MemoryStore
+from tests.turn_log.simulation.scheduler import Future
+
+CALL_TIMEOUT_MS = 100
+
+
+class Network:
+    """Loses, duplicates and delays messages. A delayed request can reach a later process."""
+
+    def __init__(self, scheduler, rng):
+        self.scheduler = scheduler
+        self.rng = rng
+        self.processes = {}
+        self.request_counts = Counter()
+        self.on_response = lambda node, request: None
+        self.heal_links()
+
+    def heal_links(self):
+        self.loss_rate = self.duplication_rate = self.long_delay_rate = 0
+        self.blocked_links = set()
+
+    def send_message(self, source, destination, deliver, *arguments):
+        rng = self.rng
+        if source == destination:
+            self.scheduler.call_later(0, deliver, *arguments)
+        elif (source, destination) not in self.blocked_links and rng.random() >= self.loss_rate:
+            max_delay_ms = CALL_TIMEOUT_MS if rng.random() < self.long_delay_rate else 1
+            self.scheduler.call_later(rng.random() * max_delay_ms, deliver, *arguments)
+            if rng.random() < self.duplication_rate:
+                self.scheduler.call_later(rng.random() * 2 * CALL_TIMEOUT_MS, deliver, *arguments)
+
+    def send_request(self, caller, node, request):
+        future = Future()
+        self.request_counts[type(request).__name__] += 1
+        self.send_message(caller, node, self._serve_request, caller, node, request, future)
+        self.scheduler.call_later(CALL_TIMEOUT_MS, future.resolve, UnavailableError("timeout"))
+        return future
+
+    def _serve_request(self, caller, node, request, future):
+        def send_response(response):
+            self.send_message(node, caller, future.resolve, response)
+            self.on_response(node, request)
+
+        if node in self.processes:
+            self.processes[node].submit_job(send_response, Replica.handle_request, request)
+        else:
+            self.send_message(node, caller, future.resolve, UnavailableError("connection refused"))
+
+
+class Process:
+    """One incarnation of a node. Its ballots use no clock, so rounds repeat after a restart."""
+
+    def __init__(self, name, network, image):
+        self.name = name
+        self.store = MemoryStore(image)
+        self.replica = Replica(name, network.rng.getrandbits(63), self.store)
+        self.ballots = BallotFactory(self.replica.incarnation)
+        self._network = network
+        self._tasks = []
+        self._unreleased_outcomes = []
+
+    @property
+    def shard_map(self):
+        return self.store.shard_map
+
+    def spawn_task(self, coroutine):
+        self._tasks.append(self._network.scheduler.spawn_task(coroutine))
+        return self._tasks[-1]
+
+    def crash(self):
+        """Return the disk image. An fsync in progress may or may not have finished."""
+        self._unreleased_outcomes = []
+        for task in self._tasks:
+            task.cancel()
+        if self._network.rng.random() < 0.5:
+            self.store.commit()
+        return self.store.durable_image
+
+    def submit_job(self, on_outcome, function, *arguments):
+        try:
+            outcome = function(self.replica, *arguments)
+        except UnavailableError as error:
+            outcome = error
+        if self._unreleased_outcomes:
+            self._unreleased_outcomes.append((on_outcome, outcome))
+        elif self.store.has_uncommitted_writes():
+            self._unreleased_outcomes.append((on_outcome, outcome))
+            self._network.scheduler.call_later(self._network.rng.random() * 2, self._finish_fsync)
+        else:
+            on_outcome(outcome)
+
+    def _finish_fsync(self):
+        self.store.commit()
+        outcomes, self._unreleased_outcomes = self._unreleased_outcomes, []
+        for on_outcome, outcome in outcomes:
+            on_outcome(outcome)
+
+    def create_ballot(self, minimum_round):
+        return self.ballots.create_ballot(minimum_round)
+
+    async def back_off(self, attempt):
+        await self._network.scheduler.sleep(self._network.rng.random() * 2**attempt)
+
+    async def run_on_replica(self, function, *arguments):
+        future = Future()
+        self.submit_job(future.resolve, function, *arguments)
+        return await future
+
+    async def call(self, node, request):
+        return await self._network.send_request(self.name, node, request)
+
+    async def broadcast(self, requests, is_sufficient):
+        calls = [self._network.send_request(self.name, *item) for item in requests.items()]
+        while True:
+            outcomes = [call.outcome for call in calls if call.is_done]
+            responses = [outcome for outcome in outcomes if not isinstance(outcome, Exception)]
+            if len(outcomes) == len(calls) or is_sufficient(responses):
+                return responses
+            any_call_ended = Future()
+            for call in calls:
+                call.on_done = any_call_ended.resolve
+            await any_call_ended

@@ -1,0 +1,194 @@
+"""One seeded schedule: clients, faults and operators, and then checks of liveness and repair.
+
+Each seed enables its own subset of the faults, at its own rates. At most one node at a time has
+lost writes, which is the protocol's only assumption.
+"""
+
+import itertools
+import random
+from collections import Counter
+from contextlib import suppress
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.messages import Accept, Prepare
+from stickymoe.turn_log.core.proposer import Proposer
+from stickymoe.turn_log.core.reconfiguration import advance_shard_map
+from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
+from tests.turn_log.simulation.process import CALL_TIMEOUT_MS
+
+FAULT_PHASE_MS = 1500
+MAX_REBALANCE_STEPS = 200
+
+
+def run_schedule(seed):
+    """Return counts of what happened. Raises AssertionError on a violation."""
+    schedule = Schedule(seed)
+    schedule.cluster.run_scenario(schedule.run_phases())
+    return schedule.counts + schedule.cluster.network.request_counts
+
+
+class Schedule:
+    def __init__(self, seed):
+        rng = self.rng = random.Random(f"schedule-{seed}")
+        self.has_operators = rng.random() < 0.3
+        keys = tuple(f"key-{index}" for index in range(rng.choice([1, 1, 2])))
+        founders = tuple("abcd"[: rng.choice([3, 3, 4])])
+        self.cluster = SimulatedCluster(seed, keys, founders, ("e",) * self.has_operators)
+        self.scheduler = self.cluster.scheduler
+        self.counts = Counter()
+        self.homes = rng.sample(self.cluster.nodes, rng.randint(1, 3))
+        self.think_time_ms = rng.choice([20, 60, 200])
+        self.delete_rate = rng.choice([0, 0, 0.03])
+        self.cancellation_rate = rng.choice([0, 0.3])
+        self.crash_after_vote_rate = rng.choice([0, 0.03, 0.2])
+        self.is_fault_phase = True
+        self.node_with_lost_writes = None
+        self.lost_nodes = []
+        self.targets = self.cluster.nodes
+
+    async def run_phases(self):
+        await self._run_fault_phase()
+        await self._recover_cluster()
+        await self._check_availability()
+        await self.cluster.wait_until_caught_up()
+        await self.scheduler.sleep(2 * self.cluster.repair_interval_ms + 4 * CALL_TIMEOUT_MS)
+        for checker in self.cluster.checkers:
+            checker.check_convergence()
+            self.counts["saved turns"] += len(checker.decided)
+        self.counts["map versions"] += self.cluster.processes["a"].shard_map.version
+
+    async def _run_fault_phase(self):
+        rng, network = self.rng, self.cluster.network
+        network.loss_rate = rng.choice([0, 0.03, 0.15])
+        network.duplication_rate = rng.choice([0, 0.2])
+        network.long_delay_rate = rng.choice([0, 0.1, 0.3])
+        network.on_response = self._crash_after_vote
+        self.cluster.repair_interval_ms = rng.choice([200, 1000])
+        for node in self.cluster.nodes:
+            self._start_node(node)
+        faults = [self._restart_node, self._replace_disk, self._block_links, self._restart_cluster]
+        faults = rng.sample(faults, rng.randint(1, 3)) + [self._change_targets] * self.has_operators
+        interval_ms = rng.choice([100, 400])
+        while self.scheduler.now_ms < FAULT_PHASE_MS:
+            await self.scheduler.sleep(rng.random() * interval_ms)
+            rng.choice(faults)(rng.choice(self.cluster.nodes))
+        self.is_fault_phase = False
+
+    async def _recover_cluster(self):
+        self.cluster.network.heal_links()
+        self._restart_cluster(None)
+        await self.scheduler.sleep(3 * CALL_TIMEOUT_MS)
+        if self.has_operators:
+            process = self.cluster.processes[self.targets[0]]
+            for step in itertools.count():
+                assert step < MAX_REBALANCE_STEPS, "rebalancing never finished"
+                if await self._try_rebalance(process):
+                    break
+                await self.scheduler.sleep(50)
+            holders = {
+                node for shard in process.shard_map.shards.values() for node in shard.holders
+            }
+            assert holders <= set(self.targets), "a retired node still has shards"
+        await self.cluster.wait_until_caught_up()
+
+    async def _check_availability(self):
+        """Crash one node during its catch-up. The others must keep serving."""
+        node, client = self.rng.sample(self.cluster.nodes, 2)
+        self.cluster.crash_node(node)
+        self._start_node(node)
+        await self.scheduler.sleep(self.rng.random() * 3)
+        self.cluster.crash_node(node)
+        for checker in self.cluster.checkers:
+            proposer = Proposer(self.cluster.processes[client], checker.key)
+            try:
+                await checker.run_take_over(proposer, client)
+                await checker.run_append(proposer)
+            except UnavailableError:
+                raise AssertionError("unavailable with one node down") from None
+        self._start_node(node)
+
+    def _start_node(self, node):
+        if node in self.cluster.processes:
+            return
+        process = self.cluster.start_node(node)
+        if self.is_fault_phase:
+            for checker in self.cluster.checkers:
+                process.spawn_task(self._run_client(process, checker))
+            if self.has_operators and node in self.homes:
+                process.spawn_task(self._run_operator(process))
+
+    async def _run_client(self, process, checker):
+        rng, proposer = self.rng, Proposer(process, checker.key)
+        while True:
+            await self.scheduler.sleep(rng.random() ** 2 * self.think_time_ms)
+            if rng.random() < 0.1:
+                proposer = Proposer(process, checker.key)
+            operation = process.spawn_task(self._run_operation(process.name, proposer, checker))
+            if rng.random() < self.cancellation_rate:
+                self.scheduler.call_later(rng.random() * 4, operation.cancel)
+            await operation.ended
+
+    async def _run_operation(self, node, proposer, checker):
+        with suppress(UnavailableError):
+            if self.rng.random() < self.delete_rate:
+                await checker.run_delete(proposer)
+            elif node not in self.homes or self.rng.random() < 0.2:
+                await checker.run_read(proposer)
+            elif self.rng.random() < 0.3:
+                await checker.run_take_over(proposer, node)
+            else:
+                await checker.run_append(proposer)
+            self.counts["completed operations"] += 1
+
+    async def _run_operator(self, process):
+        while True:
+            await self.scheduler.sleep(self.rng.random() * 80)
+            await self._try_rebalance(process)
+
+    async def _try_rebalance(self, process):
+        targets = create_locations(self.targets)
+        try:
+            return (await advance_shard_map(process, targets, self.lost_nodes)).is_complete
+        except UnavailableError:
+            return False
+
+    def _change_targets(self, node):
+        """Retire `node` and add all the others, or declare it lost although it keeps running."""
+        if not self.lost_nodes:
+            self.targets = [other for other in self.cluster.nodes if other != node]
+            is_stable = all(map(self.cluster.is_caught_up, self.cluster.nodes))
+            if is_stable and self.rng.random() < 0.3:
+                self.lost_nodes = [node]
+                self.counts["lost nodes"] += 1
+
+    def _restart_node(self, node):
+        self.cluster.crash_node(node)
+        downtime_ms = self.rng.random() * self.rng.choice([1, 1, CALL_TIMEOUT_MS])
+        self.scheduler.call_later(downtime_ms, self._start_node, node)
+        self.counts["crashes"] += 1
+
+    def _restart_cluster(self, _):
+        for node in self.cluster.nodes:
+            self._restart_node(node)
+
+    def _replace_disk(self, node):
+        """Restart `node` with an empty or an older disk."""
+        previous = self.node_with_lost_writes
+        if self.lost_nodes or not (previous in (None, node) or self.cluster.is_caught_up(previous)):
+            return
+        self._restart_node(node)
+        self.node_with_lost_writes = node
+        images = self.cluster.disk_images[node]
+        images.append(self.rng.choice([images[0], self.rng.choice(images)]))
+        self.counts["replaced disks"] += 1
+
+    def _crash_after_vote(self, node, request):
+        is_write = isinstance(request, Prepare | Accept)
+        if self.is_fault_phase and is_write and self.rng.random() < self.crash_after_vote_rate:
+            self.scheduler.call_later(0, self._replace_disk, node)
+
+    def _block_links(self, node):
+        """Isolate `node`, block random one-way links, or heal."""
+        links = list(itertools.permutations(self.cluster.nodes, 2))
+        choices = [[link for link in links if node in link], self.rng.sample(links, 2), []]
+        self.cluster.network.blocked_links = set(self.rng.choice(choices))

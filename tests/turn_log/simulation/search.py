@@ -1,0 +1,16 @@
+"""Runs one schedule on the real or a mutated protocol."""
+
+from collections import Counter
+from contextlib import nullcontext
+
+from tests.turn_log.simulation.mutations import MUTATIONS
+from tests.turn_log.simulation.schedule import run_schedule
+
+
+def find_violation(seed, mutation=None):
+    """Return (the violated property or None, event counts)."""
+    with MUTATIONS[mutation] if mutation else nullcontext():
+        try:
+            return None, run_schedule(seed)
+        except AssertionError as error:
+            return str(error), Counter()

@@ -1,0 +1,115 @@
+"""The SQLite store against an in-memory model, under deletion and under corruption."""
+
+import random
+import re
+from contextlib import closing, suppress
+
+import pytest
+
+from stickymoe.errors import UsageError
+from stickymoe.turn_log import sqlite_store
+from stickymoe.turn_log.core.records import (
+    EMPTY_HEAD,
+    PURGED_HEAD,
+    Head,
+    create_entry,
+    get_last_digest,
+)
+from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
+from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME, LogFile
+from stickymoe.turn_log.sqlite_store import CorruptLogError, translate_errors
+from tests.turn_log.simulation.memory_store import DiskImage, MemoryStore
+
+SHARD_MAP = ShardMap(cluster_id=1, version=0, locations={}, shards={})
+
+
+@pytest.fixture
+def log_file(tmp_path):
+    return LogFile(tmp_path, "fingerprint", lambda: SHARD_MAP)
+
+
+def write_payload(store, key, payload, replace_last=False):
+    entries = store.get_entries(key, 0)[: -1 if replace_last else None]
+    entry = create_entry(get_last_digest(entries), payload)
+    store.put_head(key, Head(length=len(entries) + 1, digest=entry.digest), [entry])
+
+
+def dump_logs(store, keys):
+    return {key: (store.get_head(key), store.get_entries(key, 0)) for key in keys}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_store_matches_model_across_rollbacks_and_reopening(log_file, seed):
+    rng, keys = random.Random(seed), [f"tenant/é-{index}" for index in range(8)]
+    store, model = log_file.open_store(), MemoryStore(DiskImage(SHARD_MAP, {}))
+    for _ in range(150):
+        key, payload, choice = rng.choice(keys), rng.randbytes(rng.randrange(3000)), rng.random()
+        for target in (store, model):
+            write_payload(target, key, payload, replace_last=choice < 0.2)
+            if choice > 0.9:
+                target.put_head(key, PURGED_HEAD if choice > 0.95 else EMPTY_HEAD)
+        match rng.choice(["commit", "continue", "continue", "roll back", "reopen"]):
+            case "commit":
+                store.commit()
+                model.commit()
+            case "roll back":
+                store.roll_back()
+                model = MemoryStore(model.durable_image)
+            case "reopen":
+                store.close()
+                store, model = log_file.open_store(), MemoryStore(model.durable_image)
+        assert dump_logs(store, keys) == dump_logs(model, keys)
+        assert store.digests.shards == model.digests.shards
+        assert store.list_heads(get_bucket(key), "", 9) == model.list_heads(get_bucket(key), "", 9)
+    store.close()
+
+
+def test_commits_use_fsync(log_file):
+    with closing(log_file.open_store()) as store:
+        assert store.connection.execute("PRAGMA synchronous").fetchone() == (2,)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_purged_payloads_leave_no_bytes_in_any_file(log_file, seed):
+    rng, keys = random.Random(seed), [f"key-{index}" for index in range(300)]
+    with closing(log_file.open_store()) as store:
+        for key in rng.choices(keys, k=3000):
+            write_payload(store, key, f"<{key}>".encode() * int(2 ** rng.uniform(0, 9)))
+        store.commit()
+        for key in keys[::2]:
+            store.put_head(key, PURGED_HEAD)
+        store.commit()
+
+        contents = b"".join(path.read_bytes() for path in log_file.path.parent.iterdir())
+    assert {key.decode() for key in re.findall(rb"<(key-\d+)>", contents)} == set(keys[1::2])
+
+
+def test_other_format_version_is_refused(log_file, monkeypatch):
+    log_file.open_store().close()
+    monkeypatch.setattr(sqlite_store, "FORMAT_VERSION", 99)
+
+    with pytest.raises(UsageError, match=r"format_version=1 .*format_version=99"):
+        log_file.open_store()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_bit_flip_is_harmless_or_detected(log_file, seed):
+    rng, keys = random.Random(seed), [f"key-{index}" for index in range(80)]
+    with closing(log_file.open_store()) as store:
+        for key in keys + rng.sample(keys, 20):
+            write_payload(store, key, rng.randbytes(8))
+        store.commit()
+        expected = dump_logs(store, keys)
+    original = log_file.path.read_bytes()
+
+    for offset in rng.sample([offset for offset, value in enumerate(original) if value], 60):
+        contents = bytearray(original)
+        contents[offset] ^= 1 << rng.randrange(8)
+        log_file.delete_quarantined_file()
+        log_file.path.write_bytes(contents)
+        with closing(log_file.open_store()) as store, suppress(CorruptLogError), translate_errors():
+            is_quarantined = log_file.path.with_name(QUARANTINE_FILE_NAME).exists()
+            for key, log in dump_logs(store, keys).items():
+                assert log == expected[key] or (is_quarantined and log == (EMPTY_HEAD, [])), offset
+            write_payload(store, "new key", b"payload")
+            store.commit()
