@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+PlacementPolicy = Literal["latency", "striped", "eplb"]
+
 
 class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Selectable policies. No policy changes a reply; each default is the best one measured."""
@@ -15,3 +17,9 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     dispatch: Literal["parallel", "serial"] = "parallel"
     batching: Literal["cohorts", "immediate"] = "cohorts"
     hedging: bool = True
+    # "striped" (static, no repair) and "eplb" (striped with hot replicas) skip the search but wait
+    # longer per token. Select them as baselines only: journal/expert-placement.md.
+    placement: PlacementPolicy = "latency"
+    # "home" never relays, which saves a hub's CPU but is slower where a direct link is slow or
+    # thin. Select it if a hub is overloaded: journal/gather-site.md.
+    gather: Literal["auto", "home"] = "auto"

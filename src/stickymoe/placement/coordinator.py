@@ -1,0 +1,183 @@
+"""Replans one placement group from its nodes' reports, and steps them to the new placement.
+
+The role belongs to the group's first live node and has no durable state. Serving does not depend
+on it, and two coordinators at once are harmless, because each node checks its own changes.
+"""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Mapping
+
+import numpy as np
+
+from stickymoe.placement.groups import Group, count_model_copies
+from stickymoe.placement.loader import compute_load_time_s
+from stickymoe.placement.messages import (
+    ASSIGN_EXPERTS,
+    GET_REPORT,
+    NodeReport,
+    call_nodes,
+    decode_counts,
+    decode_mask,
+    encode_counts,
+    encode_mask,
+)
+from stickymoe.placement.neighborhood import Neighborhood
+from stickymoe.placement.network import Network
+from stickymoe.placement.planner import (
+    QUICK_MOVE_COUNT,
+    THOROUGH_MOVE_COUNT,
+    create_prior_popularity,
+    replan_placement,
+)
+from stickymoe.placement.problem import Placement, PlacementProblem
+from stickymoe.placement.transition import plan_step
+from stickymoe.transport.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+# Below this mean count per expert, sampling noise would drive the placement.
+_MIN_MEAN_COUNT = 16
+# The weight of a uniform prior, which keeps experts that the next topic may need nearby.
+_UNIFORM_WEIGHT = 0.05
+_MAX_STEP_COUNT = 200
+_ASSIGNMENT_TIMEOUT_S = 8.0
+
+
+class Coordinator:
+    """`settling_time_s` is how long a site must be up before experts are moved to it for speed."""
+
+    def __init__(
+        self, neighborhood: Neighborhood, transport: Transport, settling_time_s: float
+    ) -> None:
+        self._neighborhood, self._transport = neighborhood, transport
+        self._model_config, self._settling_time_s = neighborhood.model_config, settling_time_s
+        self._popularity = create_prior_popularity(self._model_config)
+        self._planned_sites: Group = ()
+        self._live_since: dict[str, float] = {}
+        self._unresponsive_nodes: set[str] = set()
+        self._is_converged = False
+
+    async def run_round(self) -> bool:
+        """Repair or improve the placement. Return False if the round should be retried soon."""
+        if not self._neighborhood.is_coordinator():
+            self._live_since.clear()
+            return True
+        reports = await self._collect_reports()
+        if not reports:
+            return False
+        sites = tuple(map(self._neighborhood.topology.get_site, reports))
+        node_reports = [report for nodes in reports.values() for report in nodes.values()]
+        is_starting = max(report.uptime_s for report in node_reports) < self._settling_time_s
+        if is_starting and sites != self._neighborhood.group:
+            return False
+        if not count_model_copies(sites, self._model_config):
+            return True
+        has_traffic = self._update_popularity(node_reports)
+        has_slow_links = any(report.rtts_s or report.queue_delays_s for report in node_reports)
+        move_count = self._choose_move_count(sites, has_traffic or has_slow_links)
+        has_backup = bool(self._neighborhood.find_backup_sites())
+        problem, current, target = await asyncio.to_thread(
+            self._plan_target, sites, reports, has_backup, move_count
+        )
+        if move_count:
+            self._is_converged = target is current
+        masks = {node: r.served for nodes in reports.values() for node, r in nodes.items()}
+        return await self._move_experts(sites, problem, current, target, masks)
+
+    async def _collect_reports(self) -> dict[str, dict[str, NodeReport]]:
+        """Return reports by site and node, or nothing the first time that a live node is silent."""
+        neighborhood = self._neighborhood
+        site_nodes = {site.name: neighborhood.get_live_nodes(site) for site in neighborhood.group}
+        request = encode_counts(self._popularity)
+        requests = {node: request for nodes in site_nodes.values() for node in nodes}
+        reports = await call_nodes(self._transport, GET_REPORT, requests)
+        unresponsive_nodes = set(filter(neighborhood.is_alive, requests.keys() - reports.keys()))
+        is_confirmed = unresponsive_nodes <= self._unresponsive_nodes
+        self._unresponsive_nodes = unresponsive_nodes
+        return {
+            site: {node: reports[node] for node in nodes if node in reports}
+            for site, nodes in site_nodes.items()
+            if is_confirmed and not reports.keys().isdisjoint(nodes)
+        }
+
+    def _update_popularity(self, reports: list[NodeReport]) -> bool:
+        """Return whether the group had enough recent traffic to update the popularity."""
+        counts = np.sum([decode_counts(r.routing_counts, self._model_config) for r in reports], 0)
+        if counts.mean(1).min() < _MIN_MEAN_COUNT:
+            return False
+        shares = counts / counts.sum(1, keepdims=True)
+        self._popularity = shares + _UNIFORM_WEIGHT * (1 / self._model_config.num_experts - shares)
+        return True
+
+    def _choose_move_count(self, sites: Group, has_new_measurements: bool) -> int:
+        """Return the search budget. Zero permits only a repair of coverage."""
+        now = time.monotonic()
+        self._live_since = {site.name: self._live_since.get(site.name, now) for site in sites}
+        if sites != self._planned_sites:
+            self._planned_sites, self._is_converged = sites, False
+        if now - max(self._live_since.values()) < self._settling_time_s:
+            return 0
+        if not self._is_converged:
+            return THOROUGH_MOVE_COUNT
+        return QUICK_MOVE_COUNT if has_new_measurements else 0
+
+    def _plan_target(
+        self,
+        sites: Group,
+        reports: Mapping[str, Mapping[str, NodeReport]],
+        has_backup: bool,
+        move_count: int,
+    ) -> tuple[PlacementProblem, Placement, Placement]:
+        """Return the problem and the current and target placements. Runs in a thread."""
+        topology = self._neighborhood.topology
+        network = Network.from_topology(topology, self._model_config, sites)
+        masks, queue_delays_s = [], []
+        for index, site in enumerate(sites):
+            # A node that restarted or missed a step is brought in line with its fullest sibling.
+            candidates = reports[site.name].values()
+            report = max(candidates, key=lambda report: int.from_bytes(report.served).bit_count())
+            masks.append(decode_mask(report.served, self._model_config))
+            network.set_measured_rtts(index, report.rtts_s)
+            queue_delays_s.append([report.queue_delays_s.get(peer.name, 0.0) for peer in sites])
+        problem = network.create_problem(self._popularity, has_backup, np.array(queue_delays_s))
+        current, seed = np.array(masks), random.getrandbits(30)
+        target = replan_placement(problem, topology.policies.placement, current, move_count, seed)
+        if target is not current:
+            uncovered_count = int((~current.any(0)).sum())
+            fields = {"load_count": int((target & ~current).sum()), "site_count": len(sites)}
+            logger.info("changing placement", extra=fields | {"uncovered_count": uncovered_count})
+        return problem, current, target
+
+    async def _move_experts(
+        self,
+        sites: Group,
+        problem: PlacementProblem,
+        current: Placement,
+        target: Placement,
+        encoded_masks: dict[str, bytes],
+    ) -> bool:
+        """Step the nodes in `encoded_masks` toward `target`. Return False if interrupted."""
+        site_nodes = list(map(self._neighborhood.get_live_nodes, sites))
+        load_time_s = compute_load_time_s(self._model_config, int(target.sum((1, 2)).max()))
+        for _ in range(_MAX_STEP_COUNT):
+            if (target & ~current).any():
+                current = await asyncio.to_thread(plan_step, problem, current, target)
+            if site_nodes != list(map(self._neighborhood.get_live_nodes, sites)):
+                return False
+            assignments = {
+                node: mask
+                for nodes, mask in zip(site_nodes, map(encode_mask, current), strict=True)
+                for node in nodes
+                if encoded_masks.get(node, mask) != mask
+            }
+            if not assignments or not self._neighborhood.is_coordinator():
+                break
+            timeout_s = _ASSIGNMENT_TIMEOUT_S + load_time_s
+            results = await call_nodes(self._transport, ASSIGN_EXPERTS, assignments, timeout_s)
+            if sum(results.values()) < len(assignments):
+                return False
+            encoded_masks |= assignments
+        return True

@@ -1,0 +1,107 @@
+"""Construction of valid placements: one copy of every expert, then replicas in spare slots."""
+
+from collections import deque
+
+import numpy as np
+
+from stickymoe.placement.problem import (
+    BoolArray,
+    IntArray,
+    Placement,
+    PlacementProblem,
+    release_gil,
+)
+
+
+def cover_experts(problem: PlacementProblem, current: Placement, chunk_size: int) -> Placement:
+    """Return one copy of as many experts as the limits allow, reusing copies in `current`.
+
+    Central sites are filled first. Missing experts go to the least occupied site, `chunk_size` at
+    a time: 1 stripes each layer over all sites, and a large value concentrates it on few.
+    """
+    placement = np.zeros_like(current)
+    for is_usable in (problem.is_central, np.ones_like(problem.is_central)):
+        _reuse_copies(problem, placement, current & is_usable[:, None, None])
+        quotas = _assign_quotas(problem, placement.sum(2), is_usable, chunk_size)
+        _apply_quotas(placement, quotas)
+    return placement
+
+
+def add_replicas(
+    problem: PlacementProblem, placement: Placement, preferred: Placement, is_selected: BoolArray
+) -> Placement:
+    """Fill the spare slots of the `is_selected` sites with `preferred` experts, then hot ones."""
+    placement = placement.copy()
+    for site in np.argsort(problem.home_weights @ problem.delays_s, kind="stable"):
+        if is_selected[site]:
+            is_single = problem.needs_second_copy & (placement.sum(0) < 2)
+            priorities = problem.popularity + preferred[site] + 2 * is_single + 4 * placement[site]
+            ranks = np.argsort(np.argsort(-priorities, kind="stable"))
+            is_allowed = ranks < problem.layer_limits[site]
+            order = np.argsort(-priorities * is_allowed, axis=None, kind="stable")
+            placement[site].flat[order[: min(problem.slot_limits[site], is_allowed.sum())]] = True
+            release_gil()
+    return placement
+
+
+def _reuse_copies(problem: PlacementProblem, placement: Placement, copies: Placement) -> None:
+    """Add one of `copies` for each expert missing from `placement`, largest holder first."""
+    free_slots = problem.slot_limits - placement.sum((1, 2))
+    for layer in np.flatnonzero(~placement.any(0).all(1)):
+        held = placement[:, layer]
+        for site in np.lexsort((-free_slots, -copies[:, layer].sum(1))):
+            limit = min(free_slots[site], problem.layer_limits[site] - held[site].sum())
+            experts = np.flatnonzero(copies[site, layer] & ~held.any(0))[:limit]
+            held[site, experts] = True
+            free_slots[site] -= len(experts)
+        release_gil()
+
+
+def _assign_quotas(
+    problem: PlacementProblem, quotas: IntArray, is_usable: BoolArray, chunk_size: int
+) -> IntArray:
+    """Raise `quotas`, the expert counts by [site, layer], to a maximum flow of layers to sites."""
+    _, layer_count, expert_count = problem.shape
+    slot_limits, layer_limits = problem.slot_limits * is_usable, problem.layer_limits * is_usable
+    for layer in range(layer_count):
+        while missing_count := expert_count - quotas[:, layer].sum():
+            free_slots = slot_limits - quotas.sum(1)
+            capacities = np.minimum(free_slots, layer_limits - quotas[:, layer])
+            counts = np.minimum(capacities, min(chunk_size, missing_count))
+            if counts.any():
+                site = np.argmax((counts > 0) * (counts + free_slots / (slot_limits + 1)))
+                quotas[site, layer] += counts[site]
+            elif not _augment_quotas(quotas, layer, free_slots, layer_limits):
+                break
+            release_gil()
+    return quotas
+
+
+def _augment_quotas(
+    quotas: IntArray, first_layer: int, free_slots: IntArray, layer_limits: IntArray
+) -> bool:
+    """Give `first_layer` one more slot along an augmenting path. Return False if none exists."""
+    paths: dict[int, list[tuple[int, int, int]]] = {first_layer: []}
+    pending = deque([first_layer])
+    while pending:
+        layer = pending.popleft()
+        for site in np.flatnonzero(quotas[:, layer] < layer_limits).tolist():
+            path = [*paths[layer], (site, layer, 1)]
+            if free_slots[site] > 0:
+                for path_site, path_layer, delta in path:
+                    quotas[path_site, path_layer] += delta
+                return True
+            for evicted_layer in np.flatnonzero(quotas[site]).tolist():
+                if evicted_layer not in paths:
+                    paths[evicted_layer] = [*path, (site, evicted_layer, -1)]
+                    pending.append(evicted_layer)
+    return False
+
+
+def _apply_quotas(placement: Placement, quotas: IntArray) -> None:
+    """Drop and add experts until each site has its quota of each layer."""
+    placement &= placement.cumsum(2) <= quotas[:, :, None]
+    deficits = quotas - placement.sum(2)
+    for site, layer in np.argwhere(deficits):
+        missing_experts = np.flatnonzero(~placement[:, layer].any(0))
+        placement[site, layer, missing_experts[: deficits[site, layer]]] = True

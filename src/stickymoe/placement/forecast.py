@@ -1,0 +1,108 @@
+"""The network floor of a home: the time that its rows wait for remote experts, without compute."""
+
+import msgspec
+import numpy as np
+
+from stickymoe.placement.network import RELAY_OVERHEAD_S, Network
+from stickymoe.placement.problem import (
+    COHORT_ROW_COUNT,
+    FIRST_TOKEN_SLO_S,
+    PREFILL_ROW_COUNT,
+    FloatArray,
+    IntArray,
+    Placement,
+)
+
+# The mean of the highest tenth of a normal distribution, in standard deviations.
+_SLOWEST_TENTH_DEVIATIONS = 1.755
+_TOKEN_GAP_SLO_S = 0.15
+# The fraction of each SLO that the network may use; the rest is for compute and queues.
+_NETWORK_BUDGET = 0.9
+
+
+class Forecast(msgspec.Struct, frozen=True):
+    """Expected values for one pass through every layer."""
+
+    meets_slo: bool
+    """Whether `tail_token_gap_s` and `prefill_s` leave time to compute within the SLO."""
+    token_gap_s: float
+    """For a decode row that travels alone."""
+    tail_token_gap_s: float
+    """The mean of the slowest tenth of such gaps."""
+    cohort_token_gap_s: float
+    """For `COHORT_ROW_COUNT` decode rows that wait for each other in every layer."""
+    prefill_s: float
+    """For a chunk of `PREFILL_ROW_COUNT` rows: the floor of the time to first token."""
+    remote_waits_per_token: float
+    sent_rows_per_token: float
+    """Each row sent by the home costs `Network.row_bytes`."""
+
+
+def compute_forecast(
+    network: Network, placement: Placement, popularity: FloatArray, home: int
+) -> Forecast | None:
+    """Return the forecast of `network.sites[home]`, or None if an expert has no holder.
+
+    A row's experts are treated as independent draws from `popularity`.
+    """
+    if not placement.any(0).all():
+        return None
+    first_hops, delays_s = (matrix[home] for matrix in network.choose_paths())
+    delays_s[home] = -1.0
+    shares = compute_shares(placement, popularity, delays_s)
+    (gap_s, deviation_s, sent_rows), (cohort_s, _, _), (prefill_s, _, _) = (
+        _forecast_pass(network, shares, first_hops, home, row_count)
+        for row_count in (1, COHORT_ROW_COUNT, PREFILL_ROW_COUNT)
+    )
+    local_probabilities = shares[:, home] ** network.model_config.num_experts_per_tok
+    tail_gap_s = gap_s + _SLOWEST_TENTH_DEVIATIONS * deviation_s
+    slo_fraction = max(tail_gap_s / _TOKEN_GAP_SLO_S, prefill_s / FIRST_TOKEN_SLO_S)
+    return Forecast(
+        meets_slo=slo_fraction <= _NETWORK_BUDGET,
+        token_gap_s=gap_s,
+        tail_token_gap_s=tail_gap_s,
+        cohort_token_gap_s=cohort_s,
+        prefill_s=prefill_s,
+        remote_waits_per_token=float((1 - local_probabilities).sum()),
+        sent_rows_per_token=sent_rows,
+    )
+
+
+def compute_shares(
+    placement: Placement, popularity: FloatArray, delays_s: FloatArray
+) -> FloatArray:
+    """Return the share of a home's calls by [layer, site], each sent to its nearest holder."""
+    shares = np.zeros((len(popularity), len(placement)))
+    unserved = popularity.copy()
+    for site in np.argsort(delays_s, kind="stable"):
+        served = unserved * placement[site]
+        shares[:, site] = served.sum(1)
+        unserved -= served
+    return np.minimum(shares, 1.0)
+
+
+def _forecast_pass(
+    network: Network, shares: FloatArray, first_hops: IntArray, home: int, row_count: int
+) -> tuple[float, float, float]:
+    """Return the mean and standard deviation of a pass of `row_count` rows, and the rows sent."""
+    top_k = network.model_config.num_experts_per_tok
+    sites = np.arange(len(first_hops))
+
+    def count_rows(site_shares: FloatArray) -> FloatArray:
+        return row_count * (1 - (1 - site_shares) ** top_k)
+
+    def compute_delays_s(caller: IntArray | int, callee: IntArray, rows: FloatArray) -> FloatArray:
+        byte_counts = np.maximum(rows, 1.0) * network.row_bytes
+        link = (caller, callee)
+        return np.asarray(network.rtts_s[link] + network.seconds_per_byte[link] * byte_counts)
+
+    first_hop_rows = count_rows(shares @ (first_hops[:, None] == sites))
+    second_hop_s = compute_delays_s(first_hops, sites, count_rows(shares)) + RELAY_OVERHEAD_S
+    delays_s = compute_delays_s(home, first_hops, first_hop_rows[:, first_hops])
+    delays_s += second_hop_s * (first_hops != sites)
+
+    order = (np.arange(len(shares))[:, None], np.argsort(delays_s))
+    probabilities = np.diff(shares[order].cumsum(1) ** (top_k * row_count), prepend=0.0)
+    means_s = (probabilities * delays_s[order]).sum(1, keepdims=True)
+    variance = (probabilities * (delays_s[order] - means_s) ** 2).sum()
+    return float(means_s.sum()), float(np.sqrt(variance)), float(first_hop_rows.sum())

@@ -1,0 +1,90 @@
+"""The placement policies: a group's first placement, and its successors."""
+
+import numpy as np
+
+from stickymoe.config.policies import PlacementPolicy
+from stickymoe.config.topology import Topology
+from stickymoe.placement.groups import Group
+from stickymoe.placement.network import Network
+from stickymoe.model.config import ModelConfig
+from stickymoe.placement.coverage import add_replicas, cover_experts
+from stickymoe.placement.problem import FloatArray, Placement, PlacementProblem
+from stickymoe.placement.search import optimize_placement
+
+_INITIAL_MOVE_COUNT = 300_000
+THOROUGH_MOVE_COUNT = 150_000
+QUICK_MOVE_COUNT = 20_000
+# Hysteresis: the fraction of the cost that a new placement must save.
+_MIN_IMPROVEMENT = 0.01
+
+
+def create_prior_popularity(model_config: ModelConfig, zipf_exponent: float = 0.0) -> FloatArray:
+    """Return a popularity that falls with the expert index; by default a uniform one."""
+    weights = np.arange(1.0, model_config.num_experts + 1) ** -zipf_exponent
+    return np.tile(weights / weights.sum(), (model_config.num_layers, 1))
+
+
+def plan_group(
+    topology: Topology, model_config: ModelConfig, group: Group, popularity: FloatArray
+) -> Placement:
+    """Return the placement of `group` when every site of `topology` is alive."""
+    network = Network.from_topology(topology, model_config, group)
+    problem = network.create_problem(popularity, has_backup=len(group) < len(topology.sites))
+    return plan_placement(problem, topology.policies.placement)
+
+
+def prepare_planner() -> None:
+    """Compile the search kernels into the on-disk cache."""
+    ones = np.ones(1, np.int64)
+    problem = PlacementProblem(ones, ones, ones, np.zeros((1, 1)), np.ones((1, 1)), 1, False)
+    plan_placement(problem, "latency")
+
+
+def plan_placement(problem: PlacementProblem, policy: PlacementPolicy) -> Placement:
+    """Return a placement for empty sites. Equal arguments give equal results on every node."""
+    empty = np.zeros(problem.shape, bool)
+    placement = _construct_placement(problem, policy, empty)
+    if policy != "latency":
+        return placement
+    placement, _ = optimize_placement(problem, placement, ~empty, _INITIAL_MOVE_COUNT)
+    return add_replicas(problem, placement, empty, np.ones_like(problem.is_central))
+
+
+def replan_placement(
+    problem: PlacementProblem,
+    policy: PlacementPolicy,
+    current: Placement,
+    move_count: int,
+    seed: int = 0,
+) -> Placement:
+    """Return a placement that covers more experts or is clearly faster, or else `current`.
+
+    A `move_count` of zero permits only the former.
+    """
+    if policy == "striped":
+        return current
+    _, current_cost = optimize_placement(problem, current, current, 0)
+    target = _construct_placement(problem, policy, current)
+    _, cost = optimize_placement(problem, target, current, 0)
+    is_repair = target.any(0).sum() > current.any(0).sum()
+    if is_repair:
+        move_count = QUICK_MOVE_COUNT
+    if move_count == 0:
+        return current
+    if policy == "latency":
+        initial = target if is_repair or cost < current_cost else current
+        target, cost = optimize_placement(problem, initial, current, move_count, seed)
+        target = add_replicas(problem, target, current, np.ones_like(problem.is_central))
+    return target if is_repair or cost < current_cost * (1 - _MIN_IMPROVEMENT) else current
+
+
+def _construct_placement(
+    problem: PlacementProblem, policy: PlacementPolicy, current: Placement
+) -> Placement:
+    chunk_size = problem.shape[2] if policy == "latency" else 1
+    takes_replicas = ~problem.is_central | (policy == "eplb")
+    placement = cover_experts(problem, current, chunk_size)
+    placement = add_replicas(problem, placement, current, takes_replicas)
+    if current.any() or (problem.needs_second_copy and placement.sum(0).min() < 2):
+        placement = add_replicas(problem, placement, current, ~takes_replicas)
+    return placement
