@@ -82,8 +82,7 @@ class Coordinator:
         problem, current, target = await asyncio.to_thread(
             self._plan_target, sites, reports, has_backup, move_count
         )
-        if move_count:
-            self._is_converged = target is current
+        self._is_converged |= move_count > 0
         masks = {node: r.served for nodes in reports.values() for node, r in nodes.items()}
         return await self._move_experts(sites, problem, current, target, masks)
 
@@ -175,6 +174,7 @@ class Coordinator:
             }
             if not assignments or not self._neighborhood.is_coordinator():
                 break
+            self._is_converged = False
             timeout_s = _ASSIGNMENT_TIMEOUT_S + load_time_s
             results = await call_nodes(self._transport, ASSIGN_EXPERTS, assignments, timeout_s)
             if sum(results.values()) < len(assignments):

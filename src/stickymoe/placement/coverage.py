@@ -6,6 +6,7 @@ import numpy as np
 
 from stickymoe.placement.problem import (
     BoolArray,
+    FloatArray,
     IntArray,
     Placement,
     PlacementProblem,
@@ -30,24 +31,37 @@ def cover_experts(problem: PlacementProblem, current: Placement, chunk_size: int
 def add_replicas(
     problem: PlacementProblem, placement: Placement, preferred: Placement, is_selected: BoolArray
 ) -> Placement:
-    """Fill the spare slots of the `is_selected` sites with `preferred` experts, then hot ones."""
-    placement = placement.copy()
-    for site in np.argsort(problem.home_weights @ problem.delays_s, kind="stable"):
-        if is_selected[site]:
-            is_single = problem.needs_second_copy & (placement.sum(0) < 2)
-            priorities = problem.popularity + preferred[site] + 2 * is_single + 4 * placement[site]
-            ranks = np.argsort(np.argsort(-priorities, kind="stable"))
-            is_allowed = ranks < problem.layer_limits[site]
-            order = np.argsort(-priorities * is_allowed, axis=None, kind="stable")
-            placement[site].flat[order[: min(problem.slot_limits[site], is_allowed.sum())]] = True
-            release_gil()
+    """Fill the spare slots of the `is_selected` sites, nearest first.
+
+    The order is: second copies if the problem needs them, `preferred` experts, hot experts.
+    """
+    placement, is_pending = placement.copy(), is_selected.copy()
+    site_order = np.argsort(problem.home_weights @ problem.delays_s, kind="stable")
+    for site in site_order[is_selected[site_order]]:
+        is_pending[site] = False
+        priorities = problem.popularity + preferred[site]
+        if problem.needs_second_copy:
+            # A pending site cannot replicate its own experts, so they go first.
+            is_single = (placement.sum(0) < 2) & ~placement[site]
+            ranks = _rank_experts(is_single * (1 + priorities + 2 * placement[is_pending].any(0)))
+            priorities += 2 * is_single * (is_single.sum(1, keepdims=True) - ranks)
+        priorities[placement[site]] = np.inf
+        is_allowed = _rank_experts(priorities) < problem.layer_limits[site]
+        order = np.argsort(np.where(is_allowed, -priorities, 1), axis=None, kind="stable")
+        placement[site].flat[order[: min(problem.slot_limits[site], is_allowed.sum())]] = True
+        release_gil()
     return placement
+
+
+def _rank_experts(priorities: FloatArray) -> IntArray:
+    """Return each expert's rank in its layer; the highest priority has rank 0."""
+    return np.argsort(np.argsort(-priorities, kind="stable"))
 
 
 def _reuse_copies(problem: PlacementProblem, placement: Placement, copies: Placement) -> None:
     """Add one of `copies` for each expert missing from `placement`, largest holder first."""
     free_slots = problem.slot_limits - placement.sum((1, 2))
-    for layer in np.flatnonzero(~placement.any(0).all(1)):
+    for layer in np.flatnonzero(placement.sum((0, 2)) < problem.shape[2]):
         held = placement[:, layer]
         for site in np.lexsort((-free_slots, -copies[:, layer].sum(1))):
             limit = min(free_slots[site], problem.layer_limits[site] - held[site].sum())

@@ -41,20 +41,18 @@ class Forecast(msgspec.Struct, frozen=True):
 def compute_forecast(
     network: Network, placement: Placement, popularity: FloatArray, home: int
 ) -> Forecast | None:
-    """Return the forecast of `network.sites[home]`, or None if an expert has no holder.
-
-    A row's experts are treated as independent draws from `popularity`.
-    """
+    """Return the forecast of `network.sites[home]`, or None if an expert has no holder."""
     if not placement.any(0).all():
         return None
     first_hops, delays_s = (matrix[home] for matrix in network.choose_paths())
     delays_s[home] = -1.0
     shares = compute_shares(placement, popularity, delays_s)
+    routing = _RoutingModel(popularity, network.model_config.num_experts_per_tok)
     (gap_s, deviation_s, sent_rows), (cohort_s, _, _), (prefill_s, _, _) = (
-        _forecast_pass(network, shares, first_hops, home, row_count)
+        _forecast_pass(network, routing, shares, first_hops, home, row_count)
         for row_count in (1, COHORT_ROW_COUNT, PREFILL_ROW_COUNT)
     )
-    local_probabilities = shares[:, home] ** network.model_config.num_experts_per_tok
+    local_probabilities = routing.compute_probabilities(shares[:, [home]])
     tail_gap_s = gap_s + _SLOWEST_TENTH_DEVIATIONS * deviation_s
     slo_fraction = max(tail_gap_s / _TOKEN_GAP_SLO_S, prefill_s / FIRST_TOKEN_SLO_S)
     return Forecast(
@@ -78,31 +76,49 @@ def compute_shares(
         served = unserved * placement[site]
         shares[:, site] = served.sum(1)
         unserved -= served
-    return np.minimum(shares, 1.0)
+    return shares
+
+
+class _RoutingModel:
+    """Top-k routing as draws without replacement from 1 / sum(popularity^2) equal experts."""
+
+    def __init__(self, popularity: FloatArray, top_k: int) -> None:
+        expert_shares = np.minimum((popularity**2).sum(1, keepdims=True), 1 / top_k)
+        self._drawn_shares = np.arange(top_k)[:, None, None] * expert_shares
+
+    def compute_probabilities(self, shares: FloatArray) -> FloatArray:
+        """Return the probability that a row routes only to a set, for `shares` by [layer, set]."""
+        factors = (shares - self._drawn_shares) / (1 - self._drawn_shares)
+        return np.asarray(factors.clip(0.0, 1.0).prod(0))
 
 
 def _forecast_pass(
-    network: Network, shares: FloatArray, first_hops: IntArray, home: int, row_count: int
+    network: Network,
+    routing: _RoutingModel,
+    shares: FloatArray,
+    first_hops: IntArray,
+    home: int,
+    row_count: int,
 ) -> tuple[float, float, float]:
     """Return the mean and standard deviation of a pass of `row_count` rows, and the rows sent."""
-    top_k = network.model_config.num_experts_per_tok
     sites = np.arange(len(first_hops))
 
     def count_rows(site_shares: FloatArray) -> FloatArray:
-        return row_count * (1 - (1 - site_shares) ** top_k)
+        return row_count * (1 - routing.compute_probabilities(1 - site_shares))
 
     def compute_delays_s(caller: IntArray | int, callee: IntArray, rows: FloatArray) -> FloatArray:
         byte_counts = np.maximum(rows, 1.0) * network.row_bytes
         link = (caller, callee)
         return np.asarray(network.rtts_s[link] + network.seconds_per_byte[link] * byte_counts)
 
-    first_hop_rows = count_rows(shares @ (first_hops[:, None] == sites))
+    first_hop_rows = count_rows(shares @ (first_hops[:, None] == sites)) * (sites != home)
     second_hop_s = compute_delays_s(first_hops, sites, count_rows(shares)) + RELAY_OVERHEAD_S
     delays_s = compute_delays_s(home, first_hops, first_hop_rows[:, first_hops])
     delays_s += second_hop_s * (first_hops != sites)
 
     order = (np.arange(len(shares))[:, None], np.argsort(delays_s))
-    probabilities = np.diff(shares[order].cumsum(1) ** (top_k * row_count), prepend=0.0)
+    row_probabilities = routing.compute_probabilities(shares[order].cumsum(1))
+    probabilities = np.diff(row_probabilities**row_count, prepend=0.0)
     means_s = (probabilities * delays_s[order]).sum(1, keepdims=True)
     variance = (probabilities * (delays_s[order] - means_s) ** 2).sum()
     return float(means_s.sum()), float(np.sqrt(variance)), float(first_hop_rows.sum())

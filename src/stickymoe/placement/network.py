@@ -63,6 +63,12 @@ class Network:
         site_indices = np.arange(len(self.sites))
         return np.where(fastest_s < direct_s, relayed_s.argmin(1), site_indices), fastest_s
 
+    def choose_relays(self, home: int) -> dict[str, str]:
+        """Map the name of each site that `sites[home]` reaches through a relay to the relay's."""
+        names = [site.name for site in self.sites]
+        first_hops = self.choose_paths()[0][home].tolist()
+        return {names[site]: names[hop] for site, hop in enumerate(first_hops) if hop != site}
+
     def create_problem(
         self, popularity: FloatArray, has_backup: bool, queue_delays_s: FloatArray | float = 0.0
     ) -> PlacementProblem:

@@ -41,7 +41,8 @@ class PeerTable:
         self.peers = {site: node for site, node in nodes.items() if self._get_served(node)}
         self._network = self._create_network()
         self._network.set_measured_rtts(0, measured_rtts_s)
-        relays = self._choose_relays()
+        site_relays = self._network.choose_relays(0)
+        relays = {self.peers[site]: self.peers[relay] for site, relay in site_relays.items()}
         encoded_masks = {node: self._get_served(node) for node in self.peers.values()}
         for node, _ in self._relays.items() - relays.items():
             self._dispatcher.set_relay(node, None)
@@ -69,8 +70,3 @@ class PeerTable:
         topology = self._neighborhood.topology
         sites = [self._neighborhood.site, *map(topology.get_site, self.peers)]
         return Network.from_topology(topology, self._neighborhood.model_config, sites)
-
-    def _choose_relays(self) -> dict[str, str]:
-        nodes = [self._neighborhood.node_name, *self.peers.values()]
-        first_hops = self._network.choose_paths()[0][0].tolist()
-        return {nodes[site]: nodes[hop] for site, hop in enumerate(first_hops) if hop != site}

@@ -4,10 +4,10 @@ import numpy as np
 
 from stickymoe.config.policies import PlacementPolicy
 from stickymoe.config.topology import Topology
-from stickymoe.placement.groups import Group
-from stickymoe.placement.network import Network
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.coverage import add_replicas, cover_experts
+from stickymoe.placement.groups import Group
+from stickymoe.placement.network import Network
 from stickymoe.placement.problem import FloatArray, Placement, PlacementProblem
 from stickymoe.placement.search import optimize_placement
 
@@ -82,9 +82,10 @@ def _construct_placement(
     problem: PlacementProblem, policy: PlacementPolicy, current: Placement
 ) -> Placement:
     chunk_size = problem.shape[2] if policy == "latency" else 1
-    takes_replicas = ~problem.is_central | (policy == "eplb")
     placement = cover_experts(problem, current, chunk_size)
-    placement = add_replicas(problem, placement, current, takes_replicas)
-    if current.any() or (problem.needs_second_copy and placement.sum(0).min() < 2):
-        placement = add_replicas(problem, placement, current, ~takes_replicas)
+    placement = add_replicas(problem, placement, current, ~problem.is_central)
+    lacks_copies = problem.needs_second_copy and placement.sum(0).min() < 2
+    # Otherwise central spare slots stay empty: the search fills them better, and "striped" never.
+    if policy == "eplb" or lacks_copies or current.any():
+        placement = add_replicas(problem, placement, current, problem.is_central)
     return placement

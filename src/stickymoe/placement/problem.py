@@ -19,6 +19,7 @@ COHORT_ROW_COUNT = 16
 PREFILL_ROW_COUNT = 256
 FIRST_TOKEN_SLO_S = 0.3
 _INELIGIBLE_HOME_WEIGHT = 1e-4
+_CENTRAL_DELAY_RATIO = 1.2
 
 
 @dataclass(frozen=True)
@@ -43,10 +44,9 @@ class PlacementProblem:
 
     @functools.cached_property
     def is_central(self) -> BoolArray:
-        """Which sites have a neighbor within the median delay. Others only add replicas."""
-        is_remote = ~np.eye(len(self.slot_limits), dtype=bool)
-        median_s = np.median(self.delays_s[is_remote]) if is_remote.any() else np.inf
-        return self._get_nearest_delays_s(axis=0) <= median_s
+        """Which sites have a neighbor within about the median delay. Others only add replicas."""
+        median_s = np.median(np.sort(self.delays_s)[:, len(self.slot_limits) // 2])
+        return self._get_nearest_delays_s(axis=0) <= (median_s * _CENTRAL_DELAY_RATIO or np.inf)
 
     @functools.cached_property
     def home_weights(self) -> FloatArray:

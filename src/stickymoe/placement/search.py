@@ -91,9 +91,7 @@ def _create_objective(problem: PlacementProblem) -> Objective:
 
 
 @kernel
-def _run_search(
-    search: _Search, initial: Pointer[np.uint8], move_count: int
-) -> float:
+def _run_search(search: _Search, initial: Pointer[np.uint8], move_count: int) -> float:
     objective = search.objective
     for site in range(objective.site_count):
         for layer in range(objective.layer_count):
