@@ -45,6 +45,17 @@ async def test_coverage_is_repaired_after_the_coordinator_dies_and_restored_on_r
         assert cluster.services["edge-1-0"].get_local_experts().sum() == 384
 
 
+async def test_backup_group_serves_until_a_group_can_repair_itself(tmp_path):
+    topology = load_scenario("two-metros")
+    async with start_placement_cluster(tmp_path, topology, replan_interval_s=2) as cluster:
+        for node in ("cloud-e-0", "edge-b4-0", "edge-b5-0"):
+            await cluster.stop_node(node)
+        await wait_until(cluster.has_current_tables)
+        assert not cluster.get_experts("edge-b").all()
+        await cluster.start_node("edge-b5-0")
+        await wait_until(lambda: cluster.get_experts("edge-b").all())
+
+
 async def test_partitioned_site_has_no_forecast_while_the_rest_repair(tmp_path):
     async with start_placement_cluster(tmp_path, METRO) as cluster:
         cluster.transports["edge-3-0"].set_blocked_sites(["edge-1", "edge-2", "edge-4", "edge-5"])

@@ -42,6 +42,7 @@ logger = logging.getLogger(__name__)
 _MIN_MEAN_COUNT = 16
 # The weight of a uniform prior, which keeps experts that the next topic may need nearby.
 _UNIFORM_WEIGHT = 0.05
+_DISCOVERY_TIME_S = 1.0
 _MAX_STEP_COUNT = 200
 _ASSIGNMENT_TIMEOUT_S = 8.0
 
@@ -70,8 +71,7 @@ class Coordinator:
             return False
         sites = tuple(map(self._neighborhood.topology.get_site, reports))
         node_reports = [report for nodes in reports.values() for report in nodes.values()]
-        is_starting = max(report.uptime_s for report in node_reports) < self._settling_time_s
-        if is_starting and sites != self._neighborhood.group:
+        if sites != self._neighborhood.group and self._is_starting(node_reports):
             return False
         if not count_model_copies(sites, self._model_config):
             return True
@@ -101,6 +101,11 @@ class Coordinator:
             for site, nodes in site_nodes.items()
             if is_confirmed and not reports.keys().isdisjoint(nodes)
         }
+
+    def _is_starting(self, reports: list[NodeReport]) -> bool:
+        """Return whether a missing site may be starting, or unknown to a new coordinator."""
+        uptimes_s = [report.uptime_s for report in reports]
+        return max(uptimes_s) < self._settling_time_s or uptimes_s[0] < _DISCOVERY_TIME_S
 
     def _update_popularity(self, reports: list[NodeReport]) -> bool:
         """Return whether the group had enough recent traffic to update the popularity."""
