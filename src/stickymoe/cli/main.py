@@ -11,6 +11,7 @@ from stickymoe.cli import (
     drain,
     init,
     keys,
+    plan,
     prepare,
     reference,
     serve,
