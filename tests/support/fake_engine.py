@@ -2,8 +2,9 @@
 
 import asyncio
 import hashlib
+import itertools
 import math
-import os
+import operator
 
 from stickymoe.engine.interface import EngineLoad, GenerationResult
 
@@ -59,7 +60,8 @@ class FakeEngine:
 
     async def _generate(self, request, on_tokens):
         context_ids = request.prompt_token_ids.tolist()
-        cached_ids = os.path.commonprefix([self.caches.get(request.cache_key, []), context_ids])
+        matches = map(operator.eq, self.caches.get(request.cache_key, []), context_ids)
+        cached_count = sum(itertools.takewhile(bool, matches))
         cache = self.caches[request.cache_key] = list(context_ids)
         reply_ids, digest = compute_reply(context_ids, request.sampling)
         if self.forced_reply is not None:
@@ -72,4 +74,4 @@ class FakeEngine:
             cache.append(token_id)
             on_tokens([token_id])
             await asyncio.sleep(0)
-        return GenerationResult(reply_ids, "length", digest, len(cached_ids))
+        return GenerationResult(reply_ids, "length", digest, cached_count)

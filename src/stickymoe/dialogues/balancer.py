@@ -6,7 +6,7 @@ from collections.abc import Callable, Set
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues import selection
 from stickymoe.dialogues.committed_load import CommittedLoad
-from stickymoe.dialogues.selection import LoadReport
+from stickymoe.dialogues.selection import UTILIZATION_TIME_CONSTANT_S, LoadReport
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
 from stickymoe.placement.forecast import Forecast
@@ -14,7 +14,6 @@ from stickymoe.transport.membership import Membership, Topic
 
 LOAD_TOPIC = Topic("dialogues.load", LoadReport)
 REPORT_INTERVAL_S = 1.0
-UTILIZATION_TIME_CONSTANT_S = 60.0
 
 
 class HomeBalancer:

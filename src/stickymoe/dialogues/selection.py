@@ -14,12 +14,15 @@ import xxhash
 
 # A node keeps its own clients' dialogues up to this relative load, but receives other nodes' only
 # below 1. Without the gap, overflow would fill a neighbour and force it to relay its own clients.
-LOCAL_LOAD_LIMIT = 1.03
+LOCAL_LOAD_LIMIT = 1.05
 REPORT_TOLERANCE = 0.01
-UTILIZATION_GAIN = 2.0
+UTILIZATION_GAIN = 4.0
+UTILIZATION_TIME_CONSTANT_S = 180.0
 CACHE_FRACTION_LIMIT = 0.8
 # A candidate's weight falls by a factor of e per this round-trip time from the entry node.
 RTT_SCALE_MS = 10.0
+# Overload passes within seconds and a dialogue stays, so it lowers a weight but excludes no node.
+OVERLOADED_WEIGHT = 0.1
 # Below all three limits a node keeps its own clients' dialogues, however idle the others are.
 LIGHT_COMMITTED_TOKENS_PER_CORE = 250_000
 LIGHT_UTILIZATION = 0.5
@@ -75,13 +78,17 @@ def select_new_home(
     entry_report = reports.get(entry_node)
     if entry_report and (_is_lightly_loaded(entry_report) or loads[entry_node] <= LOCAL_LOAD_LIMIT):
         return entry_node
+    target_load = max(1.0, fmean(loads.values()))
+    headrooms = {
+        node: (target_load - load) * (OVERLOADED_WEIGHT if reports[node].is_overloaded else 1)
+        for node, load in loads.items()
+        if load < target_load
+    }
+    if entry_report and not headrooms:
+        return entry_node
     log_weights = {
-        node: math.log(report.core_count * (1 - loads[node])) - get_rtt_ms(node) / RTT_SCALE_MS
-        for node, report in reports.items()
-        if loads[node] < 1 and not report.is_overloaded
-    } or {
-        node: math.log(report.core_count) - get_rtt_ms(node) / RTT_SCALE_MS
-        for node, report in reports.items()
+        node: math.log(reports[node].core_count * headroom) - get_rtt_ms(node) / RTT_SCALE_MS
+        for node, headroom in (headrooms or dict.fromkeys(reports, 1.0)).items()
     }
     return _select_by_rendezvous(key, log_weights)
 
