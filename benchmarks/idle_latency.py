@@ -20,7 +20,7 @@ import numpy as np
 
 from stickymoe.bench.topics import Topic
 from stickymoe.cli.options import DEFAULT_CLUSTER_FILE
-from stickymoe.client import ClusterClient, NodeClient
+from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.process import build_command
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.schema import TurnRequest
