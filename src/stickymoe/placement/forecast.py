@@ -44,7 +44,10 @@ def compute_forecast(
     """Return the forecast of `network.sites[home]`, or None if an expert has no holder."""
     if not placement.any(0).all():
         return None
-    first_hops, delays_s = (matrix[home] for matrix in network.choose_paths())
+    first_hops, sites = network.choose_paths()[0][home], np.arange(len(placement))
+    # The dispatcher ranks holders by measured latency, which small decode calls dominate.
+    delays_s = network.rtts_s[home, first_hops] + network.rtts_s[first_hops, sites]
+    delays_s += RELAY_OVERHEAD_S * (first_hops != sites)
     delays_s[home] = -1.0
     shares = compute_shares(placement, popularity, delays_s)
     routing = _RoutingModel(popularity, network.model_config.num_experts_per_tok)

@@ -1,0 +1,58 @@
+# Expert placement: objective and search
+
+## Problem
+
+A token waits for the slowest call of each of 24 layers, and a cohort or prefill chunk reaches almost
+every site that serves a layer. Hot replicas therefore help a lone row but not a batch.
+
+All figures are computed network floors, not timings of a running cluster: milliseconds, mean/worst
+over the five edge sites of `one-metro.toml`, for a Zipf popularity with a top-five share of 30%.
+Command: `python -m benchmarks.placement`. A test holds the forecast within 4% of sampled routing.
+
+## Concentrated against striped layers
+
+| `max_experts_per_layer` | Policy | Decode | 16-row cohort | 256-row prefill | Waits | Rows sent | Sites called per layer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 32 or none | `striped` | 94/111 | 118/123 | 125/130 | 23.1 | 34.8 | 4.00 |
+| 32 or none | `eplb` | 78/95 | 118/123 | 123/128 | 20.1 | 26.4 | 4.00 |
+| 32 | `latency` | 68/79 | 85/105 | 96/116 | 19.8 | 24.5 | 1.52 |
+| none | `latency` | 63/80 | 64/81 | 77/93 | 18.0 | 18.2 | 0.78 |
+
+Hot replicas alone gain 16 ms of decode and nothing for cohorts. Concentration and search gain 10 ms
+more, and 33 ms for cohorts. The layer limit costs 5 ms of decode and 21 ms for cohorts. Under the
+limit, the busiest site has 1.03 times the mean expert load.
+
+## Search
+
+These runs counted round trips only, without jitter or bytes. Cost is the objective; lower is better.
+
+| Method | Moves | Cost | Decode | Prefill |
+| --- | --- | --- | --- | --- |
+| Two sites per layer and hot replicas, no search | 0 | | 72.4/89.7 | 96.4/110 |
+| Hill climbing | 30,000 | 92.0 | 69.6/83.5 | 84.2/102 |
+| Hill climbing | 300,000 | 88.3 | 65.9/77.0 | 81.0/100 |
+| Threshold accepting from 0.1% | 300,000 | 91.5 | 66.7/75.5 | 84.4/108 |
+| Threshold accepting from 0.1% | 3,000,000 | 88.2 | 65.9/76.7 | 81.0/100 |
+| Whole-share moves with a 1% threshold, then climbing | 300,000 | 94.4 | 66.7/76.9 | 88.0/108 |
+| Hill climbing with holder swaps | 60,000 | 90.6 | 66.5/76.8 | 83.6/104 |
+| **Hill climbing with holder swaps** | 300,000 | 89.3 | 66.2/77.9 | 82.6/100 |
+
+Swaps gain nothing from an empty start. They stay because they express a change of popularity in one
+move; that benefit was not measured separately.
+
+## Wrong guesses
+
+- Annealing was expected to be necessary. It needed ten times the moves to tie with hill climbing.
+- A skewed prior for the first placement was expected to converge to a better one once real counts
+  arrive. Decode ended at 72 and 76 ms in the two metros, against 72 and 77 from a uniform prior.
+- The median of all pairwise delays was meant to separate edge sites from clouds. In `one-metro.toml`
+  the clouds raised it, `cloud-a` joined the stripes, and the `eplb` baseline's cohort floor was 156
+  instead of 118 ms. The median of each site's median does separate them.
+- Independent expert draws underestimated the top-8 token gap by 4.2%. The forecast now draws without
+  replacement, and its test uses sampled call shares.
+
+## Clouds as homes
+
+From `stickymoe plan --topology scenarios/two-metros.toml`: `cloud-a` has a floor of 33 ms for a lone
+row but 153 ms for a cohort, so it is a good home only with small cohorts. `cloud-e` lacks 16 experts
+of every layer, 17 ms away. Its prefill floor is 429 ms, so no placement makes it a home.
