@@ -11,10 +11,6 @@ _MISSED_SLO_COST = 20_000
 _ATTENTION_PARITY_TOKENS = 8_000
 
 
-def get_lru_weight(_token_count: int) -> float:
-    return 1.0
-
-
 def get_cost_aware_weight(token_count: int) -> float:
     """Weigh the space that a cache frees against the cost of a miss: a late turn and a rebuild.
 

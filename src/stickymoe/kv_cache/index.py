@@ -27,7 +27,7 @@ from stickymoe.kv_cache.eviction import EvictionPolicy
 
 _RESERVE_FRACTION = 1 / 16
 # Keeping a cache that is idle for longer is not worth writing whole caches instead of new blocks.
-_ABANDONED_AFTER_S = 1800
+_ABANDONED_AFTER_S = 1200
 _MAX_DISCARDED_BLOCKS_DURING_WRITE = 16
 
 
@@ -167,13 +167,15 @@ class CacheIndex:
 
     def free_disk_space(self, byte_count: int, now_s: float, kept_file: SpillFile | None) -> bool:
         """Delete files until `byte_count` more bytes fit. Return False if they cannot."""
+        abandoned_before_s = now_s - _ABANDONED_AFTER_S
         while self.disk_used_bytes + byte_count > self.disk_limit_bytes:
             keys = self.entries.keys() - self.leases.keys() - self._dirty_entries.keys()
-            victim = _select_victim(map(self.entries.__getitem__, keys), now_s) if keys else None
-            is_abandoned = victim is not None and now_s - victim.last_used_s > _ABANDONED_AFTER_S
-            if not is_abandoned and (redundant := self._find_redundant_copy(kept_file)):
+            candidates = [self.entries[key] for key in keys]
+            abandoned = [entry for entry in candidates if entry.last_used_s < abandoned_before_s]
+            if not abandoned and (redundant := self._find_redundant_copy(kept_file)):
                 self._remove_file(redundant)
-            elif victim:
+            elif candidates:
+                victim = _select_victim(abandoned or candidates, now_s)
                 self.discarded_token_count += len(victim.token_ids)
                 self.drop(victim.key)
             else:

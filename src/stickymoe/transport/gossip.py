@@ -92,12 +92,13 @@ class GossipCore:
         """Advance the protocol by `HEARTBEAT_INTERVAL_S`."""
         self._tick += 1
         for name, neighbor in list(self._neighbors.items()):
-            was_up = neighbor.is_up
+            previous_state = neighbor.is_up, neighbor.has_failed
             neighbor.advance_tick()
             is_expired = neighbor.unselected_ticks > _MAX_UNSELECTED_TICKS
             if is_expired:
                 del self._neighbors[name]
-            self._is_liveness_stale |= is_expired or neighbor.is_up != was_up
+            if is_expired or (neighbor.is_up, neighbor.has_failed) != previous_state:
+                self._is_liveness_stale = True
         for topic in self._next_flood_ticks:
             self._flood_topic_if_due(topic)
 
@@ -134,12 +135,11 @@ class GossipCore:
         """Recompute `alive_nodes` and return the nodes that entered or left it."""
         if not self._is_liveness_stale:
             return set()
-        up_neighbors = self._get_up_neighbors()
-        self.publish(_LINKS_TOPIC, msgspec.msgpack.encode(sorted(up_neighbors)))
+        self.publish(_LINKS_TOPIC, msgspec.msgpack.encode(sorted(self._get_up_neighbors())))
         self._is_liveness_stale = False
         self._connected_nodes = self._find_connected_nodes()
-        selected = {name for name, neighbor in self._neighbors.items() if neighbor.is_selected}
-        failed_nodes = self._unreachable_nodes | (selected - up_neighbors)
+        failed_nodes = {name for name, neighbor in self._neighbors.items() if neighbor.has_failed}
+        failed_nodes |= self._unreachable_nodes
         previous_nodes = self.alive_nodes
         self.alive_nodes = (self._connected_nodes & self._nodes) - failed_nodes
         return self.alive_nodes ^ previous_nodes

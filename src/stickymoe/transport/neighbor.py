@@ -50,6 +50,7 @@ class Neighbor:
         self.direct_entries: dict[EntryKey, Entry] = {}
         self.flooded_entries: dict[EntryKey, Entry] = {}
         self._silent_ticks = MAX_SILENT_TICKS + 1
+        self._age_ticks = 0
         self._sequence = rng.getrandbits(30)
         self._sync_id = rng.getrandbits(30)
         self._peer_sequence = -2
@@ -66,7 +67,13 @@ class Neighbor:
         """Whether heartbeats arrive in both directions."""
         return self._one_way_ticks <= _MAX_ONE_WAY_TICKS and self._silent_ticks <= MAX_SILENT_TICKS
 
+    @property
+    def has_failed(self) -> bool:
+        """Whether the link is down although this node selected it long enough ago."""
+        return self._age_ticks > MAX_SILENT_TICKS and self.is_selected and not self.is_up
+
     def advance_tick(self) -> None:
+        self._age_ticks += 1
         self._silent_ticks += 1
         self._one_way_ticks += not self._is_peer_receiving
         self.unselected_ticks = 0 if self.is_selected else self.unselected_ticks + 1
