@@ -67,16 +67,7 @@ class Node:
     async def run(self, stop_event: asyncio.Event) -> None:
         """Components close in reverse order, so running turns finish on a working node."""
         async with contextlib.AsyncExitStack() as stack:
-            for service in (
-                self._kv_cache,
-                self._transport,
-                self._membership,
-                self._turn_log,
-                self._engine,
-                self._placement,
-            ):
-                await service.start()
-                stack.push_async_callback(service.close)
+            await self._start_services(stack)
             background_task = asyncio.create_task(self._dialogues.run_background_tasks())
             background_task.add_done_callback(lambda _task: stop_event.set())
             stack.callback(background_task.cancel)
@@ -100,7 +91,10 @@ class Node:
 
     def is_ready(self) -> bool:
         """Return whether every expert has been reachable at some time since the start."""
-        self._has_been_ready |= self._engine.dispatcher.has_full_coverage
+        self._has_been_ready |= (
+            self._engine.dispatcher.has_full_coverage
+            and self._dialogues.balancer.report.has_expert_coverage
+        )
         return self._has_been_ready
 
     def get_status(self, includes_routing_counts: bool) -> dict[str, object]:
@@ -116,6 +110,7 @@ class Node:
                 str(layer): np.flatnonzero(mask).tolist() for layer, mask in enumerate(experts)
             },
             "catching_up_shards": self._turn_log.catching_up_shards,
+            "shard_map_version": self._turn_log.shard_map.version,
             "unreachable_nodes": [
                 node.name for node in config.nodes if not self._membership.is_alive(node.name)
             ],
@@ -130,6 +125,20 @@ class Node:
         if includes_routing_counts:
             status["routing_counts"] = self._engine.dispatcher.get_routing_counts().tolist()
         return status
+
+    async def _start_services(self, stack: contextlib.AsyncExitStack) -> None:
+        stack.push_async_callback(self._turn_log.close)  # Serves peers until the transport closes.
+        for service in (
+            self._kv_cache,
+            self._transport,
+            self._membership,
+            self._turn_log,
+            self._engine,
+            self._placement,
+        ):
+            await service.start()
+            if service is not self._turn_log:
+                stack.push_async_callback(service.close)
 
     async def _wait_for_peers(self) -> None:
         deadline = time.monotonic() + LISTEN_DELAY_LIMIT_S

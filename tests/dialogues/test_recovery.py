@@ -94,6 +94,17 @@ async def test_busy_after_an_unknown_outcome_is_reported_as_unavailable(cluster)
         await turn
 
 
+async def test_home_is_replaced_only_if_it_alone_cannot_reach_an_expert(cluster):
+    home = cluster.nodes[0]
+    await home.put_turn("d", 0)
+    home.engine.refusal = UnavailableError("no replica")
+    with pytest.raises(UnavailableError):
+        await home.put_turn("d", 1)
+    home.forecast = None
+    await wait_until(lambda: not home.dialogues.balancer.report.has_expert_coverage)
+    assert (await home.put_turn("d", 1)).home != home.site
+
+
 async def test_cache_of_an_unreachable_home_is_purged_when_it_returns(cluster):
     home, entry, _ = cluster.nodes
     await home.put_turn("d", 0)

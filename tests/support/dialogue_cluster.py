@@ -6,10 +6,12 @@ import math
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.api.server import HttpServer
 from stickymoe.client import NodeClient, create_session
 from stickymoe.config.api_keys import ApiKeys, KeyStore, Tenant, hash_key
+from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.dialogues.balancer import LOAD_TOPIC
 from stickymoe.dialogues.layer import DialogueLayer
@@ -170,6 +172,8 @@ class DialogueCluster:
 async def run_dialogue_cluster(root, topology=None):
     async with create_session() as session:
         cluster = DialogueCluster(create_node_configs(root, topology), session)
+        description = replace(load_cluster_file(root), api_key="alice", admin_key="admin")
+        write_json_file(root / CLUSTER_FILE_NAME, description)
         try:
             await asyncio.gather(*(node.start() for node in cluster.nodes))
             await cluster.wait_until_converged()

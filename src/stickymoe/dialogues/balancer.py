@@ -1,6 +1,7 @@
 """Gossips this node's load report, and selects homes from the reports of live nodes."""
 
 import asyncio
+import itertools
 from collections.abc import Callable, Set
 
 from stickymoe.config.node_config import NodeConfig
@@ -13,7 +14,8 @@ from stickymoe.placement.forecast import Forecast
 from stickymoe.transport.membership import Membership, Topic
 
 LOAD_TOPIC = Topic("dialogues.load", LoadReport)
-REPORT_INTERVAL_S = 1.0
+POLL_INTERVAL_S = 0.2
+POLLS_PER_REPORT = 5
 
 
 class HomeBalancer:
@@ -41,17 +43,20 @@ class HomeBalancer:
         }
 
     async def publish_periodically(self) -> None:
+        """Publish load changes every few polls, and a change of eligibility at once."""
         self._membership.publish(LOAD_TOPIC, self.report)
-        while True:
+        for poll_index in itertools.count():
             deviation = self._engine.get_load().utilization - self._utilization
-            self._utilization += deviation * REPORT_INTERVAL_S / UTILIZATION_TIME_CONSTANT_S
+            self._utilization += deviation * POLL_INTERVAL_S / UTILIZATION_TIME_CONSTANT_S
             self.committed_load.remove_expired()
-            self._publish_report()
-            await asyncio.sleep(REPORT_INTERVAL_S)
+            report = self._create_report()
+            if poll_index % POLLS_PER_REPORT == 0 or report.eligibility != self.report.eligibility:
+                self._publish_report(report)
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     def set_draining(self, is_draining: bool) -> None:
         self._is_draining = is_draining
-        self._publish_report()
+        self._publish_report(self._create_report())
 
     def is_alive(self, node: str) -> bool:
         """Unlike `Membership.is_alive`, accepts a stored hint that names a retired node."""
@@ -70,6 +75,10 @@ class HomeBalancer:
         return self._is_draining and not all(
             report.is_draining for report in self._collect_reports(excluded_nodes).values()
         )
+
+    def has_expert_coverage(self, node: str) -> bool:
+        report = self._membership.get_value(LOAD_TOPIC, node)
+        return report is not None and report.has_expert_coverage
 
     def has_admitting_node(self, excluded_nodes: Set[str]) -> bool:
         return any(
@@ -106,14 +115,14 @@ class HomeBalancer:
             and (report := self._membership.get_value(LOAD_TOPIC, node)) is not None
         }
 
-    def _publish_report(self) -> None:
+    def _create_report(self) -> LoadReport:
         site = self._config.site
         forecast = self._get_forecast()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
-        report = LoadReport(
+        return LoadReport(
             core_count=site.cores_per_node,
             committed_tokens_per_core=self.committed_load.committed_tokens / site.cores_per_node,
-            utilization=round(self._utilization, 3),
+            utilization=self._utilization,
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
             meets_slo=forecast is not None and forecast.meets_slo,
@@ -121,6 +130,8 @@ class HomeBalancer:
             is_overloaded=self._engine.get_load().is_overloaded,
             is_draining=self._is_draining,
         )
+
+    def _publish_report(self, report: LoadReport) -> None:
         if report.differs_from(self.report):
             self.report = report
             self._membership.publish(LOAD_TOPIC, report)

@@ -93,7 +93,9 @@ class TurnRouter:
             node, call = await self._resolve_home(call, hint)
             try:
                 outcome = await self._call_home(node, call, stream)
-            except PeerUnavailableError:
+            except UnavailableError as error:
+                if not self._has_home_failed(node, error):
+                    raise
                 self.counters["home_failures"] += 1
                 failed_nodes.append(node)
                 outcome = Redirect(None)
@@ -110,6 +112,13 @@ class TurnRouter:
             if hint is None:
                 call = call.exclude_node(node)
         raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
+
+    def _has_home_failed(self, node: str, error: UnavailableError) -> bool:
+        """Other errors, such as a shard without a quorum, would recur at any home."""
+        return isinstance(error, PeerUnavailableError) or (
+            not self._balancer.has_expert_coverage(node)
+            and self._balancer.has_admitting_node({node})
+        )
 
     def _can_start_elsewhere(self, call: TurnCall, busy_node: str) -> bool:
         """A new dialogue has no cache to wait for, so it tries one more node."""

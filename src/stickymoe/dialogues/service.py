@@ -59,7 +59,9 @@ class DialogueService:
         await view.read()
         if not view.payloads:
             raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
-        return list(itertools.starmap(self._home.codec.decode_turn, enumerate(view.payloads)))
+        # Decoding tokenizes every reply, which would stall the token streams on a long history.
+        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(view.payloads))
+        return await asyncio.to_thread(list, turns)
 
     async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
         # A client's disconnect must not separate the tombstone from the cache purge.
