@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from stickymoe.api.server import HttpServer
+from stickymoe.api.shard_routes import ShardRoutes
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.layer import DialogueLayer
@@ -40,7 +41,9 @@ class Node:
         self._key_store = KeyStore(config.api_keys_file)
         self._transport = transport = Transport(config, model.fingerprint)
         self._membership = membership = Membership(transport)
-        self._turn_log = TurnLog(config, model.fingerprint, transport, membership)
+        self._turn_log = TurnLog(
+            config, model.fingerprint, transport, membership, is_joining=config.is_joining
+        )
         self._kv_cache = KvCacheManager(
             model.config,
             model.fingerprint,
@@ -61,7 +64,8 @@ class Node:
             self._placement.get_forecast,
             CacheTransfer(self._kv_cache, transport).send,
         )
-        self._server = HttpServer(transport, self._key_store, self._dialogues, self)
+        shard_routes = ShardRoutes(self._key_store, config.topology, self._turn_log).list_routes()
+        self._server = HttpServer(transport, self._key_store, self._dialogues, self, shard_routes)
         self._has_been_ready = False
 
     async def run(self, stop_event: asyncio.Event) -> None:

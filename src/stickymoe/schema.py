@@ -89,6 +89,20 @@ class CompleteEvent(Struct, frozen=True):
     usage: Usage
 
 
+class ShardAssignment(Struct, frozen=True):
+    """Response to `GET /admin/shards`. `nodes` hold at least one log shard each."""
+
+    map_version: int
+    nodes: list[str]
+
+
+class RebalanceRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """Body of `POST /admin/shards/rebalance`."""
+
+    retiring_sites: tuple[str, ...] = ()
+    lost_sites: tuple[str, ...] = ()
+
+
 class ErrorDetail(Struct, frozen=True):
     code: str
     message: str

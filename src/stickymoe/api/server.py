@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+from collections.abc import Iterable
 from typing import Protocol
 
 from aiohttp import web
@@ -31,7 +32,12 @@ class NodeState(Protocol):
 
 class HttpServer:
     def __init__(
-        self, transport: Transport, key_store: KeyStore, dialogues: DialogueLayer, node: NodeState
+        self,
+        transport: Transport,
+        key_store: KeyStore,
+        dialogues: DialogueLayer,
+        node: NodeState,
+        extra_routes: Iterable[web.RouteDef] = (),
     ) -> None:
         self._config = config = transport.config
         self._dialogues = dialogues
@@ -39,6 +45,7 @@ class HttpServer:
         routes = [
             *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
             *AdminRoutes(key_store, transport, dialogues.drainer, node.get_status).list_routes(),
+            *extra_routes,
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
         application = web.Application(middlewares=[convert_errors], client_max_size=MAX_BODY_BYTES)

@@ -1,5 +1,6 @@
 """`stickymoe init`: writes the configuration and credentials of every node."""
 
+import asyncio
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +11,7 @@ from stickymoe.cluster.addresses import DEFAULT_BASE_PORT, assign_addresses
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.locks import lock_directory
 from stickymoe.cluster.manifest import update_manifest
+from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.config.topology import DEFAULT_TOPOLOGY_PATH, load_topology
@@ -27,24 +29,30 @@ def initialize_cluster(
     https_key: Annotated[
         Path | None, typer.Option(metavar="FILE", help="PEM private key's path on each node.")
     ] = None,
+    change_sites: Annotated[
+        bool, typer.Option("--change-sites", help="Add or remove sites of the running cluster.")
+    ] = False,
 ) -> None:
     """Write each node's configuration and credentials. Existing keys and data are kept."""
     from stickymoe.cluster.preflight import check_capacity
-    from stickymoe.cluster.provision import provision_cluster
+    from stickymoe.cluster.provision import provision_cluster, resolve_addresses
+    from stickymoe.cluster.site_changes import check_shard_holders
     from stickymoe.model.registry import load_model
 
     https = _create_https_config(https_certificate, https_key)
     topology = load_topology(topology_file, model_name)
-    addresses = assign_addresses(topology, base_port)
+    node_names = [address.name for address in assign_addresses(topology, base_port)]
     model = load_model(topology.model)
     check_capacity(topology, model.config)
     directory = ClusterDirectory(data_directory)
     with lock_directory(directory.root):
-        update_manifest(directory, topology, model.fingerprint)
+        if change_sites:
+            asyncio.run(check_shard_holders(load_cluster_file(directory.root), node_names))
+        update_manifest(directory, topology, model.fingerprint, change_sites)
         cluster = provision_cluster(topology, directory, base_port, https=https)
         write_json_file(directory.cluster_file, cluster)
     print("Copy each directory to its host, and run `stickymoe serve DIRECTORY/node.json` there:")
-    for address in addresses:
+    for address in resolve_addresses(topology, directory, base_port):
         node_directory = directory.get_config_file(address.name).parent
         ports = f"{address.http_port}-{address.expert_port}"
         print(f"  {node_directory}  ->  {address.host}, ports {ports}")

@@ -13,6 +13,7 @@ from stickymoe.cli import (
     keys,
     plan,
     prepare,
+    rebalance,
     reference,
     serve,
     status,
@@ -34,6 +35,7 @@ app.command("plan")(plan.print_plan)
 app.command("prepare")(prepare.prepare_model)
 app.command("serve")(serve.serve_node)
 app.command("drain")(drain.drain_site)
+app.command("rebalance")(rebalance.run_rebalance)
 app.command("bench")(bench.run_bench)
 app.command("capacity")(bench.search_capacity)
 app.command("bench-merge")(bench.merge_shard_files)

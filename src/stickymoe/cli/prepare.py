@@ -15,6 +15,7 @@ def prepare_model(
 
     from stickymoe.engine.warmup import prepare_engine
     from stickymoe.model.registry import load_model
+    from stickymoe.placement.planner import prepare_planner
 
     start_time = time.monotonic()
     model = load_model(model_name)
@@ -26,4 +27,5 @@ def prepare_model(
     ) as bar:
         bar.add_task("prepare", total=None)
         prepare_engine(model)
+        prepare_planner()
     typer.echo(f"Prepared in {time.monotonic() - start_time:.1f} s", err=True)

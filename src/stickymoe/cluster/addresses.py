@@ -1,7 +1,7 @@
 """Assignment of names, hosts, ports and CPUs to the nodes of a topology."""
 
 import itertools
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection
 
 from msgspec.structs import replace
@@ -21,20 +21,28 @@ def remove_hosts(topology: Topology) -> Topology:
     return replace(topology, sites=tuple(replace(site, hosts=()) for site in topology.sites))
 
 
-def assign_addresses(topology: Topology, base_port: int) -> tuple[NodeAddress, ...]:
-    """Give the k-th node on each host the HTTP, peer and expert ports from base_port + 3k."""
+def assign_addresses(
+    topology: Topology, base_port: int, retained: Collection[NodeAddress] = ()
+) -> tuple[NodeAddress, ...]:
+    """Give the k-th node on each host the HTTP, peer and expert ports from base_port + 3k.
+
+    A node in `retained` keeps its ports, and the other nodes skip them.
+    """
     sites_without_hosts = [site.name for site in topology.sites if not site.hosts]
     if 0 < len(sites_without_hosts) < len(topology.sites):
         raise UsageError(
             f"site {sites_without_hosts[0]!r} has no `hosts`: set `hosts` on every site or on none"
         )
     addresses = []
-    node_counts: Counter[str] = Counter()
+    retained_ports = {(node.name, node.host): node.http_port for node in retained}
+    next_ports: defaultdict[str, int] = defaultdict(lambda: base_port)
+    for node in retained:
+        next_ports[node.host] = max(next_ports[node.host], node.http_port + PORTS_PER_NODE)
     for site in topology.sites:
         for index, host in enumerate(site.hosts or [LOOPBACK_HOST] * site.node_count):
-            port = base_port + PORTS_PER_NODE * node_counts[host]
-            node_counts[host] += 1
             name = f"{site.name}-{index}"
+            port = retained_ports.get((name, host), next_ports[host])
+            next_ports[host] = max(next_ports[host], port + PORTS_PER_NODE)
             addresses.append(NodeAddress(name, site.name, index, host, port, port + 1, port + 2))
     last_port = max(address.expert_port for address in addresses)
     if base_port < 1 or last_port > MAX_PORT:

@@ -13,13 +13,13 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from stickymoe.cluster.addresses import assign_addresses, remove_hosts
+from stickymoe.cluster.addresses import remove_hosts
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.locks import find_lock_owner, lock_directory, signal_lock_owner
 from stickymoe.cluster.manifest import update_manifest
 from stickymoe.cluster.preflight import check_capacity, check_ports
 from stickymoe.cluster.process import build_command, describe_exit, run_child, start_child
-from stickymoe.cluster.provision import provision_cluster
+from stickymoe.cluster.provision import provision_cluster, resolve_addresses
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.config.files import write_json_file
 from stickymoe.config.topology import Topology
@@ -161,14 +161,13 @@ def open_local_cluster(
 ) -> Iterator[LocalCluster]:
     """Lock, check and provision `root`, without starting a node. Leaving stops every node."""
     topology = remove_hosts(topology)
-    addresses = assign_addresses(topology, base_port)
     directory = ClusterDirectory(root)
     with lock_directory(directory.root):
         for data_directory in directory.list_data_directories():
             with lock_directory(data_directory):  # Refuses a node that is still running.
                 pass
         directory.cluster_file.unlink(missing_ok=True)
-        check_ports(addresses)
+        check_ports(resolve_addresses(topology, directory, base_port))
         model = load_model(topology.model)
         check_capacity(topology, model.config)
         update_manifest(directory, topology, model.fingerprint)

@@ -20,37 +20,47 @@ class SiteLayout(msgspec.Struct, frozen=True):
         return f"in zone {self.zone!r} with node_count = {self.node_count}"
 
 
-class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+class Manifest(msgspec.Struct, kw_only=True):
     version: Literal[1] = 1
     model: str
     fingerprint: str
     sites: dict[str, SiteLayout]
+    has_changed_sites: bool = False
 
 
-def update_manifest(directory: ClusterDirectory, topology: Topology, fingerprint: str) -> None:
+def has_changed_sites(directory: ClusterDirectory) -> bool:
+    """Return whether the sites have ever differed from those of the cluster's creation."""
+    manifest = _load_manifest(directory)
+    return manifest is not None and manifest.has_changed_sites
+
+
+def update_manifest(
+    directory: ClusterDirectory, topology: Topology, fingerprint: str, change_sites: bool = False
+) -> None:
     """Write the manifest. Raises UsageError if it is incompatible with the existing one."""
     sites = {site.name: SiteLayout(site.zone, site.node_count) for site in topology.sites}
     manifest = Manifest(model=topology.model, fingerprint=fingerprint, sites=sites)
-    if directory.manifest_file.exists():
-        saved = load_file(directory.manifest_file, Manifest, "json")
-        if difference := _describe_difference(saved, manifest):
-            raise UsageError(
-                f"{directory.root} holds a cluster with {difference}; "
-                "restore the original settings or use another --data-dir"
-            )
+    saved = _load_manifest(directory) or manifest
+    if saved.fingerprint != fingerprint:
+        raise UsageError(
+            f"{directory.root} holds a cluster with a different model: {saved.model} (fingerprint "
+            f"{saved.fingerprint[:8]}), not {topology.model} (fingerprint {fingerprint[:8]}); "
+            "use another --data-dir"
+        )
+    changed_names = [
+        name for name in saved.sites | sites if saved.sites.get(name) != sites.get(name)
+    ]
+    if changed_names and not change_sites:
+        name = changed_names[0]
+        raise UsageError(
+            f"{directory.root} holds a cluster with a different topology: site {name!r} was "
+            f"{saved.sites.get(name, 'absent')} and is now {sites.get(name, 'absent')}; use another "
+            "--data-dir, or `init --change-sites` for a running deployment"
+        )
+    manifest.has_changed_sites = saved.has_changed_sites or bool(changed_names)
     write_json_file(directory.manifest_file, manifest)
 
 
-def _describe_difference(saved: Manifest, requested: Manifest) -> str | None:
-    if saved.fingerprint != requested.fingerprint:
-        return (
-            f"a different model: {saved.model} (fingerprint {saved.fingerprint[:8]}), "
-            f"not {requested.model} (fingerprint {requested.fingerprint[:8]})"
-        )
-    for name in saved.sites | requested.sites:
-        if saved.sites.get(name) != requested.sites.get(name):
-            return (
-                f"a different topology: site {name!r} was {saved.sites.get(name, 'absent')} "
-                f"and is now {requested.sites.get(name, 'absent')}"
-            )
-    return None
+def _load_manifest(directory: ClusterDirectory) -> Manifest | None:
+    path = directory.manifest_file
+    return load_file(path, Manifest, "json") if path.exists() else None

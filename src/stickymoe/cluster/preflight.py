@@ -13,6 +13,7 @@ from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.model.config import ModelConfig
+from stickymoe.placement.groups import partition_sites
 
 MIB = 1 << 20
 BASE_PORT_CANDIDATES = range(9_000, 12_000, 50)
@@ -20,7 +21,7 @@ BASE_PORT_CANDIDATES = range(9_000, 12_000, 50)
 
 def check_capacity(topology: Topology, model: ModelConfig) -> None:
     """Raise UsageError unless the sites can hold every expert, and each node one context."""
-    _check_expert_limits(topology, model)
+    partition_sites(topology, model)
     _check_kv_memory(topology, model)
 
 
@@ -48,29 +49,6 @@ def find_free_base_port(topology: Topology) -> int:
             check_ports(assign_addresses(remove_hosts(topology), base_port))
             return base_port
     raise UsageError("found no range of free ports: pass --base-port")
-
-
-def _check_expert_limits(topology: Topology, model: ModelConfig) -> None:
-    # Layers are interchangeable, so these two sums are also sufficient for a placement to exist.
-    layer_limit_sum = usable_slot_count = 0
-    for site in topology.sites:
-        layer_limit = model.num_experts
-        if site.max_experts_per_layer is not None:
-            layer_limit = min(layer_limit, site.max_experts_per_layer)
-        layer_limit_sum += layer_limit
-        usable_slot_count += min(site.expert_slots, layer_limit * model.num_layers)
-    if layer_limit_sum < model.num_experts:
-        raise UsageError(
-            f"too few expert slots per layer: max_experts_per_layer sums to {layer_limit_sum} over "
-            f"all sites, but each layer of {model.name} has {model.num_experts} experts"
-        )
-    required_slot_count = model.num_layers * model.num_experts
-    if usable_slot_count < required_slot_count:
-        raise UsageError(
-            f"too few expert_slots: the sites have {usable_slot_count} usable slots, but "
-            f"{model.name} needs {required_slot_count} "
-            f"({model.num_layers} layers x {model.num_experts} experts)"
-        )
 
 
 def _check_kv_memory(topology: Topology, model: ModelConfig) -> None:

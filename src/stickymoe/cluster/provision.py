@@ -6,11 +6,21 @@ from stickymoe.cluster import credentials
 from stickymoe.cluster.addresses import assign_addresses, assign_cpus
 from stickymoe.cluster.directory import API_KEYS_FILE_NAME, ClusterDirectory
 from stickymoe.cluster.keys import KeyEditor, create_initial_keys
+from stickymoe.cluster.manifest import has_changed_sites
 from stickymoe.cluster.process import build_command
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.config.files import write_json_file, write_private_file
-from stickymoe.config.node_config import HttpsConfig, NodeConfig
+from stickymoe.config.node_config import HttpsConfig, NodeAddress, NodeConfig, load_node_config
 from stickymoe.config.topology import Topology
+
+
+def resolve_addresses(
+    topology: Topology, directory: ClusterDirectory, base_port: int
+) -> tuple[NodeAddress, ...]:
+    """Return the nodes' addresses. After a change of sites, existing nodes keep their ports."""
+    config_files = directory.list_config_files() if has_changed_sites(directory) else []
+    retained = [load_node_config(path).address for path in config_files]
+    return assign_addresses(topology, base_port, retained)
 
 
 def provision_cluster(
@@ -21,7 +31,8 @@ def provision_cluster(
     https: HttpsConfig | None = None,
 ) -> ClusterFile:
     """Write `nodes/<name>/` for every node and return the contents of cluster.json."""
-    addresses = assign_addresses(topology, base_port)
+    addresses = resolve_addresses(topology, directory, base_port)
+    is_joining = has_changed_sites(directory)
     if not directory.operator_keys_file.exists() and not directory.list_config_files():
         _create_secrets(directory)
     operator_keys = KeyEditor(directory).operator_keys
@@ -38,6 +49,7 @@ def provision_cluster(
             api_keys_file=node_directory / API_KEYS_FILE_NAME,
             https=https,
             cpu_ids=cpu_ids,
+            is_joining=is_joining,
             nodes=addresses,
             topology=topology,
         )

@@ -33,6 +33,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     `ca_file`, `certificate_file` and `key_file` are the mutual TLS credentials for peers.
     `api_keys_file` holds the hashed tenant and admin keys. Empty `cpu_ids` means unpinned.
+    `is_joining` is set once `nodes` differs from the founding nodes: a node with an empty disk
+    then gets the shard map from a peer instead of computing it.
     """
 
     name: str
@@ -43,6 +45,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     api_keys_file: Path
     https: HttpsConfig | None = None
     cpu_ids: tuple[int, ...] = ()
+    is_joining: bool = False
     nodes: tuple[NodeAddress, ...]
     topology: Topology
 

@@ -1,0 +1,41 @@
+"""`/admin/shards`: reads and changes the assignment of log shards to nodes."""
+
+import reprlib
+
+from aiohttp import web
+
+from stickymoe.api.protocol import authenticate_admin, create_json_response, read_body
+from stickymoe.config.api_keys import KeyStore
+from stickymoe.config.topology import Topology
+from stickymoe.errors import InvalidRequestError, UsageError
+from stickymoe.schema import RebalanceRequest, ShardAssignment, decode_request
+from stickymoe.turn_log.service import TurnLog
+
+
+class ShardRoutes:
+    def __init__(self, key_store: KeyStore, topology: Topology, turn_log: TurnLog) -> None:
+        self._key_store = key_store
+        self._site_names = {site.name for site in topology.sites}
+        self._turn_log = turn_log
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/admin/shards", self._get_assignment),
+            web.post("/admin/shards/rebalance", self._advance_rebalance),
+        ]
+
+    async def _get_assignment(self, request: web.Request) -> web.Response:
+        authenticate_admin(request, self._key_store)
+        shard_map = self._turn_log.shard_map
+        return create_json_response(ShardAssignment(shard_map.version, sorted(shard_map.locations)))
+
+    async def _advance_rebalance(self, request: web.Request) -> web.Response:
+        authenticate_admin(request, self._key_store)
+        body = decode_request(await read_body(request), RebalanceRequest)
+        if unknown_sites := {*body.retiring_sites, *body.lost_sites} - self._site_names:
+            raise InvalidRequestError(f"unknown site {reprlib.repr(min(unknown_sites))}")
+        try:
+            status = await self._turn_log.rebalance_shards(body.retiring_sites, body.lost_sites)
+        except UsageError as error:
+            raise InvalidRequestError(str(error)) from None
+        return create_json_response(status)
