@@ -43,9 +43,11 @@ def test_invalid_workload_names_the_key(tmp_path, old, new, expected):
         load_workload(path)
 
 
-def test_trace_accepts_bom_crlf_and_blank_lines(tmp_path):
+def test_trace_accepts_bom_crlf_blank_lines_and_integral_floats(tmp_path):
     path = tmp_path / "trace.jsonl"
-    path.write_text(f"{TRACE_TEXT}\n{TRACE_TEXT}", encoding="utf-8-sig", newline="\r\n")
+    path.write_text(
+        TRACE_TEXT + "\n" + TRACE_TEXT.replace("20", "20.0"), encoding="utf-8-sig", newline="\r\n"
+    )
     trace = load_workload(path)
     assert (len(trace.dialogues), trace.duration_s) == (2, 3.0)
 

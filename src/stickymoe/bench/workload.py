@@ -119,7 +119,8 @@ def load_workload(path: Path) -> Workload:
         if not line.strip():
             continue
         try:
-            dialogues.append(msgspec.json.decode(line, type=TraceDialogue))
+            # Not strict, because data frame libraries export token counts as 120.0.
+            dialogues.append(msgspec.json.decode(line, type=TraceDialogue, strict=False))
         except msgspec.DecodeError as error:
             raise UsageError(f"{path}, line {line_number}: {error}") from None
     if not dialogues:
