@@ -59,4 +59,4 @@ class InferenceEngine(Protocol):
     def get_load(self) -> EngineLoad: ...
 
     def get_statistics(self) -> dict[str, int]:
-        """Return cumulative counters; `engine.statistics` lists them."""
+        """Return the fields of `EngineStatistics` and `ExpertStatistics`."""

@@ -40,10 +40,13 @@ def declare_function(symbol: str) -> Callable[..., int]:
     return intrinsic(define)
 
 
+epoll_ctl = declare_function("epoll_ctl")
+epoll_wait = declare_function("epoll_wait")
 eventfd_read = declare_function("eventfd_read")
 eventfd_write = declare_function("eventfd_write")
 ppoll = declare_function("ppoll")
-sched_yield = declare_function("sched_yield")
+prctl = declare_function("prctl")
+usleep = declare_function("usleep")
 
 
 @intrinsic

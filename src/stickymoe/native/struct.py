@@ -110,6 +110,9 @@ class Struct(metaclass=_StructClass):
         for name, value in values.items():
             self.fields[name].__set__(self, value)
 
+    def get_fields(self) -> dict[str, Any]:
+        return {name: field.__get__(self) for name, field in self.fields.items()}
+
     @property
     def _numba_type_(self) -> "StructType":
         return self.numba_type

@@ -1,0 +1,67 @@
+"""Allocates the scheduler, its pools and its workers."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.engine.state import Batch, CostModel, EngineStatistics, Scheduler, Sequence, Worker
+from stickymoe.experts.allocation import HOME_BATCH_COUNT, create_calls
+from stickymoe.experts.state import NEVER_NS, Exchange
+from stickymoe.kernels.packed_model import PackedModel
+from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder, Row
+from stickymoe.kernels.workspace import allocate_aligned
+from stickymoe.native.index_list import create_index_list
+from stickymoe.native.struct import allocate_array
+
+MAX_NUM_SEQS = 4096
+
+
+def create_scheduler(
+    decoder: Decoder, exchange: Exchange, costs: CostModel, kv_pool: NDArray[np.uint8]
+) -> Scheduler:
+    """Return an idle scheduler without file descriptors."""
+    batches = allocate_array(Batch, HOME_BATCH_COUNT)
+    for index in range(HOME_BATCH_COUNT):
+        batches[index].set_fields(
+            index=index,
+            experts=exchange.batches[index],
+            rows=allocate_array(Row, MAX_BATCH_ROWS),
+            sequence_indices=np.empty(MAX_BATCH_ROWS, np.int32),
+            hidden_states=allocate_aligned(np.float32, MAX_BATCH_ROWS * decoder.hidden_size),
+            queries=allocate_aligned(np.uint8, MAX_BATCH_ROWS * decoder.query_row_bytes),
+            attention_outputs=allocate_aligned(
+                np.uint8, MAX_BATCH_ROWS * decoder.attention_row_bytes
+            ),
+        )
+    exchange.call_cost_ns = int(costs.expert_call_ns)
+    return Scheduler(
+        exchange=exchange,
+        decoder=decoder,
+        costs=costs,
+        statistics=EngineStatistics(),
+        kv_pool=kv_pool,
+        kv_layer_bytes=kv_pool.strides[0],
+        sequences=allocate_array(Sequence, MAX_NUM_SEQS),
+        prefill_sequences=create_index_list(MAX_NUM_SEQS),
+        decode_sequences=create_index_list(MAX_NUM_SEQS),
+        updated_sequences=create_index_list(MAX_NUM_SEQS),
+        cohort_size=1,
+        cohort_deadline_ns=NEVER_NS,
+        batches=batches,
+        free_batches=create_index_list(HOME_BATCH_COUNT, range(HOME_BATCH_COUNT)),
+        ready_batches=create_index_list(HOME_BATCH_COUNT),
+    )
+
+
+def create_workers(model: PackedModel, worker_count: int) -> list[Worker]:
+    decoder = model.decoder
+    experts = np.ndindex(decoder.num_layers, decoder.num_experts)
+    addresses = np.array([model.get_expert_address(*expert) for expert in experts], np.int64)
+    return [
+        Worker(
+            workspace=model.create_workspace(),
+            expert_addresses=addresses,
+            calls=create_calls(decoder),
+            sums=allocate_aligned(np.int32, MAX_BATCH_ROWS * decoder.hidden_size),
+        )
+        for _ in range(worker_count)
+    ]

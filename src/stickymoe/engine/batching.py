@@ -1,0 +1,167 @@
+"""Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
+
+from stickymoe.engine.state import (
+    FINISHED_LENGTH,
+    FINISHED_STOPPED,
+    FINISHED_UNAVAILABLE,
+    PROJECT,
+    RUNNING,
+    SAMPLE,
+    Batch,
+    Scheduler,
+    Sequence,
+)
+from stickymoe.experts.state import NEVER_NS
+from stickymoe.kernels.structs import MAX_BATCH_ROWS, Row
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import append_index, pop_index, remove_index
+from stickymoe.native.libc import copy_elements
+
+TOKEN_BUDGET_NS = 120_000_000
+"""The token gap that decode deadlines aim for; the SLO allows 150 ms for the slowest tenth."""
+_MAX_COHORT_WAIT_NS = 8_000_000
+_MAX_CHUNKS_PER_SEQUENCE = 16
+_MAX_PIPELINED_CHUNKS = 48
+"""Beyond this many chunks on the node, a sequence gets one chunk at a time."""
+_MAX_CHUNKS = 128
+
+
+@kernel
+def mark_updated(scheduler: Scheduler, sequence: Sequence) -> None:
+    if not sequence.is_updated:
+        sequence.is_updated = True
+        scheduler.needs_notification |= scheduler.updated_sequences.count == 0
+        append_index(scheduler.updated_sequences, sequence.index)
+
+
+@kernel
+def finish_sequence(scheduler: Scheduler, sequence: Sequence, status: int) -> None:
+    """Schedule no more rows. The sequence's memory is in use until `batch_count` is 0."""
+    if sequence.status == RUNNING:
+        sequence.status = status
+        remove_index(scheduler.prefill_sequences, sequence.index)
+        remove_index(scheduler.decode_sequences, sequence.index)
+        mark_updated(scheduler, sequence)
+
+
+@kernel
+def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
+    batch.stage = stage
+    batch.claimed_row_count = batch.finished_row_count = 0
+    append_index(scheduler.ready_batches, batch.index)
+
+
+@kernel
+def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batch:
+    batch: Batch = scheduler.batches[pop_index(scheduler.free_batches)]
+    batch.start_ns = scheduler.exchange.now_ns
+    batch.experts.layer = 0
+    batch.experts.has_failed = False
+    batch.experts.is_decode = is_decode
+    batch.experts.calls.row_count = row_count
+    enqueue_stage(scheduler, batch, PROJECT)
+    return batch
+
+
+@kernel
+def _add_rows(batch: Batch, first_row: int, row_count: int, sequence: Sequence) -> None:
+    batch.sequence_indices[first_row] = sequence.index
+    sequence.batch_count += 1
+    for row_index in range(first_row, first_row + row_count):
+        copy_elements(batch.rows + row_index, sequence.row_template, 1)
+        batch.rows[row_index].position = sequence.num_scheduled_tokens
+        batch.rows[row_index].token_id = sequence.token_ids[sequence.num_scheduled_tokens]
+        sequence.num_scheduled_tokens += 1
+
+
+@kernel
+def create_prefill_chunks(scheduler: Scheduler) -> None:
+    """Start the next chunk of each prompt whose pipeline has room."""
+    position = 0
+    while position < scheduler.prefill_sequences.count:
+        if scheduler.free_batches.count == 0 or scheduler.prefill_batch_count >= _MAX_CHUNKS:
+            return
+        sequence = scheduler.sequences[scheduler.prefill_sequences.values[position]]
+        may_pipeline = scheduler.prefill_batch_count < _MAX_PIPELINED_CHUNKS
+        if sequence.batch_count >= (_MAX_CHUNKS_PER_SEQUENCE if may_pipeline else 1):
+            position += 1
+            continue
+        token_count = sequence.prompt_length - sequence.num_scheduled_tokens
+        row_count = min(token_count, MAX_BATCH_ROWS)
+        if MAX_BATCH_ROWS < token_count < 2 * MAX_BATCH_ROWS:
+            row_count = token_count // 2
+        batch = _create_batch(scheduler, row_count, False)
+        _add_rows(batch, 0, row_count, sequence)
+        batch.deadline_ns = sequence.deadline_ns
+        batch.layer_budget_ns = sequence.layer_budget_ns
+        sequence.deadline_ns += sequence.layer_budget_ns
+        scheduler.prefill_batch_count += 1
+        scheduler.statistics.prefill_tokens += row_count
+        if row_count == token_count:
+            remove_index(scheduler.prefill_sequences, sequence.index)
+
+
+@kernel
+def create_cohorts(scheduler: Scheduler) -> None:
+    """Start the next token of the waiting sequences, once they are enough or have waited enough.
+
+    A cohort of `cohort_size` or more starts again as soon as it has sampled. A smaller one waits
+    a little on every token, so the cohort behind it catches up and absorbs it.
+    """
+    waiting = scheduler.decode_sequences
+    now_ns = scheduler.exchange.now_ns
+    if waiting.count == 0 or scheduler.free_batches.count == 0:
+        scheduler.cohort_deadline_ns = NEVER_NS
+        return
+    cohort_size = scheduler.cohort_size
+    scheduler.cohort_deadline_ns = min(scheduler.cohort_deadline_ns, now_ns + _MAX_COHORT_WAIT_NS)
+    if waiting.count < cohort_size and now_ns < scheduler.cohort_deadline_ns:
+        return
+    while waiting.count > 0 and scheduler.free_batches.count > 0:
+        cohort_count = max(1, min(waiting.count // cohort_size, scheduler.free_batches.count))
+        row_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
+        batch = _create_batch(scheduler, row_count, True)
+        for row_index in range(row_count):
+            _add_rows(batch, row_index, 1, scheduler.sequences[pop_index(waiting)])
+        batch.layer_budget_ns = TOKEN_BUDGET_NS // scheduler.decoder.num_layers
+        batch.deadline_ns = scheduler.cohort_deadline_ns - _MAX_COHORT_WAIT_NS
+    scheduler.cohort_deadline_ns = NEVER_NS
+
+
+@kernel
+def _append_token(scheduler: Scheduler, sequence: Sequence, row: Row) -> None:
+    sequence.token_ids[sequence.length] = row.sampled_token_id
+    sequence.state_hashes[sequence.length - sequence.prompt_length] = row.state_hash
+    sequence.length += 1
+    scheduler.statistics.decode_tokens += 1
+    if row.sampled_token_id == scheduler.decoder.eos_token_id:
+        finish_sequence(scheduler, sequence, FINISHED_STOPPED)
+    elif sequence.length == sequence.max_length:
+        finish_sequence(scheduler, sequence, FINISHED_LENGTH)
+    else:
+        append_index(scheduler.decode_sequences, sequence.index)
+        mark_updated(scheduler, sequence)
+
+
+@kernel
+def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
+    """Free a batch that has sampled, has written all of its KV, has failed or was aborted."""
+    sequence_count = 1
+    if batch.experts.is_decode:
+        sequence_count = batch.experts.calls.row_count
+        latency_ns = scheduler.exchange.now_ns - batch.start_ns
+        scheduler.statistics.decode_batches += 1
+        scheduler.statistics.decode_rows += sequence_count
+        scheduler.statistics.decode_latency_ns += sequence_count * latency_ns
+    else:
+        scheduler.prefill_batch_count -= 1
+    for row_index in range(sequence_count):
+        sequence = scheduler.sequences[batch.sequence_indices[row_index]]
+        sequence.batch_count -= 1
+        if sequence.status != RUNNING:
+            mark_updated(scheduler, sequence)
+        elif batch.experts.has_failed:
+            finish_sequence(scheduler, sequence, FINISHED_UNAVAILABLE)
+        elif batch.stage == SAMPLE:
+            _append_token(scheduler, sequence, batch.rows[row_index])
+    append_index(scheduler.free_batches, batch.index)

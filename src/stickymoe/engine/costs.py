@@ -1,0 +1,41 @@
+"""Forecasts the compute time of a turn from the model's dimensions."""
+
+from stickymoe.engine.state import CostModel
+from stickymoe.model.config import ModelConfig
+
+# One core with AVX-512 VNNI. Admission scales its forecasts by the speed that it measures.
+_MEMORY_BYTES_PER_NS = 15.0
+_GEMM_MACS_PER_NS = 120.0
+_ATTENTION_MACS_PER_NS = 200.0
+_ROW_OVERHEAD_NS = 200.0
+
+
+def estimate_costs(config: ModelConfig) -> CostModel:
+    query_size = config.num_attention_heads * config.head_dim
+    projection_size = query_size + config.num_key_value_heads * config.head_dim
+    return CostModel(
+        decode_position_ns=config.kv_bytes_per_token / config.num_layers / _MEMORY_BYTES_PER_NS,
+        prefill_position_ns=2 * query_size / _ATTENTION_MACS_PER_NS,
+        dense_row_ns=_ROW_OVERHEAD_NS + config.hidden_size * projection_size / _GEMM_MACS_PER_NS,
+        expert_call_ns=config.expert_bytes / _GEMM_MACS_PER_NS,
+    )
+
+
+class TurnCosts:
+    """Core-seconds over all layers. A node serves about as many expert calls as it sends."""
+
+    def __init__(self, config: ModelConfig) -> None:
+        costs = estimate_costs(config)
+        scale = config.num_layers / 1e9
+        expert_ns = config.num_experts_per_tok * costs.expert_call_ns
+        self._token_s = (2 * costs.dense_row_ns + expert_ns) * scale
+        self._prefill_position_s = costs.prefill_position_ns * scale
+        self._decode_position_s = costs.decode_position_ns * scale
+
+    def estimate_prefill_s(self, start_position: int, end_position: int) -> float:
+        position_count = (end_position**2 - start_position**2) / 2
+        token_count = end_position - start_position
+        return token_count * self._token_s + position_count * self._prefill_position_s
+
+    def estimate_decode_token_s(self, position: int) -> float:
+        return self._token_s + position * self._decode_position_s

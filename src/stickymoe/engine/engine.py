@@ -1,0 +1,101 @@
+"""The engine of one node: assembles admission, the step loop and expert dispatch."""
+
+import asyncio
+import functools
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.engine.admission import AdmissionController
+from stickymoe.engine.allocation import create_scheduler, create_workers
+from stickymoe.engine.costs import estimate_costs
+from stickymoe.engine.executor import Executor
+from stickymoe.engine.generation import EngineGeneration
+from stickymoe.engine.interface import (
+    EngineLoad,
+    Generation,
+    GenerationRequest,
+    GenerationResult,
+    TokenCallback,
+)
+from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
+from stickymoe.engine.warmup import prepare_engine
+from stickymoe.errors import UnavailableError
+from stickymoe.experts.dispatcher import ExpertDispatcher
+from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.model.registry import Model
+from stickymoe.transport.transport import Transport
+
+
+class Engine:
+    """Implements `interface.InferenceEngine`."""
+
+    def __init__(
+        self, config: NodeConfig, model: Model, transport: Transport, kv_cache: KvCacheManager
+    ) -> None:
+        packed_model = prepare_engine(model)
+        core_count = config.site.cores_per_node
+        costs = estimate_costs(model.config)
+        self.dispatcher = ExpertDispatcher(config, model.fingerprint, packed_model, transport)
+        self._scheduler = create_scheduler(
+            packed_model.decoder, self.dispatcher.exchange, costs, kv_cache.pool
+        )
+        self._executor = Executor(self._scheduler, create_workers(packed_model, core_count))
+        self._monitor = LoadMonitor(
+            self._scheduler.statistics.get_fields, core_count, costs.prefill_position_ns
+        )
+        self._admission = AdmissionController(model.config, core_count, self._monitor)
+        self._kv_cache = kv_cache
+        self._core_count = core_count
+        self._uses_cohorts = config.topology.policies.batching == "cohorts"
+        self._tasks: set[asyncio.Task[object]] = set()
+        self._last_tasks: dict[str, asyncio.Task[GenerationResult]] = {}
+
+    async def start(self) -> None:
+        self.dispatcher.start()
+        self._executor.start()
+        self._tasks.add(asyncio.create_task(self._monitor_load()))
+
+    async def close(self) -> None:
+        self._executor.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self.dispatcher.close()
+
+    def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
+        if not self.dispatcher.has_full_coverage:
+            raise UnavailableError("an expert has no reachable replica")
+        predecessor = self._last_tasks.get(request.cache_key)
+        generation = EngineGeneration(
+            request, on_tokens, self._executor, self._admission, self._kv_cache, predecessor
+        )
+        self._tasks.add(generation.task)
+        self._last_tasks[request.cache_key] = generation.task
+        generation.task.add_done_callback(functools.partial(self._remove_task, request.cache_key))
+        return generation
+
+    def drop_cache(self, cache_key: str) -> None:
+        self._kv_cache.drop(cache_key)
+        if task := self._last_tasks.get(cache_key):
+            task.add_done_callback(lambda _task: self._kv_cache.drop(cache_key))
+
+    def get_load(self) -> EngineLoad:
+        return self._admission.get_load()
+
+    def get_statistics(self) -> dict[str, int]:
+        expert_statistics = self.dispatcher.exchange.statistics
+        return self._scheduler.statistics.get_fields() | expert_statistics.get_fields()
+
+    def _remove_task(self, cache_key: str, task: asyncio.Task[GenerationResult]) -> None:
+        self._tasks.discard(task)
+        if self._last_tasks.get(cache_key) is task:
+            del self._last_tasks[cache_key]
+        if not task.cancelled():
+            task.exception()  # Nobody awaits an aborted generation.
+
+    async def _monitor_load(self) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            self._monitor.record_sample()
+            if self._uses_cohorts:
+                rows_per_core = self._admission.running_count / self._core_count
+                self._scheduler.cohort_size = max(1, int((rows_per_core - 20) / 6))

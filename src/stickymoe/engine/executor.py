@@ -1,0 +1,136 @@
+"""Runs the worker threads, and connects their sequences to the event loop."""
+
+import asyncio
+import logging
+import os
+import threading
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.engine.admission import PrefillSchedule
+from stickymoe.engine.allocation import MAX_NUM_SEQS
+from stickymoe.engine.control import UPDATE_FIELD_COUNT, add_sequence, collect_updates
+from stickymoe.engine.interface import GenerationRequest, TokenCallback
+from stickymoe.engine.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
+from stickymoe.engine.worker import run_worker
+from stickymoe.kernels.structs import Row
+from stickymoe.native.pointer import get_pointer
+from stickymoe.native.struct import allocate_array
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class RunningSequence:
+    """`state` belongs to this sequence until `status` is done."""
+
+    state: Sequence
+    token_ids: NDArray[np.int32]
+    state_hashes: NDArray[np.uint64]
+    kv_lengths: NDArray[np.int64]
+    length: int
+    on_tokens: TokenCallback
+    status: asyncio.Future[int]
+
+
+class Executor:
+    def __init__(self, scheduler: Scheduler, workers: list[Worker]) -> None:
+        self.scheduler = scheduler
+        self._threads = [
+            threading.Thread(target=self._run_worker, args=[worker], name="worker", daemon=True)
+            for worker in workers
+        ]
+        self._running: dict[int, RunningSequence] = {}
+        self._free_indices = list(reversed(range(MAX_NUM_SEQS)))
+        self._updates = np.zeros((MAX_NUM_SEQS, UPDATE_FIELD_COUNT), np.int64)
+        self._updates_pointer = get_pointer(self._updates)
+        self._update_fd = scheduler.update_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        scheduler.semaphore_fd = os.eventfd(0, os.EFD_SEMAPHORE | os.EFD_CLOEXEC)
+
+    def start(self) -> None:
+        asyncio.get_running_loop().add_reader(self._update_fd, self._publish_updates)
+        for thread in self._threads:
+            thread.start()
+
+    def close(self) -> None:
+        """Stop the workers, each after its current slice."""
+        self.scheduler.is_stopping = True
+        os.eventfd_write(self.scheduler.exchange.wakeup_fd, 1)
+        os.eventfd_write(self.scheduler.semaphore_fd, len(self._threads))
+        for thread in filter(threading.Thread.is_alive, self._threads):
+            thread.join()
+        asyncio.get_running_loop().remove_reader(self._update_fd)
+        os.close(self._update_fd)
+        os.close(self.scheduler.semaphore_fd)
+
+    def start_sequence(
+        self,
+        request: GenerationRequest,
+        block_table: NDArray[np.int32],
+        num_cached_tokens: int,
+        schedule: PrefillSchedule,
+        on_tokens: TokenCallback,
+    ) -> RunningSequence:
+        sampling, prompt_length = request.sampling, len(request.prompt_token_ids)
+        row_template = allocate_array(Row, 1)
+        row_template[0].set_fields(
+            block_table=block_table,
+            temperature=sampling.temperature,
+            top_p=sampling.top_p,
+            seed=sampling.seed % 2**64,
+            ignore_eos=sampling.ignore_eos,
+        )
+        index = self._free_indices.pop()
+        output_token_ids = np.zeros(sampling.max_tokens, np.int32)
+        sequence = self._running[index] = RunningSequence(
+            state=self.scheduler.sequences[index],
+            token_ids=np.concatenate([request.prompt_token_ids, output_token_ids], dtype=np.int32),
+            state_hashes=np.zeros(sampling.max_tokens, np.uint64),
+            kv_lengths=np.zeros(self.scheduler.decoder.num_layers, np.int64),
+            length=prompt_length,
+            on_tokens=on_tokens,
+            status=asyncio.get_running_loop().create_future(),
+        )
+        sequence.state.set_fields(
+            index=index,
+            status=RUNNING,
+            row_template=row_template,
+            token_ids=sequence.token_ids,
+            state_hashes=sequence.state_hashes,
+            prompt_length=prompt_length,
+            max_length=len(sequence.token_ids),
+            length=prompt_length,
+            num_scheduled_tokens=num_cached_tokens,
+            kv_lengths=sequence.kv_lengths,
+            deadline_ns=schedule.deadline_ns,
+            layer_budget_ns=schedule.layer_budget_ns,
+        )
+        add_sequence(self.scheduler, sequence.state)
+        return sequence
+
+    def _run_worker(self, worker: Worker) -> None:
+        try:
+            run_worker(self.scheduler, worker)
+        except BaseException:
+            # The worker may hold the lock, so the node could only hang. Let its peers take over.
+            logger.critical("worker thread failed", exc_info=True)
+            os._exit(1)
+
+    def _publish_updates(self) -> None:
+        os.eventfd_read(self._update_fd)
+        update_count = collect_updates(self.scheduler, self._updates_pointer)
+        for index, length, status in self._updates[:update_count].tolist():
+            sequence = self._running[index]
+            token_ids = sequence.token_ids[sequence.length : length - (status == FINISHED_STOPPED)]
+            sequence.length = length
+            if status != RUNNING:
+                del self._running[index]
+                self._free_indices.append(index)
+                sequence.status.set_result(status)
+            if len(token_ids):
+                try:
+                    sequence.on_tokens(token_ids.tolist())
+                except Exception:
+                    logger.exception("token callback failed")

@@ -1,0 +1,133 @@
+"""One admitted turn in the engine: lease its cache, run its sequence, and release both."""
+
+import asyncio
+
+from stickymoe.engine.admission import AdmissionController
+from stickymoe.engine.control import abort_sequence, mark_layers_loaded
+from stickymoe.engine.executor import Executor, RunningSequence
+from stickymoe.engine.interface import GenerationRequest, GenerationResult, TokenCallback
+from stickymoe.engine.state import FINISHED_ABORTED, FINISHED_STOPPED, FINISHED_UNAVAILABLE
+from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.kv_cache.manager import CacheLease, KvCacheManager
+from stickymoe.model.digest import compute_state_digest
+from stickymoe.native.pointer import get_pointer
+
+
+class EngineGeneration:
+    """Implements `interface.Generation`. The constructor raises `BusyError`.
+
+    `predecessor` is the task of an earlier generation with the same cache key. An aborted one
+    keeps its lease until its rows have left the workers, so this one waits for it.
+    """
+
+    def __init__(
+        self,
+        request: GenerationRequest,
+        on_tokens: TokenCallback,
+        executor: Executor,
+        admission: AdmissionController,
+        kv_cache: KvCacheManager,
+        predecessor: asyncio.Task[GenerationResult] | None,
+    ) -> None:
+        self._request = request
+        self._on_tokens = on_tokens
+        self._executor = executor
+        self._admission = admission
+        self._kv_cache = kv_cache
+        self._sequence: RunningSequence | None = None
+        self._is_aborted = False
+        cached_count = kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
+        if predecessor is not None:
+            cached_count = len(request.prompt_token_ids) - request.new_token_count
+        self._reservation = admission.reserve(request, cached_count)
+        try:
+            lease = self._acquire_lease() if predecessor is None else None
+        except BusyError:
+            admission.release(self._reservation)
+            raise
+        self.task = asyncio.create_task(self._run(predecessor, lease))
+
+    async def wait(self) -> GenerationResult:
+        # Unlike awaiting the task, this leaves it to release its lease if the caller is cancelled.
+        await asyncio.wait([self.task])
+        return self.task.result()
+
+    def abort(self) -> None:
+        self._is_aborted = True
+        self._abort_sequence()
+
+    def _abort_sequence(self) -> None:
+        if self._sequence is not None and not self._sequence.status.done():
+            self._sequence.on_tokens = lambda _token_ids: None
+            abort_sequence(self._executor.scheduler, self._sequence.state)
+
+    def _acquire_lease(self) -> CacheLease:
+        request = self._request
+        token_count = len(request.prompt_token_ids) + request.sampling.max_tokens
+        lease = self._kv_cache.acquire(request.cache_key, request.prompt_token_ids, token_count)
+        if lease is None:
+            raise BusyError(f"the home cannot reserve KV memory for {token_count} tokens")
+        return lease
+
+    async def _run(
+        self, predecessor: asyncio.Task[GenerationResult] | None, lease: CacheLease | None
+    ) -> GenerationResult:
+        try:
+            if predecessor is not None:
+                await asyncio.wait([predecessor])
+            return await self._generate(lease or self._acquire_lease())
+        finally:
+            self._admission.release(self._reservation)
+
+    async def _generate(self, lease: CacheLease) -> GenerationResult:
+        num_cached_tokens = lease.num_cached_tokens
+        sequence = self._start_sequence(lease, num_cached_tokens)
+        if not await self._load_cache(lease, sequence):
+            self._abort_sequence()
+            await sequence.status
+            num_cached_tokens = 0
+            sequence = self._start_sequence(lease, 0)
+        status = await sequence.status
+
+        prompt_length = len(self._request.prompt_token_ids)
+        sampled_count = sequence.length - prompt_length
+        computed_count = sequence.length - 1 if sampled_count else sequence.kv_lengths[-1]
+        self._kv_cache.release(lease, sequence.token_ids[:computed_count])
+        if status == FINISHED_UNAVAILABLE:
+            raise UnavailableError("an expert has no reachable replica")
+        if status == FINISHED_ABORTED:
+            raise UnavailableError("the generation was aborted")
+        is_stopped = status == FINISHED_STOPPED
+        output_token_ids = sequence.token_ids[prompt_length : sequence.length - is_stopped]
+        return GenerationResult(
+            output_token_ids=output_token_ids.tolist(),
+            finish_reason="stop" if is_stopped else "length",
+            state_digest=compute_state_digest(sequence.state_hashes[:sampled_count]),
+            num_cached_tokens=num_cached_tokens,
+        )
+
+    def _start_sequence(self, lease: CacheLease, num_cached_tokens: int) -> RunningSequence:
+        def on_first_tokens(token_ids: list[int]) -> None:
+            self._admission.finish_prefill(self._reservation)
+            sequence.on_tokens = self._on_tokens
+            self._on_tokens(token_ids)
+
+        schedule = self._reservation.schedule
+        sequence = self._sequence = self._executor.start_sequence(
+            self._request, lease.block_table, num_cached_tokens, schedule, on_first_tokens
+        )
+        if self._is_aborted:
+            self._abort_sequence()
+        return sequence
+
+    async def _load_cache(self, lease: CacheLease, sequence: RunningSequence) -> bool:
+        """Open each layer to prefill as its cached KV arrives. Return False if it is damaged."""
+        kv_lengths, token_count = get_pointer(sequence.kv_lengths), lease.num_cached_tokens
+
+        def on_progress(layer_count: int) -> None:
+            mark_layers_loaded(self._executor.scheduler, kv_lengths, layer_count, token_count)
+
+        if lease.needs_load:
+            return await self._kv_cache.load(lease, on_progress)
+        on_progress(len(sequence.kv_lengths))
+        return True

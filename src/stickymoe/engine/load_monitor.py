@@ -1,0 +1,42 @@
+"""Turns the workers' cumulative counters into recent averages."""
+
+import time
+from collections.abc import Callable
+
+SAMPLE_INTERVAL_S = 0.25
+_SMOOTHING = 0.25
+_MIN_CALIBRATION_NS = 20_000_000
+
+
+class LoadMonitor:
+    def __init__(
+        self, get_counters: Callable[[], dict[str, int]], core_count: int, position_ns: float
+    ) -> None:
+        """`position_ns` is the cost model's time for one position of prefill attention."""
+        self._get_counters = get_counters
+        self._core_count = core_count
+        self._position_ns = position_ns
+        self._previous = self._read_counters()
+        self.utilization = 0.0
+        self.token_gap_s = 0.0
+        self.slowdown = 1.0
+        """Measured prefill time over the cost model's estimate."""
+
+    def record_sample(self) -> None:
+        current = self._read_counters()
+        change = {name: value - self._previous[name] for name, value in current.items()}
+        self._previous = current
+        # Workers count time in which they were preempted; the process counts the event loop.
+        busy_ns = max(change["busy_ns"], change["process_ns"])
+        utilization = min(1.0, busy_ns / (change["wall_ns"] * self._core_count))
+        token_gap_s = change["decode_latency_ns"] / max(1, change["decode_rows"]) / 1e9
+        self.utilization += _SMOOTHING * (utilization - self.utilization)
+        self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
+        estimated_ns = change["prefill_attention_positions"] * self._position_ns
+        if estimated_ns > _MIN_CALIBRATION_NS:
+            slowdown = change["prefill_attention_ns"] / estimated_ns
+            self.slowdown += _SMOOTHING * (slowdown - self.slowdown)
+
+    def _read_counters(self) -> dict[str, int]:
+        clocks = {"wall_ns": time.monotonic_ns(), "process_ns": time.process_time_ns()}
+        return self._get_counters() | clocks

@@ -1,0 +1,124 @@
+"""Earliest-deadline-first scheduling of slices, and the transitions between stages.
+
+Each batch has a deadline for its current layer, derived from the token-gap or first-token budget
+of its sequences. A batch that is ahead of its budget yields to one that is behind.
+"""
+
+from stickymoe.engine.batching import enqueue_stage, retire_batch
+from stickymoe.engine.state import (
+    ATTEND,
+    PROJECT,
+    ROUTE,
+    RUNNING,
+    SAMPLE,
+    Batch,
+    Scheduler,
+    Worker,
+)
+from stickymoe.experts.dispatch import start_batch
+from stickymoe.experts.state import NEVER_NS
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import pop_index, remove_index
+from stickymoe.native.libc import copy_elements
+
+_SLICE_NS = 150_000
+"""A peer's request waits for a running slice at each of its layers, so slices are short."""
+_PREFILL_TILE_ROWS = 16
+_DENSE_TILE_ROWS = 16
+
+
+@kernel
+def resume_batches(scheduler: Scheduler) -> None:
+    """Move each batch whose experts have answered to its next layer."""
+    while scheduler.exchange.finished_batches.count > 0:
+        batch = scheduler.batches[pop_index(scheduler.exchange.finished_batches)]
+        if batch.experts.has_failed:
+            retire_batch(scheduler, batch)
+            continue
+        batch.experts.layer += 1
+        batch.deadline_ns += batch.layer_budget_ns
+        is_complete = batch.experts.layer == scheduler.decoder.num_layers
+        enqueue_stage(scheduler, batch, SAMPLE if is_complete else PROJECT)
+
+
+@kernel
+def find_runnable_batch(scheduler: Scheduler) -> int:
+    """Return the index of the runnable batch with the earliest deadline, or -1."""
+    best_index, best_deadline_ns = -1, NEVER_NS
+    for position in range(scheduler.ready_batches.count - 1, -1, -1):
+        batch = scheduler.batches[scheduler.ready_batches.values[position]]
+        if batch.stage == PROJECT and batch.claimed_row_count == 0 and not batch.experts.is_decode:
+            sequence = scheduler.sequences[batch.sequence_indices[0]]
+            if sequence.status != RUNNING:
+                remove_index(scheduler.ready_batches, batch.index)
+                retire_batch(scheduler, batch)
+                continue
+            if sequence.kv_lengths[batch.experts.layer] != batch.rows[0].position:
+                continue
+        if batch.deadline_ns <= best_deadline_ns:
+            best_index, best_deadline_ns = batch.index, batch.deadline_ns
+    return best_index
+
+
+@kernel
+def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
+    """Assign the next rows of `batch` to `worker`. Return their estimated time in nanoseconds."""
+    row_ns, position_ns, tile_rows = scheduler.costs.dense_row_ns, 0.0, _DENSE_TILE_ROWS
+    if batch.stage == ATTEND and batch.experts.is_decode:
+        row_ns, position_ns, tile_rows = 0.0, scheduler.costs.decode_position_ns, 1
+    elif batch.stage == ATTEND:
+        row_ns, position_ns = 0.0, scheduler.costs.prefill_position_ns
+        tile_rows = _PREFILL_TILE_ROWS
+    worker.first_row = batch.claimed_row_count
+    worker.row_count = worker.position_count = 0
+    cost_ns = 0.0
+    while cost_ns < _SLICE_NS or worker.row_count % tile_rows != 0:
+        worker.position_count += batch.rows[batch.claimed_row_count].position + 1
+        worker.row_count += 1
+        batch.claimed_row_count += 1
+        cost_ns = worker.row_count * row_ns + worker.position_count * position_ns
+        if batch.claimed_row_count == batch.experts.calls.row_count:
+            remove_index(scheduler.ready_batches, batch.index)
+            break
+    return cost_ns
+
+
+@kernel
+def _keep_last_row(scheduler: Scheduler, batch: Batch) -> None:
+    last_row = batch.experts.calls.row_count - 1
+    hidden_size, query_bytes = scheduler.decoder.hidden_size, scheduler.decoder.query_row_bytes
+    copy_elements(batch.rows, batch.rows + last_row, 1)
+    copy_elements(batch.hidden_states, batch.hidden_states + last_row * hidden_size, hidden_size)
+    copy_elements(batch.queries, batch.queries + last_row * query_bytes, query_bytes)
+    batch.experts.calls.row_count = 1
+
+
+@kernel
+def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
+    if not batch.experts.is_decode:
+        sequence = scheduler.sequences[batch.sequence_indices[0]]
+        layer = batch.experts.layer
+        sequence.kv_lengths[layer] += batch.experts.calls.row_count
+        # Once the last layer's KV is written, only the prompt's last row has any further effect.
+        if layer == scheduler.decoder.num_layers - 1:
+            if sequence.kv_lengths[layer] < sequence.prompt_length:
+                retire_batch(scheduler, batch)
+                return
+            _keep_last_row(scheduler, batch)
+    enqueue_stage(scheduler, batch, ATTEND)
+
+
+@kernel
+def finish_slice(scheduler: Scheduler, batch: Batch, row_count: int) -> None:
+    """Record `row_count` finished rows, and start the next step after the last of them."""
+    batch.finished_row_count += row_count
+    if batch.finished_row_count < batch.experts.calls.row_count:
+        return
+    if batch.stage == PROJECT:
+        _finish_projection(scheduler, batch)
+    elif batch.stage == ATTEND:
+        enqueue_stage(scheduler, batch, ROUTE)
+    elif batch.stage == ROUTE:
+        start_batch(scheduler.exchange, batch.experts)
+    else:
+        retire_batch(scheduler, batch)

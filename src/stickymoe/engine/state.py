@@ -1,0 +1,130 @@
+"""The scheduler's shared state. The exchange's lock guards it too.
+
+A `Batch` is a set of rows that pass through the layers together: a chunk of one prompt, or a
+cohort with one decode row from each of several sequences. Batches are independent of each other,
+so a node has batches at many layers at once. At each layer a batch passes the stages `PROJECT`,
+`ATTEND` and `ROUTE`, then waits for its experts. Workers run a stage in slices of rows.
+"""
+
+import numpy as np
+
+from stickymoe.experts.state import Calls, Exchange, ExpertBatch
+from stickymoe.kernels.structs import Decoder, Row, Workspace
+from stickymoe.native.index_list import IndexList
+from stickymoe.native.pointer import Pointer
+from stickymoe.native.struct import Struct
+
+PROJECT, ATTEND, ROUTE, SAMPLE = range(4)
+RUNNING, FINISHED_STOPPED, FINISHED_LENGTH, FINISHED_ABORTED, FINISHED_UNAVAILABLE = range(5)
+
+
+class Sequence(Struct):
+    index: int
+    status: int
+    row_template: Pointer[Row]
+    """The block table and sampling parameters of every row."""
+    token_ids: Pointer[np.int32]
+    state_hashes: Pointer[np.uint64]
+    prompt_length: int
+    max_length: int
+    length: int
+    num_scheduled_tokens: int
+    kv_lengths: Pointer[np.int64]
+    """Prompt tokens whose KV is present, per layer. A chunk waits here for its predecessor."""
+    batch_count: int
+    deadline_ns: int
+    """When the next prefill chunk should finish its first layer."""
+    layer_budget_ns: int
+    is_updated: bool
+
+
+class Batch(Struct):
+    index: int
+    experts: ExpertBatch
+    """Also holds the layer and the row count."""
+    rows: Pointer[Row]
+    sequence_indices: Pointer[np.int32]
+    """One per row in a cohort; only the first is set in a prefill chunk."""
+    hidden_states: Pointer[np.float32]
+    queries: Pointer[np.uint8]
+    attention_outputs: Pointer[np.uint8]
+    stage: int
+    claimed_row_count: int
+    finished_row_count: int
+    start_ns: int
+    deadline_ns: int
+    layer_budget_ns: int
+
+
+class CostModel(Struct):
+    """Estimated time on one core, per layer unless stated."""
+
+    decode_position_ns: float
+    prefill_position_ns: float
+    dense_row_ns: float
+    expert_call_ns: float
+
+
+class EngineStatistics(Struct):
+    prefill_tokens: int
+    decode_tokens: int
+    decode_batches: int
+    decode_rows: int
+    decode_latency_ns: int
+    """Time from the first layer to sampling, summed over `decode_rows`."""
+    decode_attention_positions: int
+    prefill_attention_positions: int
+    decode_attention_ns: int
+    prefill_attention_ns: int
+    dense_ns: int
+    expert_ns: int
+    send_ns: int
+    receive_ns: int
+    busy_ns: int
+    """All the time that workers were awake."""
+
+
+class Scheduler(Struct):
+    exchange: Exchange
+    decoder: Decoder
+    costs: CostModel
+    statistics: EngineStatistics
+    kv_pool: Pointer[np.uint8]
+    kv_layer_bytes: int
+
+    sequences: Pointer[Sequence]
+    prefill_sequences: IndexList
+    """Sequences with prompt tokens that are not in a chunk yet."""
+    decode_sequences: IndexList
+    """Sequences that wait for a cohort."""
+    updated_sequences: IndexList
+    cohort_size: int
+    cohort_deadline_ns: int
+
+    batches: Pointer[Batch]
+    free_batches: IndexList
+    ready_batches: IndexList
+    """Batches with unclaimed rows in their current stage."""
+    prefill_batch_count: int
+
+    update_fd: int
+    """An eventfd that tells the event loop to collect `updated_sequences`."""
+    needs_notification: bool
+    semaphore_fd: int
+    sleeping_worker_count: int
+    is_polling: bool
+    poll_deadline_ns: int
+    next_poll_ns: int
+    is_stopping: bool
+
+
+class Worker(Struct):
+    """The private buffers of one thread, and the slice that it has claimed."""
+
+    workspace: Workspace
+    expert_addresses: Pointer[np.int64]
+    calls: Calls
+    sums: Pointer[np.int32]
+    first_row: int
+    row_count: int
+    position_count: int

@@ -1,0 +1,40 @@
+"""Packs the model and compiles the step loop, so that no turn waits for either."""
+
+from typing import Any
+
+import numba
+import numpy as np
+
+from stickymoe.engine.control import (
+    abort_sequence,
+    add_sequence,
+    collect_updates,
+    mark_layers_loaded,
+)
+from stickymoe.engine.state import Scheduler, Sequence, Worker
+from stickymoe.engine.worker import run_worker
+from stickymoe.experts.channel import Channel
+from stickymoe.experts.sockets import attach_channel, detach_channel
+from stickymoe.experts.state import Exchange
+from stickymoe.kernels.packed_model import PackedModel, open_packed_model
+from stickymoe.model.registry import Model
+from stickymoe.native.pointer import get_pointer
+from stickymoe.native.poller import Poller, register_reader
+
+
+def prepare_engine(model: Model) -> PackedModel:
+    """Return the packed model. Both it and the machine code are cached on disk."""
+    integers = get_pointer(np.zeros(1, np.int64))
+    entry_points: dict[Any, tuple[object, ...]] = {
+        run_worker: (Scheduler(), Worker()),
+        add_sequence: (Scheduler(), Sequence()),
+        abort_sequence: (Scheduler(), Sequence()),
+        mark_layers_loaded: (Scheduler(), integers, 0, 0),
+        collect_updates: (Scheduler(), integers),
+        attach_channel: (Exchange(), Channel()),
+        detach_channel: (Exchange(), Channel()),
+        register_reader: (Poller(), 0, 0),
+    }
+    for entry_point, arguments in entry_points.items():
+        entry_point.compile(tuple(map(numba.typeof, arguments)))
+    return open_packed_model(model)

@@ -1,0 +1,180 @@
+"""The step loop. Every compute thread runs it, without the GIL, for the life of the node.
+
+A step does the pending expert I/O and then one short task: expert calls if any wait, otherwise
+the most urgent slice. The lock is held except during tasks and system calls. Of the idle workers,
+one waits on the sockets and the others on a semaphore.
+"""
+
+from stickymoe.engine.batching import create_cohorts, create_prefill_chunks
+from stickymoe.engine.scheduler import (
+    claim_slice,
+    find_runnable_batch,
+    finish_slice,
+    resume_batches,
+)
+from stickymoe.engine.stages import run_stage
+from stickymoe.engine.state import ATTEND, Batch, Scheduler, Worker
+from stickymoe.experts.delivery import deliver_frames
+from stickymoe.experts.dispatch import combine_sums, free_request, is_request_stale
+from stickymoe.experts.frames import pack_request
+from stickymoe.experts.sockets import flush_channels, lock_exchange, poll_channels
+from stickymoe.experts.timers import run_timers
+from stickymoe.kernels.experts import run_experts
+from stickymoe.native.atomic import release_lock
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import remove_index
+from stickymoe.native.libc import eventfd_read, eventfd_write, prctl, zero_elements
+
+_POLL_INTERVAL_NS = 60_000
+_MAX_SLEEP_NS = 1_000_000_000
+_MIN_WAKEUP_TASK_NS = 25_000
+"""Waking another worker takes longer than finishing a task shorter than this."""
+_EXPERT_READ_FACTOR = 10
+"""A call that reads its weights from memory takes about this many times a batched one."""
+_PR_SET_TIMERSLACK = 29
+_TIMER_SLACK_NS = 10_000
+
+
+@kernel
+def _unlock_for_task(scheduler: Scheduler, cost_ns: float) -> None:
+    """Release the lock, and wake an idle worker if other tasks would wait long for this one."""
+    queue_length = scheduler.exchange.local_requests.count
+    if find_runnable_batch(scheduler) >= 0:
+        queue_length += scheduler.ready_batches.count
+    wakeup_fd = -1
+    if queue_length * cost_ns >= _MIN_WAKEUP_TASK_NS:
+        if scheduler.sleeping_worker_count > 0:
+            scheduler.sleeping_worker_count -= 1
+            wakeup_fd = scheduler.semaphore_fd
+        elif scheduler.poll_deadline_ns > scheduler.exchange.now_ns:
+            scheduler.poll_deadline_ns = 0
+            wakeup_fd = scheduler.exchange.wakeup_fd
+    release_lock(scheduler.exchange.lock)
+    if wakeup_fd >= 0:
+        eventfd_write(wakeup_fd, 1)
+
+
+@kernel
+def _run_local_request(scheduler: Scheduler, worker: Worker) -> None:
+    exchange, calls = scheduler.exchange, worker.calls
+    request = exchange.requests[exchange.local_requests.values[0]]
+    remove_index(exchange.local_requests, request.index)
+    if is_request_stale(request):
+        free_request(exchange, request)
+        return
+    # The inputs are copied because a hedged request may finish, and so reuse, the batch meanwhile.
+    pack_request(exchange, request, calls)
+    addresses = worker.expert_addresses + request.batch.layer * exchange.num_experts
+    start_ns = exchange.now_ns
+    cost_ns = float(request.call_count * exchange.call_cost_ns * _EXPERT_READ_FACTOR)
+    _unlock_for_task(scheduler, cost_ns)
+    zero_elements(worker.sums, calls.row_count * exchange.hidden_size)
+    run_experts(
+        scheduler.decoder,
+        worker.workspace,
+        addresses,
+        calls.row_count,
+        calls.inputs,
+        calls.topk_ids,
+        calls.topk_weights,
+        worker.sums,
+    )
+    lock_exchange(exchange)
+    scheduler.statistics.expert_ns += exchange.now_ns - start_ns
+    combine_sums(exchange, request, worker.sums)
+
+
+@kernel
+def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    exchange, statistics = scheduler.exchange, scheduler.statistics
+    start_ns = exchange.now_ns
+    _unlock_for_task(scheduler, claim_slice(scheduler, batch, worker))
+    run_stage(scheduler, batch, worker)
+    lock_exchange(exchange)
+    if batch.stage != ATTEND:
+        statistics.dense_ns += exchange.now_ns - start_ns
+    elif batch.experts.is_decode:
+        statistics.decode_attention_ns += exchange.now_ns - start_ns
+        statistics.decode_attention_positions += worker.position_count
+    else:
+        statistics.prefill_attention_ns += exchange.now_ns - start_ns
+        statistics.prefill_attention_positions += worker.position_count
+    finish_slice(scheduler, batch, worker.row_count)
+
+
+@kernel
+def _poll_until(scheduler: Scheduler, deadline_ns: int) -> int:
+    """Read the sockets, waiting for input until `deadline_ns`. Return the time spent asleep."""
+    exchange = scheduler.exchange
+    start_ns = exchange.now_ns
+    scheduler.is_polling = True
+    scheduler.poll_deadline_ns = deadline_ns
+    sleep_ns = poll_channels(exchange, deadline_ns - start_ns)
+    scheduler.is_polling = False
+    scheduler.poll_deadline_ns = 0
+    scheduler.next_poll_ns = exchange.now_ns + _POLL_INTERVAL_NS
+    scheduler.statistics.receive_ns += exchange.now_ns - start_ns - sleep_ns
+    return sleep_ns
+
+
+@kernel
+def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
+    """Return the time spent asleep."""
+    exchange = scheduler.exchange
+    start_ns = exchange.now_ns
+    deadline_ns = min(
+        exchange.next_delivery_ns, exchange.next_timer_ns, scheduler.cohort_deadline_ns
+    )
+    if not scheduler.is_polling:
+        return _poll_until(scheduler, min(deadline_ns, start_ns + _MAX_SLEEP_NS))
+    if deadline_ns < scheduler.poll_deadline_ns and start_ns < scheduler.poll_deadline_ns:
+        scheduler.poll_deadline_ns = 0
+        eventfd_write(exchange.wakeup_fd, 1)
+    scheduler.sleeping_worker_count += 1
+    release_lock(exchange.lock)
+    eventfd_read(scheduler.semaphore_fd, worker.sums)
+    lock_exchange(exchange)
+    return exchange.now_ns - start_ns
+
+
+@kernel
+def _process_events(scheduler: Scheduler) -> None:
+    exchange = scheduler.exchange
+    if exchange.now_ns >= scheduler.next_poll_ns and not scheduler.is_polling:
+        _poll_until(scheduler, exchange.now_ns)
+    if exchange.now_ns >= exchange.next_delivery_ns:
+        deliver_frames(exchange)
+    if exchange.now_ns >= exchange.next_timer_ns:
+        run_timers(exchange)
+    if exchange.has_output:
+        start_ns = exchange.now_ns
+        flush_channels(exchange)
+        scheduler.statistics.send_ns += exchange.now_ns - start_ns
+    if scheduler.needs_notification:
+        scheduler.needs_notification = False
+        release_lock(exchange.lock)
+        eventfd_write(scheduler.update_fd, 1)
+        lock_exchange(exchange)
+    resume_batches(scheduler)
+    create_cohorts(scheduler)
+    create_prefill_chunks(scheduler)
+
+
+@kernel
+def run_worker(scheduler: Scheduler, worker: Worker) -> None:
+    """Run steps until `scheduler.is_stopping`."""
+    exchange = scheduler.exchange
+    prctl(_PR_SET_TIMERSLACK, _TIMER_SLACK_NS, 0, 0, 0)
+    lock_exchange(exchange)
+    while not scheduler.is_stopping:
+        start_ns = exchange.now_ns
+        _process_events(scheduler)
+        batch_index = find_runnable_batch(scheduler)
+        if exchange.local_requests.count > 0:
+            _run_local_request(scheduler, worker)
+        elif batch_index >= 0:
+            _run_slice(scheduler, scheduler.batches[batch_index], worker)
+        elif not scheduler.needs_notification:
+            start_ns += _wait_for_work(scheduler, worker)
+        scheduler.statistics.busy_ns += exchange.now_ns - start_ns
+    release_lock(exchange.lock)

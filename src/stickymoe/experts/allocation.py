@@ -1,0 +1,99 @@
+"""Allocates an `Exchange` and its pools. Pages become resident only when first used."""
+
+import numpy as np
+
+from stickymoe.config.policies import Policies
+from stickymoe.experts.channel import Channel
+from stickymoe.experts.state import (
+    NEVER_NS,
+    NO_PEER,
+    PEER_SLOT_COUNT,
+    Calls,
+    Exchange,
+    ExpertBatch,
+    ExpertStatistics,
+    Peer,
+    Request,
+)
+from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder
+from stickymoe.kernels.workspace import allocate_aligned
+from stickymoe.native.atomic import create_lock
+from stickymoe.native.index_list import create_index_list
+from stickymoe.native.struct import allocate_array
+
+HOME_BATCH_COUNT = 384
+"""Batches 0 to this count belong to the scheduler; the others serve peers."""
+SERVED_BATCH_COUNT = 512
+REQUEST_COUNT = 4096
+CHANNEL_COUNT = PEER_SLOT_COUNT + 448
+_HEDGE_FRACTION = 0.05
+_MIN_SPLIT_EXPERT_BYTES = 256 * 1024
+
+
+def create_calls(decoder: Decoder) -> Calls:
+    call_count = MAX_BATCH_ROWS * decoder.num_experts_per_tok
+    return Calls(
+        inputs=allocate_aligned(np.uint8, MAX_BATCH_ROWS * decoder.expert_input_bytes),
+        topk_weights=np.empty(call_count, np.float32),
+        topk_ids=np.empty(call_count, np.int16),
+    )
+
+
+def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> Exchange:
+    """Return an exchange without experts, peers or file descriptors."""
+    top_k = decoder.num_experts_per_tok
+    call_count = MAX_BATCH_ROWS * top_k
+    batch_count = HOME_BATCH_COUNT + SERVED_BATCH_COUNT
+    expert_bytes = 3 * decoder.hidden_size * decoder.moe_intermediate_size
+    local_job_count = 2 * worker_count if expert_bytes >= _MIN_SPLIT_EXPERT_BYTES else 1
+
+    batches = allocate_array(ExpertBatch, batch_count)
+    for index in range(batch_count):
+        batches[index].set_fields(
+            index=index,
+            calls=create_calls(decoder),
+            sums=allocate_aligned(np.int32, MAX_BATCH_ROWS * decoder.hidden_size),
+            is_call_done=np.empty(call_count, np.bool_),
+            allowed_peers=-1,
+            is_served=index >= HOME_BATCH_COUNT,
+        )
+    requests = allocate_array(Request, REQUEST_COUNT)
+    for index, call_indices in enumerate(np.empty((REQUEST_COUNT, call_count), np.int32)):
+        requests[index].set_fields(index=index, request_id=index, call_indices=call_indices)
+    channels = allocate_array(Channel, CHANNEL_COUNT)
+    for index in range(CHANNEL_COUNT):
+        channels[index].index = index
+    peers = allocate_array(Peer, PEER_SLOT_COUNT)
+    peers[NO_PEER].next_hop_index = NO_PEER
+
+    return Exchange(
+        lock=create_lock(),
+        statistics=ExpertStatistics(),
+        num_layers=decoder.num_layers,
+        num_experts=decoder.num_experts,
+        top_k=top_k,
+        hidden_size=decoder.hidden_size,
+        input_row_bytes=decoder.expert_input_bytes,
+        max_row_count=MAX_BATCH_ROWS,
+        ranks_per_dispatch=top_k if policies.dispatch == "parallel" else 1,
+        local_job_count=local_job_count,
+        peers=peers,
+        peer_count=1,
+        expert_choices=np.zeros(decoder.num_experts, np.int64),
+        target_requests=np.full(PEER_SLOT_COUNT + local_job_count, -1, np.int64),
+        call_scratch=np.zeros(call_count, np.int32),
+        batches=batches,
+        free_served_batches=create_index_list(batch_count, range(HOME_BATCH_COUNT, batch_count)),
+        finished_batches=create_index_list(HOME_BATCH_COUNT),
+        requests=requests,
+        request_capacity=REQUEST_COUNT,
+        free_requests=create_index_list(REQUEST_COUNT, range(REQUEST_COUNT)),
+        remote_requests=create_index_list(REQUEST_COUNT),
+        local_requests=create_index_list(REQUEST_COUNT),
+        next_timer_ns=NEVER_NS,
+        hedge_credit_per_request=_HEDGE_FRACTION if policies.hedging else 0.0,
+        channels=channels,
+        open_channels=create_index_list(CHANNEL_COUNT),
+        frame_calls=Calls(),
+        next_delivery_ns=NEVER_NS,
+    )

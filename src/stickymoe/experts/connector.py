@@ -1,0 +1,161 @@
+"""Accepts, dials and redials expert connections, and lends each one to a `Channel`."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Coroutine
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from OpenSSL import SSL
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.experts.allocation import CHANNEL_COUNT
+from stickymoe.experts.channel import ByteQueue, Channel, get_session_address
+from stickymoe.experts.handshake import Handshaker
+from stickymoe.experts.sockets import attach_channel, detach_channel
+from stickymoe.experts.state import PEER_SLOT_COUNT, Exchange
+from stickymoe.native.atomic import create_lock
+from stickymoe.transport.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+_HANDSHAKE_TIMEOUT_S = 5.0
+_MAINTENANCE_INTERVAL_S = 0.5
+_MIN_REDIAL_DELAY_S = 0.05
+_MAX_REDIAL_DELAY_S = 1.0
+_QUEUE_FRAME_COUNT = 32
+"""Each direction of a channel buffers this many frames of the largest size."""
+
+
+@dataclass
+class _Attachment:
+    node_name: str
+    channel: Channel
+    is_closed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Connector:
+    def __init__(
+        self, config: NodeConfig, fingerprint: str, exchange: Exchange, transport: Transport
+    ) -> None:
+        self._config = config
+        self._exchange = exchange
+        self._transport = transport
+        self._handshaker = Handshaker(config, fingerprint)
+        self._free_inbound_indices = list(range(PEER_SLOT_COUNT, CHANNEL_COUNT))
+        self._attachments: dict[int, _Attachment] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def start(self) -> None:
+        address = self._config.address
+        family = socket.getaddrinfo(address.host, None, type=socket.SOCK_STREAM)[0][0]
+        listener = socket.create_server((address.host, address.expert_port), family=family)
+        listener.setblocking(False)
+        self._start_task(self._accept_connections(listener))
+        self._start_task(self._maintain_channels())
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def connect(self, node_name: str, channel_index: int) -> asyncio.Task[None]:
+        """Keep the channel connected to `node_name` until the returned task is cancelled."""
+        return self._start_task(self._redial(node_name, channel_index))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def _accept_connections(self, listener: socket.socket) -> None:
+        with listener:
+            while True:
+                try:
+                    tcp_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+                except OSError as error:
+                    logger.warning("expert listener failed", extra={"error": str(error)})
+                    await asyncio.sleep(_MAX_REDIAL_DELAY_S)
+                    continue
+                if self._free_inbound_indices:
+                    self._start_task(self._serve(tcp_socket, self._free_inbound_indices.pop()))
+                else:
+                    tcp_socket.close()
+
+    async def _serve(self, tcp_socket: socket.socket, channel_index: int) -> None:
+        try:
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                session, node_name = await self._handshaker.perform_handshake(tcp_socket, True)
+            await self._lend_session(session, node_name, channel_index)
+        except (OSError, KeyError) as error:
+            logger.info("expert connection refused", extra={"error": repr(error)})
+        finally:
+            tcp_socket.close()
+            self._free_inbound_indices.append(channel_index)
+
+    async def _redial(self, node_name: str, channel_index: int) -> None:
+        delay_s = _MIN_REDIAL_DELAY_S
+        while True:
+            try:
+                await self._dial(node_name, channel_index)
+                delay_s = _MIN_REDIAL_DELAY_S
+            except (OSError, KeyError) as error:
+                logger.debug("expert dial failed", extra={"peer": node_name, "error": repr(error)})
+                delay_s = min(2 * delay_s, _MAX_REDIAL_DELAY_S)
+            await asyncio.sleep(delay_s)
+
+    async def _dial(self, node_name: str, channel_index: int) -> None:
+        loop = asyncio.get_running_loop()
+        node = self._config.get_node(node_name)
+        addresses = await loop.getaddrinfo(node.host, node.expert_port, type=socket.SOCK_STREAM)
+        with socket.socket(addresses[0][0]) as tcp_socket:
+            tcp_socket.setblocking(False)
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                await loop.sock_connect(tcp_socket, addresses[0][4])
+                session, peer_name = await self._handshaker.perform_handshake(tcp_socket, False)
+            if peer_name != node_name:
+                raise ConnectionError(f"expected a certificate for {node_name}, got {peer_name}")
+            await self._lend_session(session, node_name, channel_index)
+
+    async def _lend_session(self, session: SSL.Connection, node_name: str, index: int) -> None:
+        """Let the workers use `session` until it fails. On return they no longer touch it."""
+        link = self._transport.get_link_state(self._config.get_node(node_name).site)
+        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+            while link.is_emulated and self._transport.get_clock_offset_ns(node_name) is None:
+                await asyncio.sleep(_MIN_REDIAL_DELAY_S)
+        exchange = self._exchange
+        capacity = _QUEUE_FRAME_COUNT * exchange.max_row_count * exchange.hidden_size * 4
+        channel: Channel = exchange.channels[index]
+        channel.set_fields(
+            fd=session.fileno(),
+            session_address=get_session_address(session),
+            session_lock=create_lock(),
+            link=link,
+            input=ByteQueue(data=np.empty(capacity, np.uint8), capacity=capacity),
+            output=ByteQueue(data=np.zeros(capacity, np.uint8), capacity=capacity),
+        )
+        attachment = self._attachments[index] = _Attachment(node_name, channel)
+        self._update_clock_offset(attachment)
+        attach_channel(exchange, channel)
+        try:
+            await attachment.is_closed.wait()
+        finally:
+            del self._attachments[index]
+            detach_channel(exchange, channel)
+
+    async def _maintain_channels(self) -> None:
+        while True:
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            for attachment in self._attachments.values():
+                self._update_clock_offset(attachment)
+                if not attachment.channel.is_open:
+                    attachment.is_closed.set()
+
+    def _update_clock_offset(self, attachment: _Attachment) -> None:
+        if attachment.channel.link.is_emulated:
+            offset_ns = self._transport.get_clock_offset_ns(attachment.node_name)
+            if offset_ns is not None:
+                attachment.channel.clock_offset_ns = offset_ns

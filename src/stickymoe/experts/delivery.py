@@ -1,0 +1,115 @@
+"""Validates received frames and acts on each once the emulated link has delivered it."""
+
+import numpy as np
+
+from stickymoe.experts.channel import HEADER_BYTES, Channel, FrameHeader
+from stickymoe.experts.dispatch import combine_sums, free_request, start_batch
+from stickymoe.experts.frames import (
+    PROBE,
+    PROBE_RESPONSE,
+    REFUSAL,
+    RELAY_REQUEST,
+    REQUEST,
+    RESPONSE,
+    get_frame_bytes,
+    queue_frame,
+    unpack_request,
+)
+from stickymoe.experts.sockets import close_channel
+from stickymoe.experts.state import LOCAL_PEER, NEVER_NS, NO_PEER, Exchange
+from stickymoe.experts.timers import record_latency, reissue_request
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import append_index, pop_index
+from stickymoe.native.pointer import cast_pointer
+
+_RESPONSE_SMOOTHING = 32
+_PROBE_SMOOTHING = 2
+
+
+@kernel
+def _serve_request(exchange: Exchange, channel: Channel, frame: FrameHeader) -> bool:
+    if exchange.free_served_batches.count == 0:
+        queue_frame(exchange, channel, REFUSAL, frame.request_id, 0, 0)
+        return True
+    batch = exchange.batches[pop_index(exchange.free_served_batches)]
+    if not unpack_request(exchange, frame, batch.calls):
+        append_index(exchange.free_served_batches, batch.index)
+        return False
+    batch.layer = frame.layer
+    batch.allowed_peers = -1 if frame.kind == RELAY_REQUEST else 1 << LOCAL_PEER
+    batch.origin_channel = channel
+    batch.origin_generation = channel.generation
+    batch.origin_request_id = frame.request_id
+    start_batch(exchange, batch)
+    return True
+
+
+@kernel
+def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -> bool:
+    request = exchange.requests[frame.request_id % exchange.request_capacity]
+    if request.request_id != frame.request_id or request.peer_index != channel.index:
+        return True
+    if frame.kind == REFUSAL:
+        exchange.statistics.refused_requests += 1
+        reissue_request(exchange, request)
+        free_request(exchange, request)
+        return True
+    if frame.row_count != request.row_count:
+        return False
+    if not request.is_relayed:
+        sample_ns = exchange.now_ns - request.sent_ns
+        record_latency(exchange, exchange.peers[channel.index], sample_ns, _RESPONSE_SMOOTHING)
+    payload = cast_pointer(frame, np.uint8) + HEADER_BYTES
+    combine_sums(exchange, request, cast_pointer(payload, np.int32))
+    return True
+
+
+@kernel
+def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> bool:
+    """Return False if the frame violates the protocol."""
+    is_outbound = channel.index < NO_PEER
+    if not is_outbound and frame.kind in (REQUEST, RELAY_REQUEST):
+        return _serve_request(exchange, channel, frame)
+    if is_outbound and frame.kind in (RESPONSE, REFUSAL):
+        return _accept_response(exchange, channel, frame)
+    if not is_outbound and frame.kind == PROBE:
+        queue_frame(exchange, channel, PROBE_RESPONSE, frame.request_id, 0, 0)
+        return True
+    if is_outbound and frame.kind == PROBE_RESPONSE and 0 <= frame.request_id <= exchange.now_ns:
+        sample_ns = exchange.now_ns - frame.request_id
+        record_latency(exchange, exchange.peers[channel.index], sample_ns, _PROBE_SMOOTHING)
+        return True
+    return False
+
+
+@kernel
+def _deliver_channel_frames(exchange: Exchange, channel: Channel) -> bool:
+    queue = channel.input
+    while queue.end - queue.start >= HEADER_BYTES:
+        frame = cast_pointer(queue.data + queue.start, FrameHeader)[0]
+        if (
+            frame.row_count > exchange.max_row_count
+            or frame.layer >= exchange.num_layers
+            or frame.byte_count != get_frame_bytes(exchange, frame.kind, frame.row_count)
+        ):
+            return False
+        if queue.end - queue.start < frame.byte_count:
+            break
+        due_ns = frame.delivery_ns - channel.clock_offset_ns
+        if frame.delivery_ns != 0 and due_ns > exchange.now_ns:
+            exchange.next_delivery_ns = min(exchange.next_delivery_ns, due_ns)
+            break
+        queue.start += frame.byte_count
+        if not channel.link.is_blocked and not _handle_frame(exchange, channel, frame):
+            return False
+    return True
+
+
+@kernel
+def deliver_frames(exchange: Exchange) -> None:
+    """Handle every frame that is due, and set `next_delivery_ns`."""
+    exchange.next_delivery_ns = NEVER_NS
+    for position in range(exchange.open_channels.count - 1, -1, -1):
+        channel = exchange.channels[exchange.open_channels.values[position]]
+        if not _deliver_channel_frames(exchange, channel):
+            close_channel(exchange, channel)

@@ -1,0 +1,119 @@
+"""The Python side of expert dispatch: which nodes hold which experts, and connections to them.
+
+The tables are written without the exchange's lock. Workers may see a mixture of old and new
+entries, which is as harmless as any stale placement: a node refuses experts that it does not hold.
+"""
+
+import asyncio
+import os
+import select
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.experts.allocation import create_exchange
+from stickymoe.experts.connector import Connector
+from stickymoe.experts.state import LOCAL_PEER, NO_PEER, WAKEUP_KEY, Peer
+from stickymoe.kernels.packed_model import PackedModel
+from stickymoe.native.poller import create_poller, register_reader
+from stickymoe.placement.dispatcher import ExpertMask
+from stickymoe.transport.transport import Transport
+
+_SERVICE_TIME_NS = 200_000
+
+
+@dataclass
+class _PeerSlot:
+    index: int
+    connection_task: asyncio.Task[None]
+
+
+class ExpertDispatcher:
+    """Implements `placement.dispatcher.Dispatcher`."""
+
+    def __init__(
+        self, config: NodeConfig, fingerprint: str, model: PackedModel, transport: Transport
+    ) -> None:
+        self._config = config
+        self._model = model
+        shape = (model.decoder.num_layers, model.decoder.num_experts)
+        self._holders = np.zeros(shape, np.int64)
+        self._routing_counts = np.zeros(shape, np.int64)
+        self._epoll = select.epoll()
+        self.exchange = create_exchange(
+            model.decoder, config.topology.policies, config.site.cores_per_node
+        )
+        self.exchange.set_fields(
+            holders=self._holders,
+            routing_counts=self._routing_counts,
+            poller=create_poller(self._epoll.fileno()),
+            wakeup_fd=os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC),
+        )
+        register_reader(self.exchange.poller, self.exchange.wakeup_fd, WAKEUP_KEY)
+        self._connector = Connector(config, fingerprint, self.exchange, transport)
+        self._slots: dict[str, _PeerSlot] = {}
+        self.has_full_coverage = False
+
+    def start(self) -> None:
+        self._connector.start()
+
+    async def close(self) -> None:
+        """Close every connection. The workers have stopped."""
+        await self._connector.close()
+        os.close(self.exchange.wakeup_fd)
+        self._epoll.close()
+
+    def set_local_experts(self, mask: ExpertMask) -> None:
+        was_held = (self._holders >> LOCAL_PEER & 1).astype(np.bool_)
+        for layer, expert in np.argwhere(mask & ~was_held).tolist():
+            self._model.load_expert(layer, expert)
+        self._set_holder(LOCAL_PEER, mask)
+        for layer, expert in np.argwhere(was_held & ~mask).tolist():
+            self._model.unload_expert(layer, expert)
+
+    def set_peer_experts(self, node_name: str, mask: ExpertMask | None) -> None:
+        if mask is not None:
+            slot = self._slots.get(node_name) or self._add_peer(node_name)
+            self._set_holder(slot.index, mask)
+        elif removed_slot := self._slots.pop(node_name, None):
+            self._set_holder(removed_slot.index, np.zeros(self._holders.shape, np.bool_))
+            removed_slot.connection_task.cancel()
+            for slot in self._slots.values():
+                if self.exchange.peers[slot.index].relay_index == removed_slot.index:
+                    self.exchange.peers[slot.index].relay_index = LOCAL_PEER
+
+    def set_relay(self, target_node: str, via_node: str | None) -> None:
+        peer: Peer = self.exchange.peers[self._slots[target_node].index]
+        if via_node is None:
+            peer.relay_index = LOCAL_PEER
+        else:
+            peer.relay_latency_ns = self._estimate_latency_ns(via_node, target_node)
+            peer.relay_index = self._slots[via_node].index
+
+    def get_routing_counts(self) -> NDArray[np.int64]:
+        return self._routing_counts.copy()
+
+    def get_peer_latency_s(self, node_name: str) -> float | None:
+        if node_name not in self._slots:
+            return None
+        peer: Peer = self.exchange.peers[self._slots[node_name].index]
+        return peer.latency_ns / 1e9 if peer.last_response_ns else None
+
+    def _set_holder(self, peer_index: int, mask: ExpertMask) -> None:
+        self._holders[:] = self._holders & ~(1 << peer_index) | mask.astype(np.int64) << peer_index
+        self.has_full_coverage = bool(self._holders.all())
+
+    def _estimate_latency_ns(self, source_node: str, target_node: str) -> int:
+        sites = [self._config.get_node(name).site for name in (source_node, target_node)]
+        return int(self._config.topology.get_link(*sites).rtt_ms * 1e6) + _SERVICE_TIME_NS
+
+    def _add_peer(self, node_name: str) -> _PeerSlot:
+        index = min(set(range(1, NO_PEER)) - {slot.index for slot in self._slots.values()})
+        peer: Peer = self.exchange.peers[index]
+        peer.set_fields(deviation_ns=0, overdue_ns=0, last_response_ns=0, relay_index=LOCAL_PEER)
+        peer.latency_ns = self._estimate_latency_ns(self._config.name, node_name)
+        self.exchange.peer_count = max(self.exchange.peer_count, index + 1)
+        self._slots[node_name] = _PeerSlot(index, self._connector.connect(node_name, index))
+        return self._slots[node_name]

@@ -1,0 +1,114 @@
+"""The payloads of expert frames.
+
+A request holds `row_count` quantized input rows, then their float32 gate weights, then their int16
+expert ids, with -1 for calls sent elsewhere. A response holds one int32 partial sum per row.
+"""
+
+import numpy as np
+
+from stickymoe.experts.channel import (
+    HEADER_BYTES,
+    Channel,
+    FrameHeader,
+    append_frame,
+    can_append_frame,
+    get_next_output_frame,
+)
+from stickymoe.experts.state import Calls, Exchange, Request
+from stickymoe.native.compiler import kernel
+from stickymoe.native.libc import copy_elements
+from stickymoe.native.pointer import Pointer, cast_pointer, get_address
+
+PROTOCOL_VERSION = 1
+
+REQUEST = np.uint8(1)
+RELAY_REQUEST = np.uint8(2)
+"""A request whose receiver forwards the calls that it cannot compute."""
+RESPONSE = np.uint8(3)
+REFUSAL = np.uint8(4)
+PROBE = np.uint8(5)
+"""Measures a peer that gets no requests. `request_id` is the time at which it was sent."""
+PROBE_RESPONSE = np.uint8(6)
+
+
+@kernel
+def get_frame_bytes(exchange: Exchange, kind: np.uint8, row_count: int) -> int:
+    row_bytes = 0
+    if kind in (REQUEST, RELAY_REQUEST):
+        row_bytes = exchange.input_row_bytes + 6 * exchange.top_k
+    elif kind == RESPONSE:
+        row_bytes = 4 * exchange.hidden_size
+    return (HEADER_BYTES + row_count * row_bytes + 7) & -8
+
+
+@kernel
+def queue_frame(
+    exchange: Exchange,
+    channel: Channel,
+    kind: np.uint8,
+    request_id: int,
+    layer: int,
+    row_count: int,
+) -> int:
+    """Queue a frame and return the address at which to write its payload, or 0 without room."""
+    byte_count = get_frame_bytes(exchange, kind, row_count)
+    if not can_append_frame(channel, byte_count):
+        return 0
+    frame = get_next_output_frame(channel)
+    frame.kind = kind
+    frame.request_id = request_id
+    frame.layer = np.uint8(layer)
+    frame.row_count = np.uint16(row_count)
+    frame.byte_count = np.int32(byte_count)
+    append_frame(channel, frame, exchange.now_ns)
+    exchange.has_output = True
+    exchange.statistics.sent_frames += 1
+    exchange.statistics.sent_bytes += byte_count
+    return int(get_address(frame)) + HEADER_BYTES
+
+
+@kernel
+def map_calls(exchange: Exchange, calls: Calls, payload: Pointer[np.uint8], row_count: int) -> None:
+    """Point `calls` at the sections of a request payload."""
+    calls.row_count = row_count
+    calls.inputs = payload
+    calls.topk_weights = cast_pointer(payload + row_count * exchange.input_row_bytes, np.float32)
+    calls.topk_ids = cast_pointer(calls.topk_weights + row_count * exchange.top_k, np.int16)
+
+
+@kernel
+def pack_request(exchange: Exchange, request: Request, target: Calls) -> None:
+    """Copy the rows that `request` calls to `target`, masking their other calls."""
+    source = request.batch.calls
+    top_k, row_bytes = exchange.top_k, exchange.input_row_bytes
+    target.row_count = request.row_count
+    for index in range(request.row_count * top_k):
+        target.topk_ids[index] = -1
+        target.topk_weights[index] = 0
+    target_row = previous_row = -1
+    for position in range(request.call_count):
+        call = request.call_indices[position]
+        row, rank = divmod(call, top_k)
+        if row != previous_row:
+            previous_row = row
+            target_row += 1
+            copy_elements(
+                target.inputs + target_row * row_bytes, source.inputs + row * row_bytes, row_bytes
+            )
+        target.topk_ids[target_row * top_k + rank] = source.topk_ids[call]
+        target.topk_weights[target_row * top_k + rank] = source.topk_weights[call]
+
+
+@kernel
+def unpack_request(exchange: Exchange, frame: FrameHeader, target: Calls) -> bool:
+    """Copy the payload of `frame` to `target`. Return whether every expert id is in range."""
+    source = exchange.frame_calls
+    target.row_count = int(frame.row_count)
+    map_calls(exchange, source, cast_pointer(frame, np.uint8) + HEADER_BYTES, target.row_count)
+    copy_elements(target.inputs, source.inputs, source.row_count * exchange.input_row_bytes)
+    is_valid = True
+    for call in range(source.row_count * exchange.top_k):
+        target.topk_weights[call] = source.topk_weights[call]
+        target.topk_ids[call] = source.topk_ids[call]
+        is_valid &= source.topk_ids[call] < exchange.num_experts
+    return is_valid

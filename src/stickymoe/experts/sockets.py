@@ -1,0 +1,126 @@
+"""Opens, closes, reads and writes the channels of an exchange.
+
+Callers hold `exchange.lock`. Reading and writing release it around their system calls.
+"""
+
+from stickymoe.experts.channel import Channel, compact_queue, transfer_bytes
+from stickymoe.experts.state import WAKEUP_KEY, Exchange
+from stickymoe.native.atomic import acquire_lock, release_lock
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import append_index, remove_index
+from stickymoe.native.libc import eventfd_read, eventfd_write, get_monotonic_ns, usleep
+from stickymoe.native.poller import (
+    get_event_key,
+    register_reader,
+    unregister_reader,
+    wait_for_events,
+)
+
+_SEND_RETRY_NS = 500_000
+
+
+@kernel
+def lock_exchange(exchange: Exchange) -> None:
+    acquire_lock(exchange.lock)
+    exchange.now_ns = get_monotonic_ns()
+
+
+@kernel
+def close_channel(exchange: Exchange, channel: Channel) -> None:
+    """Stop using `channel`. The next timer run reroutes its requests; Python closes the socket."""
+    if channel.is_open:
+        channel.is_open = False
+        channel.generation += 1
+        unregister_reader(exchange.poller, channel.fd)
+        remove_index(exchange.open_channels, channel.index)
+        exchange.next_timer_ns = 0
+        eventfd_write(exchange.wakeup_fd, 1)
+
+
+@kernel
+def attach_channel(exchange: Exchange, channel: Channel) -> None:
+    """From Python: start using a channel whose session and link are set."""
+    lock_exchange(exchange)
+    channel.input.start = channel.input.end = channel.output.start = channel.output.end = 0
+    channel.last_delivery_ns = 0
+    channel.is_open = True
+    append_index(exchange.open_channels, channel.index)
+    register_reader(exchange.poller, channel.fd, channel.index)
+    release_lock(exchange.lock)
+
+
+@kernel
+def detach_channel(exchange: Exchange, channel: Channel) -> None:
+    """From Python: close `channel`, and wait out any non-blocking call on its session."""
+    lock_exchange(exchange)
+    close_channel(exchange, channel)
+    while channel.is_sending or channel.is_receiving:
+        release_lock(exchange.lock)
+        usleep(10)
+        lock_exchange(exchange)
+    release_lock(exchange.lock)
+
+
+@kernel
+def _send_output(exchange: Exchange, channel: Channel) -> None:
+    queue = channel.output
+    channel.is_sending = True
+    while channel.is_open and queue.start < queue.end:
+        pending_bytes = queue.end - queue.start
+        release_lock(exchange.lock)
+        sent_bytes = transfer_bytes(channel, queue.data + queue.start, pending_bytes, True)
+        lock_exchange(exchange)
+        exchange.statistics.socket_writes += 1
+        if sent_bytes < 0:
+            close_channel(exchange, channel)
+            break
+        queue.start += sent_bytes
+        compact_queue(queue)
+        if sent_bytes < pending_bytes:
+            exchange.next_timer_ns = min(exchange.next_timer_ns, exchange.now_ns + _SEND_RETRY_NS)
+            break
+    channel.is_sending = False
+
+
+@kernel
+def flush_channels(exchange: Exchange) -> None:
+    """Write the queued frames of each channel, with one system call where they fit in a record."""
+    exchange.has_output = False
+    # In reverse: a channel that closes meanwhile then shifts none past the cursor.
+    for position in range(exchange.open_channels.count - 1, -1, -1):
+        channel = exchange.channels[exchange.open_channels.values[position]]
+        if channel.output.start < channel.output.end and not channel.is_sending:
+            _send_output(exchange, channel)
+
+
+@kernel
+def _receive_input(exchange: Exchange, channel: Channel) -> None:
+    queue = channel.input
+    compact_queue(queue)
+    channel.is_receiving = True
+    release_lock(exchange.lock)
+    byte_count = transfer_bytes(channel, queue.data + queue.end, queue.capacity - queue.end, False)
+    lock_exchange(exchange)
+    channel.is_receiving = False
+    if byte_count < 0:
+        close_channel(exchange, channel)
+    else:
+        queue.end += byte_count
+        exchange.next_delivery_ns = 0
+
+
+@kernel
+def poll_channels(exchange: Exchange, timeout_ns: int) -> int:
+    """Read every readable channel, from one thread at a time. Return the time spent asleep."""
+    start_ns = exchange.now_ns
+    release_lock(exchange.lock)
+    event_count = wait_for_events(exchange.poller, timeout_ns)
+    lock_exchange(exchange)
+    sleep_ns = exchange.now_ns - start_ns if timeout_ns > 0 else 0
+    for event_index in range(event_count):
+        key = get_event_key(exchange.poller, event_index)
+        if key == WAKEUP_KEY:
+            eventfd_read(exchange.wakeup_fd, exchange.poller.timeout)
+        elif exchange.channels[key].is_open:
+            _receive_input(exchange, exchange.channels[key])
+    return sleep_ns

@@ -1,0 +1,150 @@
+"""The shared state of a node's expert traffic. `Exchange.lock` guards all of it.
+
+A *call* is one expert applied to one row; its index is `row * top_k + rank`. An `ExpertBatch`
+holds the calls of some rows at one layer, and the integer sums of their outputs. The batch is
+split into one `Request` for each node that computes a part of it, this node included. A request
+received from a peer becomes a batch in turn, so serving and relaying share the home's code.
+"""
+
+import numpy as np
+
+from stickymoe.experts.channel import Channel
+from stickymoe.native.index_list import IndexList
+from stickymoe.native.pointer import Pointer
+from stickymoe.native.poller import Poller
+from stickymoe.native.struct import Struct
+
+LOCAL_PEER = 0
+NO_PEER = 63
+"""Peers are bits of an int64 mask. Channel `i` is the connection to peer `i`."""
+PEER_SLOT_COUNT = 64
+NEVER_NS = 2**62
+WAKEUP_KEY = -1
+"""The poller key of `Exchange.wakeup_fd`; other keys are channel indices."""
+
+
+class Calls(Struct):
+    """The inputs of `run_experts`, and the payload of a request frame."""
+
+    row_count: int
+    inputs: Pointer[np.uint8]
+    topk_weights: Pointer[np.float32]
+    topk_ids: Pointer[np.int16]
+
+
+class ExpertBatch(Struct):
+    index: int
+    generation: int
+    """Increases when the batch finishes, which makes its remaining requests stale."""
+    layer: int
+    calls: Calls
+    sums: Pointer[np.int32]
+    is_call_done: Pointer[np.bool_]
+    pending_call_count: int
+    dispatched_rank_count: int
+    allowed_peers: int
+    is_decode: bool
+    has_failed: bool
+    start_ns: int
+    is_served: bool
+    """Whether a peer sent the batch; the `origin_` fields then say where the response goes."""
+    origin_channel: Channel
+    origin_generation: int
+    origin_request_id: int
+
+
+class Request(Struct):
+    index: int
+    request_id: int
+    """Congruent to `index` modulo the pool size, and never reused."""
+    batch: ExpertBatch
+    batch_generation: int
+    call_indices: Pointer[np.int32]
+    call_count: int
+    row_count: int
+    peer_index: int
+    channel_generation: int
+    excluded_peers: int
+    """Peers that refused these calls or were late with them."""
+    is_relayed: bool
+    is_reissued: bool
+    """Newer requests own the calls. A response still counts if it precedes all of theirs."""
+    sent_ns: int
+    hedge_ns: int
+    timeout_ns: int
+
+
+class Peer(Struct):
+    latency_ns: int
+    deviation_ns: int
+    overdue_ns: int
+    """The age of the last late request, until the peer next responds."""
+    last_response_ns: int
+    last_probe_ns: int
+    relay_index: int
+    """The peer that forwards calls to this one, or `LOCAL_PEER` for direct calls."""
+    relay_latency_ns: int
+    # Set by `choose_replicas` for the batch being dispatched.
+    cost_ns: int
+    next_hop_index: int
+
+
+class ExpertStatistics(Struct):
+    expert_calls: int
+    remote_expert_calls: int
+    remote_waits: int
+    served_expert_calls: int
+    hedged_requests: int
+    timed_out_requests: int
+    refused_requests: int
+    sent_frames: int
+    sent_bytes: int
+    socket_writes: int
+
+
+class Exchange(Struct):
+    lock: Pointer[np.int64]
+    now_ns: int
+    statistics: ExpertStatistics
+
+    num_layers: int
+    num_experts: int
+    top_k: int
+    hidden_size: int
+    input_row_bytes: int
+    max_row_count: int
+    ranks_per_dispatch: int
+    """`top_k` for parallel calls, 1 for serial calls."""
+    local_job_count: int
+    """How many jobs, and so threads, share the local calls of one batch."""
+    call_cost_ns: int
+
+    holders: Pointer[np.int64]
+    """The mask of peers that hold each expert, by [layer, expert]."""
+    routing_counts: Pointer[np.int64]
+    peers: Pointer[Peer]
+    peer_count: int
+    expert_choices: Pointer[np.int64]
+    target_requests: Pointer[np.int64]
+    call_scratch: Pointer[np.int32]
+
+    batches: Pointer[ExpertBatch]
+    free_served_batches: IndexList
+    finished_batches: IndexList
+    """Home batches whose sums are complete, or that failed."""
+    requests: Pointer[Request]
+    request_capacity: int
+    free_requests: IndexList
+    remote_requests: IndexList
+    local_requests: IndexList
+    next_timer_ns: int
+    hedge_credit: float
+    hedge_credit_per_request: float
+
+    channels: Pointer[Channel]
+    open_channels: IndexList
+    frame_calls: Calls
+    poller: Poller
+    wakeup_fd: int
+    has_output: bool
+    next_delivery_ns: int

@@ -1,0 +1,97 @@
+"""Latency estimates, and what happens to late requests: hedging, rerouting and failure."""
+
+from stickymoe.experts.dispatch import (
+    RETRY_DELAY_NS,
+    dispatch_calls,
+    finish_batch,
+    free_request,
+    is_request_stale,
+)
+from stickymoe.experts.frames import PROBE, queue_frame
+from stickymoe.experts.state import NEVER_NS, NO_PEER, Exchange, Peer, Request
+from stickymoe.native.compiler import kernel
+
+BATCH_TIMEOUT_NS = 8_000_000_000
+"""A batch whose calls have no answer for this long fails, and its turns end as `unavailable`."""
+_TIMER_RESOLUTION_NS = 1_000_000
+_PROBE_INTERVAL_NS = 200_000_000
+
+
+@kernel
+def record_latency(exchange: Exchange, peer: Peer, sample_ns: int, smoothing: int) -> None:
+    """Move the estimates of `peer` by `1 / smoothing` of their distance to `sample_ns`."""
+    # One retransmission or pause must not price a peer out for long, so outliers are clipped.
+    error_ns = min(sample_ns - peer.latency_ns, peer.latency_ns + _TIMER_RESOLUTION_NS)
+    peer.latency_ns += error_ns // smoothing
+    peer.deviation_ns += (abs(error_ns) - peer.deviation_ns) // smoothing
+    peer.overdue_ns = 0
+    peer.last_response_ns = exchange.now_ns
+
+
+@kernel
+def reissue_request(exchange: Exchange, request: Request) -> None:
+    """Dispatch the calls of `request` again, to other peers, unless that has been done."""
+    was_reissued = request.is_reissued
+    request.is_reissued = True
+    if was_reissued or is_request_stale(request):
+        return
+    batch = request.batch
+    # A first attempt never fails its batch: this node may have been paused since it was sent.
+    if exchange.now_ns - batch.start_ns > BATCH_TIMEOUT_NS and request.sent_ns > batch.start_ns:
+        batch.has_failed = True
+        finish_batch(exchange, batch)
+        return
+    excluded_peers = 0
+    if request.peer_index != NO_PEER:
+        excluded_peers = request.excluded_peers | 1 << request.peer_index
+    dispatch_calls(exchange, batch, request.call_indices, request.call_count, excluded_peers)
+
+
+@kernel
+def _check_request(exchange: Exchange, request: Request) -> int:
+    """Reissue `request` if it is late or its connection is gone. Return when to check again."""
+    now_ns = exchange.now_ns
+    if request.is_reissued:
+        return now_ns + RETRY_DELAY_NS
+    is_lost = exchange.channels[request.peer_index].generation != request.channel_generation
+    if now_ns < request.hedge_ns and not is_lost:
+        return request.hedge_ns
+    if request.peer_index != NO_PEER:
+        peer = exchange.peers[request.peer_index]
+        if peer.last_response_ns < request.sent_ns + peer.latency_ns:
+            peer.overdue_ns = max(peer.overdue_ns, now_ns - request.sent_ns)
+        if now_ns >= request.timeout_ns or is_lost:
+            exchange.statistics.timed_out_requests += 1
+        elif exchange.hedge_credit >= 1:
+            exchange.hedge_credit -= 1
+            exchange.statistics.hedged_requests += 1
+        else:
+            return request.timeout_ns
+    reissue_request(exchange, request)
+    return now_ns + RETRY_DELAY_NS
+
+
+@kernel
+def _probe_unused_peers(exchange: Exchange) -> None:
+    for index in range(1, exchange.peer_count):
+        peer = exchange.peers[index]
+        if exchange.now_ns - max(peer.last_response_ns, peer.last_probe_ns) > _PROBE_INTERVAL_NS:
+            peer.last_probe_ns = exchange.now_ns
+            queue_frame(exchange, exchange.channels[index], PROBE, exchange.now_ns, 0, 0)
+
+
+@kernel
+def run_timers(exchange: Exchange) -> None:
+    """Check every remote request, and set `next_timer_ns`. An idle node has no timer."""
+    exchange.next_timer_ns = NEVER_NS
+    exchange.has_output = True  # Retries the channels whose sockets were full.
+    # In reverse, because a step removes its own entry and appends new ones.
+    for position in range(exchange.remote_requests.count - 1, -1, -1):
+        request = exchange.requests[exchange.remote_requests.values[position]]
+        was_never_sent = request.peer_index == NO_PEER and request.is_reissued
+        if was_never_sent or (exchange.now_ns >= request.timeout_ns and is_request_stale(request)):
+            free_request(exchange, request)
+        else:
+            due_ns = max(_check_request(exchange, request), exchange.now_ns + _TIMER_RESOLUTION_NS)
+            exchange.next_timer_ns = min(exchange.next_timer_ns, due_ns)
+    _probe_unused_peers(exchange)

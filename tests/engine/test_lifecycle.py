@@ -1,0 +1,65 @@
+import asyncio
+import random
+
+import pytest
+
+from stickymoe.errors import BusyError
+from tests.support.configs import create_topology
+from tests.support.engines import (
+    assert_matches_reference,
+    create_next_request,
+    create_request,
+    start_engines,
+)
+from tests.support.waiting import wait_until
+
+# Nine blocks of 256 tokens.
+SMALL_MEMORY_TOPOLOGY = create_topology(site_fields={"kv_memory_mib": 2}, max_context_tokens=1024)
+
+
+async def test_aborts_in_any_phase_release_everything_and_keep_caches_valid(tmp_path):
+    rng = random.Random(1)
+    requests = [create_request(f"key-{seed}", 300, seed=seed, max_tokens=20) for seed in range(50)]
+    async with start_engines(tmp_path) as (node, *_):
+        for request in requests:
+            generation = node.engine.submit(request, lambda _token_ids: None)
+            if rng.random() < 0.8:
+                await asyncio.sleep(rng.choice([0, 0.005, 0.03, 0.1]))
+            generation.abort()
+        retried_result = await node.generate(requests[-1])
+        await wait_until(lambda: node.engine.get_load().running_count == 0)
+        assert node.engine.get_load().prefill_backlog_s == 0
+        assert node.kv_cache.get_usage().leased_bytes == 0
+        results = await asyncio.gather(*map(node.generate, requests[:10]))
+    assert_matches_reference(requests[-1], retried_result)
+    for request, result in zip(requests, results, strict=False):
+        assert_matches_reference(request, result)
+
+
+async def test_turn_without_memory_is_refused_and_admitted_turns_finish(tmp_path):
+    requests = [create_request(f"key-{seed}", 900, seed=seed) for seed in range(3)]
+    async with start_engines(tmp_path, SMALL_MEMORY_TOPOLOGY) as (node, *_):
+        generations = [node.engine.submit(request, lambda _ids: None) for request in requests[:2]]
+        with pytest.raises(BusyError, match="912 tokens"):
+            node.engine.submit(requests[2], lambda _token_ids: None)
+        assert node.engine.get_load().running_count == 2
+        results = [await generation.wait() for generation in generations]
+    for request, result in zip(requests, results, strict=False):
+        assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+async def test_spilled_cache_is_reloaded_or_rebuilt(tmp_path, is_damaged):
+    first_request = create_request("spilled", 900)
+    async with start_engines(tmp_path, SMALL_MEMORY_TOPOLOGY) as (node, *_):
+        request = create_next_request(first_request, await node.generate(first_request), 10)
+        await wait_until(lambda: node.kv_cache.get_usage().written_bytes > 0)
+        await asyncio.gather(*(node.generate(create_request(key, 900)) for key in ("a", "b")))
+        if is_damaged:
+            for path in filter(lambda path: path.is_file(), tmp_path.rglob("kv/**/*")):
+                content = bytearray(path.read_bytes())
+                content[::4096] = bytes(value ^ 1 for value in content[::4096])
+                path.write_bytes(content)
+        result = await node.generate(request)
+    assert result.num_cached_tokens == (0 if is_damaged else 911)
+    assert_matches_reference(request, result)

@@ -1,0 +1,91 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from stickymoe.config.policies import Policies
+from stickymoe.errors import UnavailableError
+from tests.support.configs import create_topology
+from tests.support.engines import (
+    EXPERT_SHAPE,
+    assert_matches_reference,
+    create_request,
+    start_engines,
+)
+from tests.support.waiting import wait_until
+
+NO_EXPERTS = np.zeros(EXPERT_SHAPE, np.bool_)
+REQUEST = create_request("key", 40, max_tokens=100)
+
+
+async def start_generation(node):
+    """Return a generation that has streamed its fifth token."""
+    token_ids = []
+    generation = node.engine.submit(REQUEST, token_ids.extend)
+    await wait_until(lambda: len(token_ids) >= 5)
+    return generation
+
+
+@pytest.mark.parametrize("hedging", [True, False])
+async def test_calls_to_a_silent_peer_are_rerouted(tmp_path, hedging):
+    topology = create_topology(policies=Policies(hedging=hedging))
+    async with start_engines(tmp_path, topology, replica_count=2) as (home, silent, backup):
+        home.engine.dispatcher.set_peer_experts(backup.name, NO_EXPERTS)
+        generation = await start_generation(home)
+        silent.transport.set_blocked_sites(["edge-1"])
+        await asyncio.sleep(0.1)
+        backup.engine.dispatcher.set_local_experts(~NO_EXPERTS)
+        home.engine.dispatcher.set_peer_experts(backup.name, ~NO_EXPERTS)
+        assert_matches_reference(REQUEST, await generation.wait())
+        statistics = home.engine.get_statistics()
+    assert statistics["hedged_requests" if hedging else "timed_out_requests"] > 0
+
+
+async def test_refused_calls_are_rerouted(tmp_path):
+    async with start_engines(tmp_path, replica_count=3) as (home, *peers):
+        home.engine.dispatcher.set_local_experts(NO_EXPERTS)
+        for parity, peer in enumerate(peers):
+            peer.engine.dispatcher.set_local_experts(np.indices(EXPERT_SHAPE)[0] % 2 == parity)
+        assert_matches_reference(REQUEST, await home.generate(REQUEST))
+        assert home.engine.get_statistics()["refused_requests"] > 0
+
+
+async def test_duplicate_responses_count_once(tmp_path):
+    topology = create_topology(4, link_fields={"rtt_ms": 3, "loss_percent": 5})
+    requests = [create_request(f"key-{seed}", 100, seed=seed) for seed in range(8)]
+    async with start_engines(tmp_path, topology, replica_count=2) as nodes:
+        results = await asyncio.gather(*map(nodes[0].generate, requests))
+        assert nodes[0].engine.get_statistics()["hedged_requests"] > 0
+    for request, result in zip(requests, results, strict=True):
+        assert_matches_reference(request, result)
+
+
+async def test_losing_the_last_replica_is_an_explicit_error(tmp_path):
+    async with start_engines(tmp_path) as (home, peer, _):
+        generation = await start_generation(home)
+        peer.transport.set_blocked_sites(["edge-1"])
+        with pytest.raises(UnavailableError, match="no reachable replica"):
+            await generation.wait()
+        peer.transport.set_blocked_sites([])
+        assert_matches_reference(REQUEST, await home.generate(REQUEST))
+        home.engine.dispatcher.set_peer_experts(peer.name, None)
+        with pytest.raises(UnavailableError, match="no reachable replica"):
+            home.engine.submit(REQUEST, lambda _token_ids: None)
+
+
+async def test_relay_gathers_calls_for_a_peer_that_the_home_cannot_reach(tmp_path):
+    async with start_engines(tmp_path) as (home, relay, target):
+        home.transport.set_blocked_sites(["edge-3"])
+        home.engine.dispatcher.set_relay(target.name, relay.name)
+        assert_matches_reference(REQUEST, await home.generate(REQUEST))
+        assert target.engine.get_statistics()["served_expert_calls"] > 0
+
+
+async def test_expert_frames_are_never_delivered_early(tmp_path):
+    topology = create_topology(link_fields={"rtt_ms": 4})
+    async with start_engines(tmp_path, topology, replica_count=3) as (home, *_):
+        home.engine.dispatcher.set_local_experts(NO_EXPERTS)
+        await home.generate(create_request("key", 4, max_tokens=6))
+        statistics = home.engine.get_statistics()
+    assert statistics["remote_waits"] == 5 * 24
+    assert statistics["decode_latency_ns"] >= 5 * 24 * 4_000_000
