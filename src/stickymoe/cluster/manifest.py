@@ -54,8 +54,8 @@ def update_manifest(
         name = changed_names[0]
         raise UsageError(
             f"{directory.root} holds a cluster with a different topology: site {name!r} was "
-            f"{saved.sites.get(name, 'absent')} and is now {sites.get(name, 'absent')}; use another "
-            "--data-dir, or `init --change-sites` for a running deployment"
+            f"{saved.sites.get(name, 'absent')} and is now {sites.get(name, 'absent')}; "
+            "use another --data-dir, or `init --change-sites` for a running deployment"
         )
     manifest.has_changed_sites = saved.has_changed_sites or bool(changed_names)
     write_json_file(directory.manifest_file, manifest)

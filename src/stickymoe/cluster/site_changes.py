@@ -17,7 +17,7 @@ QUERY_TIMEOUT_S = 5.0
 
 async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str]) -> None:
     """Raise UsageError unless `cluster` is running with all of its log shards on `node_names`."""
-    assignments = []
+    assignments: list[ShardAssignment] = []
 
     async def fetch_assignment(url: str) -> None:
         client = NodeClient(session, url, cluster.admin_key, QUERY_TIMEOUT_S)
