@@ -37,8 +37,9 @@ async def run_benchmark(
     options: BenchOptions,
     workload: Workload,
     load_steps: LoadSteps,
-    on_step: Callable[[StepReport], object] = lambda report: None,
+    on_step: Callable[[RunResult, StepReport], object] = lambda run, report: None,
 ) -> RunResult:
+    """Call `on_step` after each step, with the results so far and that step's report."""
     cluster = load_cluster_file(options.cluster_path)
     description = _describe_run(options, workload, cluster)
     run = RunResult(description, options.shard_index, [], Audit(), [])
@@ -58,7 +59,7 @@ async def run_benchmark(
                 run.steps.append(await coordinator.run_step(dialogue_count))
                 report = build_step_report(description, run.steps[-1])
                 verdicts[dialogue_count] = report.meets_slo
-                on_step(report)
+                on_step(run, report)
             reported_count = max(filter(verdicts.get, verdicts), default=min(verdicts))
             verify_fraction = options.get_verify_fraction(reported_count)
             run.audit = await _audit_run(coordinator, cluster.model, verify_fraction)
@@ -84,7 +85,7 @@ def _describe_run(
         server_cores=sum(node.core_count for node in cluster.nodes),
         zones_by_site={node.site: node.zone for node in cluster.nodes},
         shard_count=options.shard_count,
-        contract_deviations=(),
+        contract_deviations=("the run has not been audited",),
     )
 
 

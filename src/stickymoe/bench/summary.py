@@ -4,6 +4,8 @@ from stickymoe.bench.report import Report, StepReport
 from stickymoe.bench.slo import Outcome
 from stickymoe.bench.statistics import Percentiles
 
+MAX_PRINTED_VIOLATIONS = 10
+
 
 def format_number(value: float | None, format_spec: str = ".0f") -> str:
     return "-" if value is None else format(value, format_spec)
@@ -56,7 +58,7 @@ def list_notices(report: Report) -> list[str]:
     """Return what a reader must know before trusting the figures."""
     notices = [
         f"Violation: {item.kind} turn {item.index} of {item.dialogue_id}: {item.detail}"
-        for item in report.violation_examples
+        for item in report.violation_examples[:MAX_PRINTED_VIOLATIONS]
     ]
     notices += [f"Warning: {warning}" for warning in report.warnings]
     if not report.is_contract_run:

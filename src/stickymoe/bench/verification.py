@@ -1,6 +1,7 @@
 """Recomputes saved replies with the reference's fast backend, on every allowed core."""
 
 import asyncio
+import itertools
 import os
 import threading
 from collections.abc import Iterable, Iterator
@@ -56,5 +57,10 @@ def _find_wrong_turns(model: Model, backend: Backend, dialogue: Dialogue) -> lis
         _, differences = run_dialogue(model, backend, dialogue.turns, verify=True)
     except UsageError as error:
         return [Violation("wrong", dialogue.id, 0, f"the reference rejects the history: {error}")]
-    details = {difference.turn_index: str(difference) for difference in differences}
-    return [Violation("wrong", dialogue.id, index, detail) for index, detail in details.items()]
+    violations = []
+    for index, group in itertools.groupby(differences, lambda difference: difference.turn_index):
+        fields = " and ".join(difference.field for difference in group)
+        violations.append(
+            Violation("wrong", dialogue.id, index, f"the reference has another {fields}")
+        )
+    return violations

@@ -250,17 +250,22 @@ def _execute_run(
     import msgspec
     import uvloop
 
-    from stickymoe.bench.output import prepare_output_path
+    from stickymoe.bench.output import prepare_output_path, write_report
+    from stickymoe.bench.report import StepReport, build_report
     from stickymoe.bench.runner import run_benchmark
     from stickymoe.bench.summary import format_step
+
+    def publish_step(run: "RunResult", step: StepReport) -> None:
+        """Write a provisional report, so that an interrupted run keeps its measurements."""
+        typer.echo(format_step(step))
+        if options.shard_count == 1:
+            write_report(build_report(run), output_path)
 
     prepare_output_path(output_path)
     # asyncio turns SIGINT into a cancellation, during which the active faults are reverted.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
-    run = uvloop.run(
-        run_benchmark(options, workload, load_steps, lambda step: typer.echo(format_step(step)))
-    )
+    run = uvloop.run(run_benchmark(options, workload, load_steps, publish_step))
     if options.shard_count == 1:
         _publish_report(run, output_path)
     else:
