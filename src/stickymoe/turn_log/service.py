@@ -26,6 +26,7 @@ from stickymoe.turn_log.synchronizer import Synchronizer
 
 MAX_DIALOGUE_BYTES = 16 << 20
 OPERATION_TIMEOUT_S = 5.0
+REBALANCE_STEP_TIMEOUT_S = 15.0
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
 
@@ -187,7 +188,15 @@ class TurnLog:
         excluded = {*retiring_sites, *lost_sites}
         targets = {node: known[node] for node in configured if known[node].site not in excluded}
         lost = {node for node, location in known.items() if location.site in lost_sites}
-        return await advance_shard_map(self._environment, targets, lost)
+        try:
+            async with asyncio.timeout(REBALANCE_STEP_TIMEOUT_S):
+                return await advance_shard_map(self._environment, targets, lost)
+        except (UnavailableError, TimeoutError):
+            shard_map = self.shard_map
+            waiting_for = list(shard_map.get_members(SHARD_MAP_KEY))
+            return RebalanceStatus(
+                False, shard_map.version, shard_map.count_moving_shards(), waiting_for
+            )
 
     def _get_distance(self, node: str) -> tuple[bool, float]:
         if not self._membership.is_alive(node):

@@ -2,6 +2,8 @@
 
 from itertools import combinations
 
+from stickymoe.turn_log.core.messages import Accept, ExchangeMaps
+from stickymoe.turn_log.core.records import NO_BALLOT
 from stickymoe.turn_log.core.shard_map import get_shard
 
 
@@ -20,6 +22,9 @@ class KeyChecker:
         self._histories = {}
         self._homes = {None}
         self._is_delete_requested = False
+        self._proposals = {}
+        self._highest_ballot = NO_BALLOT
+        network.response_callbacks.append(self._check_request)
 
     async def run_read(self, proposer):
         await self._run_linearizable(proposer, proposer.read)
@@ -63,8 +68,17 @@ class KeyChecker:
         self.is_deleted |= proposer.is_deleted
         self.check_voters()
 
+    def _check_request(self, node, request, response):
+        if isinstance(request, Accept) and request.key == self.key:
+            slot = request.start_index + len(request.entries) - 1
+            entry = self._proposals.setdefault((request.ballot, slot), request.entries[-1])
+            assert entry == request.entries[-1], "two values under one ballot"
+            self._highest_ballot = max(self._highest_ballot, request.ballot)
+        elif isinstance(request, ExchangeMaps):
+            self.check_voters()
+
     def check_voters(self):
-        """Any two replicas that can vote together must recover everything that was decided."""
+        """Any two replicas that can vote together must know each decision and used ballot."""
         images = [
             process.store.durable_image
             for name, process in self._processes.items()
@@ -79,6 +93,8 @@ class KeyChecker:
                 _, entries = max(logs, key=lambda log: log[0].rank)
                 recovered = get_payloads(entries)[: len(self.decided)]
                 assert recovered == self.decided, "a quorum lacks a saved turn"
+                promised = max(head.promised for head, _ in logs)
+                assert promised >= self._highest_ballot, "a quorum lacks a promise"
 
     def check_convergence(self):
         """After repair, the three members and no other nodes store the decided log."""

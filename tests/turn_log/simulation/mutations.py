@@ -9,16 +9,10 @@ from stickymoe.turn_log.core import acceptor, proposer, quorum, reconfiguration,
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import ReplicaSet
 from tests.turn_log.simulation import memory_store
 from tests.turn_log.simulation.process import Process
 
-MUTATIONS = {
-    "erase_tombstone": patch.object(replica, "PURGED_HEAD", EMPTY_HEAD),
-    "skip_outgoing_replica": patch.object(
-        ReplicaSet, "sources", property(lambda replicas: replicas.members)
-    ),
-}
+MUTATIONS = {"erase_tombstone": patch.object(replica, "PURGED_HEAD", EMPTY_HEAD)}
 
 
 def register_mutation(owner, attribute):
@@ -150,6 +144,11 @@ def promote_learner_without_catch_up(original, self, shard_map):
     caught_up = self._held_shards - self.catching_up
     original(self, shard_map)
     self.catching_up -= caught_up
+
+
+@register_mutation(Replica, "_get_missing_sources")
+def skip_outgoing_replica(original, self, shard):
+    return original(self, shard) - {self.store.shard_map.shards[shard].outgoing}
 
 
 @register_mutation(reconfiguration, "plan_next_map")

@@ -1,6 +1,9 @@
 """A simulated network, and node processes that implement the core's Environment on it."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from contextlib import contextmanager
+from functools import partial
+from typing import NamedTuple
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import BallotFactory
@@ -11,47 +14,70 @@ from tests.turn_log.simulation.scheduler import Future
 CALL_TIMEOUT_MS = 100
 
 
+class MessageFaults(NamedTuple):
+    loss_rate: float = 0
+    duplication_rate: float = 0
+    long_delay_rate: float = 0
+
+
 class Network:
-    """Loses, duplicates and delays messages. A delayed request can reach a later process."""
+    """Loses, duplicates and delays messages. A delayed request can reach a later process.
+
+    `faults` has rates per message type: several races need a fast catch-up beside a slow accept.
+    They also apply within a node, where they stand for a slow or failed write.
+    """
 
     def __init__(self, scheduler, rng):
         self.scheduler = scheduler
         self.rng = rng
         self.processes = {}
         self.request_counts = Counter()
-        self.on_response = lambda node, request: None
+        self.response_callbacks = []
         self.heal_links()
 
     def heal_links(self):
-        self.loss_rate = self.duplication_rate = self.long_delay_rate = 0
+        self.faults = defaultdict(MessageFaults)
         self.blocked_links = set()
+        self.holds = {}
 
-    def send_message(self, source, destination, deliver, *arguments):
-        rng = self.rng
-        if source == destination:
-            self.scheduler.call_later(0, deliver, *arguments)
-        elif (source, destination) not in self.blocked_links and rng.random() >= self.loss_rate:
-            max_delay_ms = CALL_TIMEOUT_MS if rng.random() < self.long_delay_rate else 1
-            self.scheduler.call_later(rng.random() * max_delay_ms, deliver, *arguments)
-            if rng.random() < self.duplication_rate:
-                self.scheduler.call_later(rng.random() * 2 * CALL_TIMEOUT_MS, deliver, *arguments)
+    @contextmanager
+    def hold_messages(self, message_type, destinations):
+        """Withhold these messages, and yield the list of functions that would deliver them."""
+        deliveries = []
+        self.holds |= {(message_type, node): deliveries for node in destinations}
+        yield deliveries
+        for node in destinations:
+            del self.holds[message_type, node]
 
     def send_request(self, caller, node, request):
         future = Future()
         self.request_counts[type(request).__name__] += 1
-        self.send_message(caller, node, self._serve_request, caller, node, request, future)
+        self._send_message(
+            caller, node, request, partial(self._serve_request, caller, node, future)
+        )
         self.scheduler.call_later(CALL_TIMEOUT_MS, future.resolve, UnavailableError("timeout"))
         return future
 
-    def _serve_request(self, caller, node, request, future):
+    def _send_message(self, source, destination, message, deliver):
+        rng, faults = self.rng, self.faults[type(message)]
+        if (type(message), destination) in self.holds:
+            self.holds[type(message), destination].append(partial(deliver, message))
+        elif (source, destination) not in self.blocked_links and rng.random() >= faults.loss_rate:
+            max_delay_ms = CALL_TIMEOUT_MS if rng.random() < faults.long_delay_rate else 1
+            self.scheduler.call_later(rng.random() * max_delay_ms, deliver, message)
+            if rng.random() < faults.duplication_rate:
+                self.scheduler.call_later(rng.random() * 2 * CALL_TIMEOUT_MS, deliver, message)
+
+    def _serve_request(self, caller, node, future, request):
         def send_response(response):
-            self.send_message(node, caller, future.resolve, response)
-            self.on_response(node, request)
+            self._send_message(node, caller, response, future.resolve)
+            for callback in self.response_callbacks:
+                callback(node, request, response)
 
         if node in self.processes:
             self.processes[node].submit_job(send_response, Replica.handle_request, request)
         else:
-            self.send_message(node, caller, future.resolve, UnavailableError("connection refused"))
+            self._send_message(node, caller, UnavailableError("connection refused"), future.resolve)
 
 
 class Process:

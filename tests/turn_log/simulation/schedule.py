@@ -6,15 +6,15 @@ lost writes, which is the protocol's only assumption.
 
 import itertools
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core.messages import Accept, Prepare
+from stickymoe.turn_log.core.messages import Accept, ExchangeMaps, Fetch, Prepare
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import advance_shard_map
 from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
-from tests.turn_log.simulation.process import CALL_TIMEOUT_MS
+from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
 
 FAULT_PHASE_MS = 1500
 MAX_REBALANCE_STEPS = 200
@@ -31,13 +31,14 @@ class Schedule:
     def __init__(self, seed):
         rng = self.rng = random.Random(f"schedule-{seed}")
         self.has_operators = rng.random() < 0.3
-        keys = tuple(f"key-{index}" for index in range(rng.choice([1, 1, 2])))
+        keys = tuple(f"key-{index}" for index in range(rng.choice([1, 3, 8])))
         founders = tuple("abcd"[: rng.choice([3, 3, 4])])
         self.cluster = SimulatedCluster(seed, keys, founders, ("e",) * self.has_operators)
         self.scheduler = self.cluster.scheduler
         self.counts = Counter()
         self.homes = rng.sample(self.cluster.nodes, rng.randint(1, 3))
         self.think_time_ms = rng.choice([20, 60, 200])
+        self.clients_per_node = rng.choice([1, 1, 2])
         self.delete_rate = rng.choice([0, 0, 0.03])
         self.cancellation_rate = rng.choice([0, 0.3])
         self.crash_after_vote_rate = rng.choice([0, 0.03, 0.2])
@@ -59,15 +60,18 @@ class Schedule:
 
     async def _run_fault_phase(self):
         rng, network = self.rng, self.cluster.network
-        network.loss_rate = rng.choice([0, 0.03, 0.15])
-        network.duplication_rate = rng.choice([0, 0.2])
-        network.long_delay_rate = rng.choice([0, 0.1, 0.3])
-        network.on_response = self._crash_after_vote
+        if rng.random() < 0.4:
+            network.faults = defaultdict(self._draw_message_faults)
+        for message_type in (Accept, rng.choice([Prepare, ExchangeMaps, Fetch])):
+            network.faults[message_type] = self._draw_message_faults()
+        network.response_callbacks.append(self._crash_after_vote)
         self.cluster.repair_interval_ms = rng.choice([200, 1000])
         for node in self.cluster.nodes:
             self._start_node(node)
         faults = [self._restart_node, self._replace_disk, self._block_links, self._restart_cluster]
         faults = rng.sample(faults, rng.randint(1, 3)) + [self._change_targets] * self.has_operators
+        if self.has_operators:
+            self._change_targets(rng.choice(self.cluster.nodes))
         interval_ms = rng.choice([100, 400])
         while self.scheduler.now_ms < FAULT_PHASE_MS:
             await self.scheduler.sleep(rng.random() * interval_ms)
@@ -107,21 +111,30 @@ class Schedule:
                 raise AssertionError("unavailable with one node down") from None
         self._start_node(node)
 
+    def _draw_message_faults(self):
+        return MessageFaults(
+            *(self.rng.choice([0, 0, 0.1, 0.3, 0.5]) for _ in MessageFaults._fields)
+        )
+
     def _start_node(self, node):
         if node in self.cluster.processes:
             return
         process = self.cluster.start_node(node)
         if self.is_fault_phase:
-            for checker in self.cluster.checkers:
-                process.spawn_task(self._run_client(process, checker))
+            for _ in range(self.clients_per_node):
+                process.spawn_task(self._run_client(process))
             if self.has_operators and node in self.homes:
                 process.spawn_task(self._run_operator(process))
 
-    async def _run_client(self, process, checker):
-        rng, proposer = self.rng, Proposer(process, checker.key)
+    async def _run_client(self, process):
+        """All clients compete for one key, and move on to the next at the same time."""
+        rng, checkers = self.rng, self.cluster.checkers
+        checker = proposer = None
         while True:
             await self.scheduler.sleep(rng.random() ** 2 * self.think_time_ms)
-            if rng.random() < 0.1:
+            key_index = int(self.scheduler.now_ms / FAULT_PHASE_MS % 1 * len(checkers))
+            if checker is not checkers[key_index] or rng.random() < 0.1:
+                checker = checkers[key_index]
                 proposer = Proposer(process, checker.key)
             operation = process.spawn_task(self._run_operation(process.name, proposer, checker))
             if rng.random() < self.cancellation_rate:
@@ -163,7 +176,7 @@ class Schedule:
 
     def _restart_node(self, node):
         self.cluster.crash_node(node)
-        downtime_ms = self.rng.random() * self.rng.choice([1, 1, CALL_TIMEOUT_MS])
+        downtime_ms = self.rng.random() * self.rng.choice([1, 1, 1, 1, CALL_TIMEOUT_MS])
         self.scheduler.call_later(downtime_ms, self._start_node, node)
         self.counts["crashes"] += 1
 
@@ -182,10 +195,13 @@ class Schedule:
         images.append(self.rng.choice([images[0], self.rng.choice(images)]))
         self.counts["replaced disks"] += 1
 
-    def _crash_after_vote(self, node, request):
+    def _crash_after_vote(self, node, request, response):
         is_write = isinstance(request, Prepare | Accept)
         if self.is_fault_phase and is_write and self.rng.random() < self.crash_after_vote_rate:
-            self.scheduler.call_later(0, self._replace_disk, node)
+            if self.rng.random() < 0.7:
+                self.scheduler.call_later(0, self._replace_disk, node)
+            else:
+                self.scheduler.call_later(0, self._restart_node, self.rng.choice(self.homes))
 
     def _block_links(self, node):
         """Isolate `node`, block random one-way links, or heal."""

@@ -22,7 +22,7 @@ SHARD_MAP_KEY = "#shard-map"
 
 
 class RebalanceStatus(msgspec.Struct, frozen=True):
-    """`waiting_for` names the nodes that are unreachable or have not caught up."""
+    """`waiting_for` names the unreachable newcomers, and the sources that are still being read."""
 
     is_complete: bool
     map_version: int
@@ -40,12 +40,15 @@ async def advance_shard_map(
     await proposer.read()
     if proposer.entries:
         current = await _install_last_map(environment, proposer)
-    waiting_for = await _find_lagging_newcomers(environment, current)
-    planned = plan_next_map(current, targets, lost, is_caught_up=not waiting_for)
+    waiting_for = await _find_awaited_nodes(environment, current)
+    # Planning takes milliseconds, too long for a node's event loop.
+    planned = await environment.run_on_replica(
+        lambda _: plan_next_map(current, targets, lost, is_caught_up=not waiting_for)
+    )
     if planned is not None:
         await proposer.append(current.version, encode_shard_map(planned))
         current = await _install_last_map(environment, proposer)
-    moving_count = sum(bool(replicas.newcomers) for replicas in current.shards.values())
+    moving_count = current.count_moving_shards()
     is_complete = planned is None and moving_count == 0
     return RebalanceStatus(is_complete, current.version, moving_count, waiting_for)
 
@@ -56,13 +59,16 @@ async def _install_last_map(environment: Environment, proposer: Proposer) -> Sha
     return shard_map
 
 
-async def _find_lagging_newcomers(environment: Environment, shard_map: ShardMap) -> list[str]:
-    lagging = sorted({node for shard in shard_map.shards.values() for node in shard.newcomers})
-    requests = dict.fromkeys(lagging, GetProgress())
+async def _find_awaited_nodes(environment: Environment, shard_map: ShardMap) -> list[str]:
+    """Return the newcomers that lack `shard_map`, and the sources that the others still need."""
+    newcomers = sorted({node for shard in shard_map.shards.values() for node in shard.newcomers})
+    requests = dict.fromkeys(newcomers, GetProgress())
+    missing_sources = []
     for progress in await environment.broadcast(requests, lambda _: False):
-        if progress.map_version != shard_map.version:
+        if progress.map_version == shard_map.version:
+            newcomers.remove(progress.node)
+            missing_sources += progress.missing_sources
+        else:
             with suppress(UnavailableError):
                 await exchange_maps(environment, progress.node)
-        elif not progress.missing_sources:
-            lagging.remove(progress.node)
-    return lagging
+    return sorted({*newcomers, *missing_sources})

@@ -69,6 +69,9 @@ class ShardMap(Record, frozen=True):
         replica_set = self.shards.get(get_shard(key))
         return replica_set.members if replica_set else ()
 
+    def count_moving_shards(self) -> int:
+        return sum(bool(replicas.newcomers) for replicas in self.shards.values())
+
 
 UNKNOWN_SHARD_MAP = ShardMap(cluster_id=0, version=-1, locations={}, shards={})
 

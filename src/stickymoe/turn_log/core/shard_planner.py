@@ -40,7 +40,7 @@ def plan_next_map(
     allocator = _Allocator(targets, locations, replica_sets)
     if any(node in lost for replicas in replica_sets for node in replicas.holders):
         planned = [_replace_lost_nodes(replicas, lost, allocator) for replicas in replica_sets]
-    elif not any(replicas.newcomers for replicas in replica_sets):
+    elif not current.count_moving_shards():
         planned = [_start_replacement(replicas, allocator) for replicas in replica_sets]
     elif is_caught_up:
         planned = [_advance_replacement(replicas) for replicas in replica_sets]

@@ -1,0 +1,145 @@
+"""Times the turn log: the steps of a turn, long reads, and catch-up of a large or empty log.
+
+    python -m benchmarks.turn_log operations
+    python -m benchmarks.turn_log catch-up --turns 100000 1000000
+    python -m benchmarks.turn_log start --sites 7 43 172
+
+All nodes share this process, with real TLS and fsync and without link delays. So CPU time is the
+total over the nodes, and wall time is an upper bound for separate processes.
+"""
+
+import argparse
+import asyncio
+import os
+import resource
+import tempfile
+import time
+from contextlib import asynccontextmanager
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from stickymoe.turn_log.core.records import Ballot, Head, create_entry, get_last_digest
+from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from tests.support.configs import create_node_configs, create_topology
+from tests.support.log_cluster import LogCluster
+
+PAYLOAD_BYTES = 2000
+TURNS_PER_DIALOGUE = 10
+DIALOGUES_PER_COMMIT = 1000
+
+
+@asynccontextmanager
+async def create_cluster(site_count):
+    with tempfile.TemporaryDirectory() as directory:
+        topology = create_topology(site_count, emulate_links=False)
+        cluster = LogCluster(create_node_configs(Path(directory), topology))
+        try:
+            yield cluster
+        finally:
+            await cluster.stop()
+
+
+async def time_operation(label, operation, arguments, concurrency=1):
+    latencies_ms, remaining = [], iter(arguments)
+
+    async def run_client():
+        for argument in remaining:
+            start = time.perf_counter()
+            await operation(argument)
+            latencies_ms.append(1000 * (time.perf_counter() - start))
+
+    start, start_cpu = time.perf_counter(), time.process_time()
+    await asyncio.gather(*(run_client() for _ in range(concurrency)))
+    rate = len(arguments) / (time.perf_counter() - start)
+    cpu_ms = 1000 * (time.process_time() - start_cpu) / len(arguments)
+    p50, p99 = np.percentile(latencies_ms, [50, 99])
+    print(f"{label:26} p50 {p50:6.2f} ms  p99 {p99:6.2f} ms  CPU {cpu_ms:5.2f} ms  {rate:5.0f}/s")
+
+
+async def benchmark_operations():
+    def append_turn(view):
+        return view.append(len(view.payloads), os.urandom(PAYLOAD_BYTES))
+
+    async with create_cluster(12) as cluster:
+        await cluster.start()
+        home, keys = cluster.nodes[0], [f"key-{index}" for index in range(2000)]
+        views = [home.log.open_dialogue(key) for key in keys]
+        await time_operation("take_over: prepare", lambda view: view.take_over(), views)
+        await time_operation("append", append_turn, views)
+        await time_operation("append, 64 concurrent", append_turn, views, concurrency=64)
+        await time_operation("take_over: confirm", lambda view: view.take_over(), views)
+        await time_operation("find_home", home.log.find_home, keys)
+        for turn_count in (10, 100, 1000):
+            key = f"history-{turn_count}"
+            await home.append_payloads(key, [os.urandom(PAYLOAD_BYTES)] * turn_count)
+            await time_operation(
+                f"cold read of {turn_count} turns", home.read_dialogue, [key] * 100
+            )
+
+
+def store_dialogues(indices, store):
+    entries, ballot = [], Ballot(1, 1)
+    for index in range(TURNS_PER_DIALOGUE):
+        entries.append(create_entry(get_last_digest(entries), bytes([index + 1]) * PAYLOAD_BYTES))
+    head = Head(ballot, ballot, len(entries), get_last_digest(entries))
+    for index in indices:
+        store.put_head(f"tenant/dialogue-{index}", head, entries)
+
+
+async def time_start(label, cluster, nodes):
+    start, start_cpu = time.perf_counter(), time.process_time()
+    for node in nodes:
+        await node.start()
+    await cluster.wait_until_caught_up(timeout_s=None)
+    wall_s, cpu_s = time.perf_counter() - start, time.process_time() - start_cpu
+    print(f"{label}: caught up in {wall_s:.2f} s, CPU {cpu_s:.2f} s", flush=True)
+
+
+async def benchmark_catch_up(turn_count):
+    async with create_cluster(3) as cluster:
+        dialogues = range(turn_count // TURNS_PER_DIALOGUE)
+        for node in cluster.nodes:
+            await node.start()
+            for first in dialogues[::DIALOGUES_PER_COMMIT]:
+                batch = dialogues[first : first + DIALOGUES_PER_COMMIT]
+                await node.run_on_store(partial(store_dialogues, batch))
+            await node.stop()
+        await cluster.start()
+        expected_digests = await node.run_on_store(lambda store: dict(store.digests.shards))
+        await node.stop()
+        await time_start(f"{turn_count} turns, intact disk", cluster, [node])
+        await node.wipe_disk()
+        await time_start(f"{turn_count} turns, empty disk", cluster, [node])
+        assert await node.run_on_store(lambda store: store.digests.shards) == expected_digests
+        file_bytes = (node.config.data_dir / LOG_FILE_NAME).stat().st_size
+        print(f"{file_bytes / turn_count:.0f} bytes on disk per {PAYLOAD_BYTES}-byte turn")
+
+
+async def benchmark_start(site_count):
+    async with create_cluster(site_count) as cluster:
+        await time_start(f"{site_count} empty nodes, started in sequence", cluster, cluster.nodes)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("benchmark", choices=["operations", "catch-up", "start"])
+    parser.add_argument("--turns", type=int, nargs="+", default=[100_000, 1_000_000])
+    parser.add_argument("--sites", type=int, nargs="+", default=[7, 43, 172])
+    options = parser.parse_args()
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    if options.benchmark == "operations":
+        uvloop.run(benchmark_operations())
+    elif options.benchmark == "catch-up":
+        for turn_count in options.turns:
+            uvloop.run(benchmark_catch_up(turn_count))
+    else:
+        for site_count in options.sites:
+            uvloop.run(benchmark_start(site_count))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,110 @@
+"""Adding, retiring and replacing sites on real nodes while clients append."""
+
+import asyncio
+from contextlib import asynccontextmanager, suppress
+
+import pytest
+from msgspec.structs import replace
+
+from stickymoe.errors import UnavailableError, UsageError
+from tests.support.log_cluster import WAIT_TIMEOUT_S
+from tests.support.waiting import wait_until
+
+
+async def rebalance_until_complete(node, **arguments):
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while not (await node.log.rebalance_shards(**arguments)).is_complete:
+            await asyncio.sleep(0.05)
+
+
+@asynccontextmanager
+async def append_concurrently(cluster, home):
+    """Append during the block, and then check that every replica has every saved payload."""
+    saved = {f"key-{index}": [b"confidential"] for index in range(20)}
+    is_stopping = asyncio.Event()
+
+    async def append_until_stopped(dialogue, payloads):
+        while True:
+            with suppress(UnavailableError):
+                assert await dialogue.append(len(payloads), b"turn %d" % len(payloads))
+                payloads.append(b"turn %d" % len(payloads))
+                if is_stopping.is_set():
+                    return
+            await asyncio.sleep(0.1)
+
+    async with asyncio.TaskGroup() as clients:
+        for key, payloads in saved.items():
+            dialogue = await home.append_payloads(key, payloads)
+            clients.create_task(append_until_stopped(dialogue, payloads))
+        yield
+        is_stopping.set()
+    running = [node for node in cluster.nodes if node.log]
+    await wait_until(lambda: len({node.log.shard_map.version for node in running}) == 1)
+    for key, payloads in saved.items():
+        assert (await home.read_dialogue(key)).payloads == payloads
+        for replica in cluster.get_replicas(key):
+            await replica.wait_until_stored(key, payloads)
+
+
+async def found_cluster(founders):
+    """Create the logs from `founders` alone, then restart them with the full list of nodes."""
+    addresses = tuple(node.config.address for node in founders)
+    for node in founders:
+        full_config, node.config = node.config, replace(node.config, nodes=addresses)
+        await node.start()
+        await node.stop()
+        node.config = full_config
+        await node.start(is_joining=True)
+
+
+async def test_added_sites_receive_shards(stopped_cluster):
+    cluster, nodes = stopped_cluster, stopped_cluster.nodes
+    await found_cluster(nodes[:3])
+    for node in nodes[3:]:
+        await node.start(is_joining=True)
+
+    async with append_concurrently(cluster, nodes[4]):
+        await asyncio.gather(*map(rebalance_until_complete, nodes[2:4]))
+
+    assert set(nodes[0].log.shard_map.locations) == {node.name for node in nodes}
+
+
+async def test_retired_site_erases_its_copies(cluster):
+    retired, home, wiped = cluster.nodes[:3]
+    async with append_concurrently(cluster, home):
+        await rebalance_until_complete(retired, retiring_sites=[retired.site])
+        await wait_until(lambda: b"confidential" not in retired.read_disk_bytes())
+        await retired.stop()
+        await wiped.wipe_disk()
+        await wiped.start()
+        await cluster.wait_until_caught_up()
+
+
+async def test_dead_site_is_replaced_only_when_declared_lost(cluster):
+    dead, home = cluster.nodes[:2]
+    async with append_concurrently(cluster, home):
+        await dead.wipe_disk()
+        for _ in range(3):
+            status = await home.log.rebalance_shards(retiring_sites=[dead.site])
+        assert not status.is_complete
+        assert dead.name in status.waiting_for
+
+        await rebalance_until_complete(home, lost_sites=[dead.site])
+
+    assert dead.name not in home.log.shard_map.locations
+
+
+async def test_retiring_too_many_sites_is_refused(cluster):
+    with pytest.raises(UsageError, match="at least 3 sites"):
+        await cluster.nodes[0].log.rebalance_shards([node.site for node in cluster.nodes[:3]])
+
+
+async def test_node_with_another_first_map_never_votes(stopped_cluster, caplog):
+    *founders, newcomer = stopped_cluster.nodes
+    await found_cluster(founders)
+
+    await newcomer.start(is_joining=False)
+
+    await wait_until(lambda: any("cluster_id" in getattr(r, "reason", "") for r in caplog.records))
+    shards = newcomer.log.shard_map.shards.values()
+    assert newcomer.log.catching_up_shards == sum(newcomer.name in s.members for s in shards)

@@ -1,0 +1,39 @@
+"""The real core under deterministic simulation, and the simulation's power to find faults."""
+
+import pytest
+
+from tests.turn_log.simulation.mutations import MUTATIONS
+from tests.turn_log.simulation.races import RACES, ScriptedCluster
+from tests.turn_log.simulation.schedule import run_schedule
+from tests.turn_log.simulation.search import find_violation
+
+SCRIPTED_MUTATIONS = {mutation: race for race in RACES for mutation in RACES[race]}
+
+
+@pytest.mark.parametrize("first_seed", range(0, 300, 50))
+def test_random_schedules_have_no_violation(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        violation, _ = find_violation(seed)
+        assert violation is None, f"seed={seed}"
+
+
+def test_schedule_is_deterministic():
+    assert run_schedule(0) == run_schedule(0) != run_schedule(1)
+
+
+@pytest.mark.parametrize("race", RACES)
+def test_scripted_race_has_no_violation(race):
+    for seed in range(20):
+        ScriptedCluster(seed).run_script(race)
+
+
+@pytest.mark.parametrize("mutation", SCRIPTED_MUTATIONS)
+def test_scripted_race_fails_without_its_rule(mutation):
+    safety_violation = "saved turn|two values under one ballot"
+    with MUTATIONS[mutation], pytest.raises(AssertionError, match=safety_violation):
+        ScriptedCluster().run_script(SCRIPTED_MUTATIONS[mutation])
+
+
+@pytest.mark.parametrize("mutation", sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS))
+def test_random_schedules_fail_without_a_rule(mutation):
+    assert any(find_violation(seed, mutation)[0] for seed in range(1000))
