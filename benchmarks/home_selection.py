@@ -142,12 +142,16 @@ def main():
     parser.add_argument("--creation-s", type=int, default=60)
     parser.add_argument("--duration-s", type=int, default=3000)
     parser.add_argument("--seed-count", type=int, default=3)
-    parser.add_argument("--set", nargs=2, action="append", default=[], metavar=("CONSTANT", "VALUE"))
+    parser.add_argument(
+        "--set", nargs=2, action="append", default=[], metavar=("CONSTANT", "VALUE")
+    )
     options = parser.parse_args()
     for name, value in options.set:
         setattr(selection, name, type(getattr(selection, name))(value))
     topology = load_topology(options.topology)
-    print("busiest/mean and relayed share per seed: after the history load | mean of the second half")
+    print(
+        "busiest/mean and relayed share per seed: after the history load | mean of the second half"
+    )
     for policy in [selection.select_new_home] if options.set else POLICIES:
         runs = []
         for seed in range(options.seed_count):
