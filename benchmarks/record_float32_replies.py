@@ -79,7 +79,7 @@ def main():
     arguments = parser.parse_args()
     torch.manual_seed(arguments.seed)
     tokenizer = AutoTokenizer.from_pretrained(arguments.model)
-    model = AutoModelForCausalLM.from_pretrained(arguments.model, dtype=torch.float32)
+    model = AutoModelForCausalLM.from_pretrained(arguments.model, dtype=torch.float32, experts_implementation="eager")
     groups = {}
     for name, messages, max_tokens in [
         ("short", QUESTIONS, 250),

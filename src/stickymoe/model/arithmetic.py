@@ -11,7 +11,7 @@ import numpy as np
 from stickymoe.model.arrays import Float32Array, Int8Array, Int32Array
 
 # Part of every model fingerprint. Increment it with any change to the bits of a result.
-ARITHMETIC_VERSION = 1
+ARITHMETIC_VERSION = 2
 
 ONE = np.float32(1)
 INT8_LIMIT = np.float32(127)

@@ -16,8 +16,10 @@ from stickymoe.model.tables import ATTENTION_WEIGHTS, EXP2_FRACTIONS, LOG_FRACTI
 VALUE_LOG_SHIFT = 23 - LOG_FRACTION_BITS
 VALUE_LOG_BIAS = 127 * LOG_STEPS - 7
 
-_INT16_RANGE = (-(2**15), 2**15 - 1)
-_MASKED_SCORE = -(2**20)  # So far below every int16 score that its weight is 0.
+# Scores need more than 16 bits: those of Granite's first layer exceed 2**18.
+SCORE_LIMIT = np.float32(2**29)
+
+_MASKED_SCORE = -(2**30)  # So far below every other score that its weight is 0.
 _WEIGHTS = ATTENTION_WEIGHTS.astype(np.float64)
 
 
@@ -80,20 +82,18 @@ class HeadCache:
         denominators = weights.sum(axis=-1).astype(np.float32)
         # Adding a logarithm multiplies each weight by the scale of its value.
         scores += self._value_log_scales[:length]
-        np.clip(scores, *_INT16_RANGE, out=scores)
-        scores[:, start_position:][is_future] = _MASKED_SCORE
         weights, max_scaled_scores = _compute_weights(scores)
         numerators = (weights @ self._values[:length]).astype(np.float32)
         factors: Float32Array = decode_log_scales(max_scaled_scores - max_scores) / denominators
         return (numerators * factors[:, None]).reshape(queries.values.shape)
 
     def _compute_scores(self, queries: QuantizedMatrix, length: int) -> Int32Array:
-        """Return `saturate_int16(rint((float32(dot) * key scale) * query scale))`."""
+        """Return `rint(clamp((float32(dot) * key scale) * query scale))`."""
         keys = self._keys[:length]
         products = queries.values.reshape(-1, keys.shape[1]).astype(np.float32) @ keys.T
         products *= self._key_scales[:length]
         products *= queries.scales.reshape(-1, 1)
-        np.clip(products, *_INT16_RANGE, out=products)
+        np.clip(products, -SCORE_LIMIT, SCORE_LIMIT, out=products)
         scores: Int32Array = np.rint(products, out=products).astype(np.int32)
         return scores
 

@@ -30,10 +30,10 @@ class SyntheticWeights:
     seed: int = 1
     query_gain: float = 2.0
     output_gain: float = 0.4
-    down_gain: float = 0.5
+    down_gain: float = 0.7
     lm_head_gain: float = 2.0
-    router_skew: float = 0.225
-    eos_bias: float = 1.0
+    router_skew: float = 0.285
+    eos_bias: float = 0.7
 
     def load_layer(self, layer_index: int) -> LayerWeights:
         config = self.config
