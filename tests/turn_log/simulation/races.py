@@ -49,6 +49,13 @@ class ScriptedCluster(SimulatedCluster):
         await self.scheduler.sleep(SETTLE_TIME_MS)
         return task
 
+    async def abandon_append(self):
+        """Return a home at d whose only proposal reached a alone."""
+        home = await self.create_home("d")
+        with self.hold_messages(Accept, "bc"):
+            (await self.start_append(home)).cancel()
+        return home
+
     def restart_node(self, node, image_index=-1):
         """`image_index=0` selects the empty disk."""
         self.crash_node(node)
@@ -63,16 +70,13 @@ class ScriptedCluster(SimulatedCluster):
 
 
 async def edit_retry_after_unknown_outcome(cluster):
-    home = await cluster.create_home("d")
-    with cluster.hold_messages(Accept, "bc"):
-        (await cluster.start_append(home)).cancel()
+    home = await cluster.abandon_append()
     with cluster.hold_messages(Prepare, "a"), cluster.hold_messages(Accept, "a"):
         await cluster.checker.run_append(home)
 
 
 async def restart_home_after_partial_accept(cluster):
-    with cluster.hold_messages(Accept, "bc"):
-        (await cluster.start_append(await cluster.create_home("d"))).cancel()
+    await cluster.abandon_append()
     cluster.restart_node("d")
     with cluster.hold_messages(Prepare, "a"), cluster.hold_messages(Accept, "a"):
         await cluster.checker.run_append(await cluster.create_home("d"))
@@ -101,17 +105,17 @@ async def wipe_replica_after_promise(cluster):
 
 
 async def restore_disk_with_superseded_entry(cluster):
-    await edit_retry_after_unknown_outcome(cluster)
+    home = await cluster.abandon_append()
     cluster.restart_node("a")
     await cluster.wait_until_caught_up()
-    for node, image_index in (("a", 1), ("b", 0), ("c", 0)):
-        cluster.restart_node(node, image_index)
-        await cluster.wait_until_caught_up()
+    with cluster.hold_messages(Prepare, "a"), cluster.hold_messages(Accept, "c"):
+        await cluster.checker.run_append(home)
+    cluster.restart_node("a", image_index=1)
+    await cluster.wait_until_caught_up()
 
 
 async def copy_accept_after_higher_promise(cluster):
-    with cluster.hold_messages(Accept, "bc"):
-        (await cluster.start_append(await cluster.create_home("d"))).cancel()
+    await cluster.abandon_append()
     with cluster.hold_messages(Prepare, "a"):
         new_home = await cluster.create_home("d")
     cluster.restart_node("b")
