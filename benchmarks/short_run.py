@@ -55,7 +55,7 @@ def main() -> int:
             *BENCH_DEFAULTS,
             *bench_arguments,
         )
-        return start_child(command).wait()
+        return start_child(command, sys.stdout, sys.stderr).wait()
 
 
 if __name__ == "__main__":
