@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 
+Pool = NDArray[np.uint8]
 TokenIds = NDArray[np.int32]
 Checksums = NDArray[np.uint64]
 

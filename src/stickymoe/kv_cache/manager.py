@@ -13,10 +13,11 @@ import numpy as np
 
 from stickymoe.kernels.kv_layout import get_block_bytes
 from stickymoe.kv_cache.direct_io import allocate_aligned
-from stickymoe.kv_cache.entry import CacheEntry, CacheLease, SpillFile, TokenIds, count_blocks
+from stickymoe.kv_cache.entry import CacheEntry, CacheLease, Pool, SpillFile, TokenIds, count_blocks
 from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex, SpillWrite
-from stickymoe.kv_cache.spill_store import Pool, SpillStore
+from stickymoe.kv_cache.prefault import Prefaulter
+from stickymoe.kv_cache.spill_store import SpillStore
 from stickymoe.model.config import ModelConfig
 
 __all__ = ["CacheLease", "CacheUsage", "KvCacheManager"]
@@ -64,6 +65,7 @@ class KvCacheManager:
         block_count = memory_bytes // self._stride_bytes
         memory = allocate_aligned(block_count * self._stride_bytes)
         self.pool: Pool = memory.reshape(model_config.num_layers, block_count, block_bytes)
+        self.prefaulter = Prefaulter(self.pool)
         self._disk_bytes = disk_bytes
         self._store = store = SpillStore(directory, model_config, fingerprint)
         self.layer_groups = store.layer_groups
@@ -85,6 +87,8 @@ class KvCacheManager:
             self._index.add_recovered_entry(entry)
         self._index.free_disk_space(0, time.monotonic(), kept_file=None)
         loop.call_later(RECOVERED_CACHE_TTL_S, self._drop_unused_caches)
+        self.prefaulter.extend_resident_range(0)
+        await self.prefaulter.wait_until_resident()
 
     async def close(self) -> None:
         """Finish pending I/O, so that the next process finds the idle caches on disk."""
@@ -92,7 +96,7 @@ class KvCacheManager:
             await asyncio.wait([self._write_task], timeout=_CLOSE_TIMEOUT_S)
         self._is_closed = True
         await asyncio.gather(*filter(None, [self._write_task, *self._load_tasks.values()]))
-        for executor in (self._writer, self._readers):
+        for executor in (self._writer, self._readers, self.prefaulter.executor):
             await asyncio.to_thread(executor.shutdown)
 
     def count_cached_tokens(self, key: str, prompt_token_ids: TokenIds) -> int:
@@ -104,6 +108,8 @@ class KvCacheManager:
     ) -> CacheLease | None:
         """Reserve blocks for `total_token_count` tokens. None: no room, or `key` is leased."""
         lease = self._index.acquire(key, prompt_token_ids, total_token_count, time.monotonic())
+        if lease:
+            self.prefaulter.extend_resident_range(int(lease.block_table.max(initial=0)) + 1)
         self._start_writes()
         return lease
 

@@ -19,7 +19,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import xxhash
-from numpy.typing import NDArray
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kv_cache.direct_io import (
@@ -28,7 +27,7 @@ from stickymoe.kv_cache.direct_io import (
     open_uncached,
     transfer_buffers,
 )
-from stickymoe.kv_cache.entry import CacheEntry, Checksums, SpillFile, TokenIds, count_blocks
+from stickymoe.kv_cache.entry import CacheEntry, Checksums, Pool, SpillFile, TokenIds, count_blocks
 from stickymoe.model.config import ModelConfig
 
 logger = logging.getLogger(__name__)
@@ -38,8 +37,6 @@ _SUFFIX = ".kv"
 _FOOTER = struct.Struct("<IIQ")  # format version, manifest bytes, manifest checksum
 _MAX_MANIFEST_BYTES = 4 << 20
 _MIN_READ_BYTES = 256 << 10
-
-Pool = NDArray[np.uint8]
 
 
 class DamagedSpillError(OSError):

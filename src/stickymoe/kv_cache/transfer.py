@@ -93,6 +93,7 @@ class CacheTransfer:
         pending: deque[asyncio.Task[bytes]] = deque()
         valid_count = lease.num_cached_tokens
         try:
+            await manager.prefaulter.wait_until_resident()
             if lease.needs_load and not await manager.load(lease, lambda _layer_count: None):
                 valid_count = 0
             requests = self._plan_requests(lease, version, len(token_ids))

@@ -26,6 +26,7 @@ from stickymoe.transport.neighbor import (
 
 _LINKS_TOPIC = "_links"
 _FLOODS_PER_TOPIC_PER_S = 250
+_WATCH_INTERVAL_TICKS = 8
 _MAX_UNSELECTED_TICKS = 10 * MAX_SILENT_TICKS
 
 _decode_names = msgspec.msgpack.Decoder(frozenset[str]).decode
@@ -84,7 +85,8 @@ class GossipCore:
 
     def select_ping_targets(self, watched_nodes: Collection[str]) -> set[str]:
         """Return the nodes whose reachability matters and is not shown by their heartbeats."""
-        targets = self._unreachable_nodes.union(watched_nodes) & self._connected_nodes
+        due_nodes = watched_nodes if self._tick % _WATCH_INTERVAL_TICKS == 0 else ()
+        targets = self._unreachable_nodes.union(due_nodes) & self._connected_nodes
         targets.update(self._neighbors)
         return (targets & self._nodes) - self._get_up_neighbors() - {self.name}
 

@@ -72,7 +72,7 @@ class Membership:
         return self._transport.get_rtt_s(node)
 
     def set_watched_nodes(self, nodes: Iterable[str]) -> None:
-        """Ping `nodes`, to detect a partition that separates them from this node only.
+        """Ping `nodes` every few seconds, to detect a partition between them and this node only.
 
         Neighbors and peers with pending calls are monitored without this.
         """
