@@ -122,6 +122,17 @@ def test_four_full_sites_hold_the_model_after_a_loss(policy, lost_site):
     assert replan_placement(problem, "striped", current, QUICK_MOVE_COUNT) is current
 
 
+@pytest.mark.parametrize("lost_site", range(5))
+def test_experts_left_only_on_clouds_are_repaired_in_few_steps(lost_site):
+    topology = load_scenario("one-metro")
+    survivors = [index for index in range(7) if index != lost_site]
+    problem = create_network(topology).create_problem(POPULARITY, has_backup=False)
+    current = plan_placement(problem, "latency")[survivors]
+    problem = create_network(topology, survivors).create_problem(POPULARITY, has_backup=False)
+    target = replan_placement(problem, "latency", current, move_count=0)
+    assert run_transition(problem, current, target)[:5][-1][:4].any(0).all()
+
+
 @pytest.mark.parametrize("policy", ["latency", "eplb"])
 def test_sampling_noise_does_not_change_the_placement(policy):
     network = create_network(load_scenario("two-metros"), [0, 1, 2, 3, 4, 10])

@@ -60,6 +60,7 @@ class Coordinator:
         self._live_since: dict[str, float] = {}
         self._unresponsive_nodes: set[str] = set()
         self._is_converged = False
+        self._encoded_popularity = b""
 
     async def run_round(self) -> bool:
         """Repair or improve the placement. Return False if the round should be retried soon."""
@@ -90,8 +91,9 @@ class Coordinator:
         """Return reports by site and node, or nothing the first time that a live node is silent."""
         neighborhood = self._neighborhood
         site_nodes = {site.name: neighborhood.get_live_nodes(site) for site in neighborhood.group}
-        request = encode_counts(self._popularity)
-        requests = {node: request for nodes in site_nodes.values() for node in nodes}
+        requests = {
+            node: self._encoded_popularity for nodes in site_nodes.values() for node in nodes
+        }
         reports = await call_nodes(self._transport, GET_REPORT, requests)
         unresponsive_nodes = set(filter(neighborhood.is_alive, requests.keys() - reports.keys()))
         is_confirmed = unresponsive_nodes <= self._unresponsive_nodes
@@ -114,6 +116,7 @@ class Coordinator:
             return False
         shares = counts / counts.sum(1, keepdims=True)
         self._popularity = shares + _UNIFORM_WEIGHT * (1 / self._model_config.num_experts - shares)
+        self._encoded_popularity = encode_counts(self._popularity)
         return True
 
     def _choose_move_count(self, sites: Group, has_new_measurements: bool) -> int:

@@ -39,7 +39,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True):
 
 
 EXCHANGE_INVENTORY = Method("placement.exchange_inventory", Inventory, Inventory)
-GET_REPORT = Method("placement.get_report", bytes, NodeReport)  # request: the group's popularity
+GET_REPORT = Method("placement.get_report", bytes, NodeReport)  # request: the popularity, if known
 ASSIGN_EXPERTS = Method("placement.assign_experts", bytes, bool)  # response: whether it applied
 
 

@@ -57,25 +57,31 @@ def replan_placement(
     move_count: int,
     seed: int = 0,
 ) -> Placement:
-    """Return a placement that covers more experts or is clearly faster, or else `current`.
+    """Return a repair of `current`'s coverage, a clearly faster placement, or else `current`.
 
-    A `move_count` of zero permits only the former.
+    A repair moves as few experts as it can, because optional moves would delay it by many steps.
+    A `move_count` of zero permits only a repair.
     """
     if policy == "striped":
         return current
     _, current_cost = optimize_placement(problem, current, current, 0)
+    max_cost = current_cost * (1 - _MIN_IMPROVEMENT)
     target = _construct_placement(problem, policy, current)
     _, cost = optimize_placement(problem, target, current, 0)
-    is_repair = target.any(0).sum() > current.any(0).sum()
-    if is_repair:
-        move_count = QUICK_MOVE_COUNT
+    restores_central_copies = _covers_more(target[problem.is_central], current[problem.is_central])
+    if _covers_more(target, current) or (restores_central_copies and cost < max_cost):
+        return target
     if move_count == 0:
         return current
     if policy == "latency":
-        initial = target if is_repair or cost < current_cost else current
+        initial = target if cost < current_cost else current
         target, cost = optimize_placement(problem, initial, current, move_count, seed)
         target = add_replicas(problem, target, current, np.ones_like(problem.is_central))
-    return target if is_repair or cost < current_cost * (1 - _MIN_IMPROVEMENT) else current
+    return target if cost < max_cost else current
+
+
+def _covers_more(target: Placement, current: Placement) -> bool:
+    return bool(target.any(0).sum() > current.any(0).sum())
 
 
 def _construct_placement(

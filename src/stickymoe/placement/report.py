@@ -12,7 +12,7 @@ from stickymoe.placement.forecast import Forecast, compute_forecast
 from stickymoe.placement.groups import Group, count_model_copies, partition_sites, sort_groups
 from stickymoe.placement.loader import compute_load_time_s
 from stickymoe.placement.network import Network
-from stickymoe.placement.planner import QUICK_MOVE_COUNT, plan_group, replan_placement
+from stickymoe.placement.planner import plan_group, replan_placement
 from stickymoe.placement.problem import FloatArray
 
 
@@ -71,7 +71,7 @@ class TopologyAnalysis:
             problem = network.create_problem(self._popularity, has_backup=len(self._groups) > 1)
             current = np.array([before[site] for site in survivors])
             policy = self._topology.policies.placement
-            target = replan_placement(problem, policy, current, QUICK_MOVE_COUNT)
+            target = replan_placement(problem, policy, current, move_count=0)
             after.update(zip(survivors, target, strict=True))
         load_counts = [int((after[site] & ~before[site]).sum()) for site in survivors]
         return OutageReport(

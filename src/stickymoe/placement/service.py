@@ -138,7 +138,8 @@ class PlacementService:
 
     async def _create_report(self, _coordinator: str, popularity: bytes) -> NodeReport:
         await self._started_event.wait()
-        self._popularity = decode_counts(popularity, self._model_config)
+        if popularity:
+            self._popularity = decode_counts(popularity, self._model_config)
         return NodeReport(
             uptime_s=time.monotonic() - self._start_time,
             served=encode_mask(self._loader.experts),

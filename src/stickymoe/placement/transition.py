@@ -13,11 +13,13 @@ from stickymoe.placement.problem import BoolArray, Placement, PlacementProblem, 
 
 def plan_step(problem: PlacementProblem, current: Placement, target: Placement) -> Placement:
     """Return the next placement on the way to `target`; equal to `current` if there is none."""
-    # A copy on a distant site keeps an expert available but slow, so it is the last resort.
+    # A copy on a distant site keeps an expert available but slow, so only a repair relies on it.
     for is_substitute in (problem.is_central, np.ones_like(problem.is_central)):
         step = _Step(problem, current, target, is_substitute)
         if step.load_first_copies() or step.load_temporary_copies():
             return step.placement
+        if not (target.any(0) & ~current.any(0)).any():
+            break
     for site in range(len(target)):
         step.load_experts(site, target[site], ~target[site])
     return step.placement
