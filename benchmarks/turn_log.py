@@ -2,7 +2,8 @@
 
     python -m benchmarks.turn_log operations
     python -m benchmarks.turn_log catch-up --turns 100000 1000000
-    python -m benchmarks.turn_log start --sites 7 43 172
+    python -m benchmarks.turn_log start --sites 7 12
+    python -m benchmarks.turn_log simulated-start --sites 7 43 172 1000
 
 All nodes share this process, with real TLS and fsync and without link delays. So CPU time is the
 total over the nodes, and wall time is an upper bound for separate processes.
@@ -11,6 +12,7 @@ total over the nodes, and wall time is an upper bound for separate processes.
 import argparse
 import asyncio
 import os
+import random
 import resource
 import tempfile
 import time
@@ -21,10 +23,16 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
+from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.records import Ballot, Head, create_entry, get_last_digest
+from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LOG_FILE_NAME
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import LogCluster
+from tests.turn_log.simulation.cluster import create_locations
+from tests.turn_log.simulation.memory_store import DiskImage
+from tests.turn_log.simulation.process import Network, Process
+from tests.turn_log.simulation.scheduler import Scheduler
 
 PAYLOAD_BYTES = 2000
 TURNS_PER_DIALOGUE = 10
@@ -123,11 +131,28 @@ async def benchmark_start(site_count):
         await time_start(f"{site_count} empty nodes, started in sequence", cluster, cluster.nodes)
 
 
+def simulate_start(site_count):
+    """Count the requests of the real core when all the nodes of an empty cluster catch up."""
+    start_cpu = time.process_time()
+    shard_map = create_shard_map(create_locations(map(str, range(site_count))))
+    map_cpu_ms = 1000 * (time.process_time() - start_cpu)
+    network = Network(Scheduler(), random.Random(0))
+    processes = network.processes
+    for node in shard_map.locations:
+        processes[node] = Process(node, network, DiskImage(shard_map, {}))
+    for process in processes.values():
+        for peer in process.replica.peers:
+            network.scheduler.run_until_complete(sync_from_peer(process, peer))
+        assert not process.replica.catching_up
+    mean_requests = network.request_counts.total() / site_count
+    print(f"{site_count} nodes: {mean_requests:.1f} requests per node, map in {map_cpu_ms:.0f} ms")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("benchmark", choices=["operations", "catch-up", "start"])
+    parser.add_argument("benchmark", choices=["operations", "catch-up", "start", "simulated-start"])
     parser.add_argument("--turns", type=int, nargs="+", default=[100_000, 1_000_000])
-    parser.add_argument("--sites", type=int, nargs="+", default=[7, 43, 172])
+    parser.add_argument("--sites", type=int, nargs="+", default=[7, 12])
     options = parser.parse_args()
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
@@ -136,9 +161,12 @@ def main():
     elif options.benchmark == "catch-up":
         for turn_count in options.turns:
             uvloop.run(benchmark_catch_up(turn_count))
-    else:
+    elif options.benchmark == "start":
         for site_count in options.sites:
             uvloop.run(benchmark_start(site_count))
+    else:
+        for site_count in options.sites:
+            simulate_start(site_count)
 
 
 if __name__ == "__main__":

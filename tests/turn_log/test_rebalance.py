@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log import synchronizer
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
 
@@ -99,9 +100,10 @@ async def test_retiring_too_many_sites_is_refused(cluster):
         await cluster.nodes[0].log.rebalance_shards([node.site for node in cluster.nodes[:3]])
 
 
-async def test_node_with_another_first_map_never_votes(stopped_cluster, caplog):
+async def test_node_with_another_first_map_never_votes(stopped_cluster, caplog, monkeypatch):
     *founders, newcomer = stopped_cluster.nodes
     await found_cluster(founders)
+    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 1)
 
     await newcomer.start(is_joining=False)
 

@@ -2,11 +2,12 @@
 
 import random
 import re
-from contextlib import closing, suppress
+import resource
+from contextlib import closing, contextmanager, suppress
 
 import pytest
 
-from stickymoe.errors import UsageError
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import sqlite_store
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
@@ -82,6 +83,37 @@ def test_purged_payloads_leave_no_bytes_in_any_file(log_file, seed):
 
         contents = b"".join(path.read_bytes() for path in log_file.path.parent.iterdir())
     assert {key.decode() for key in re.findall(rb"<(key-\d+)>", contents)} == set(keys[1::2])
+
+
+@contextmanager
+def refuse_file_writes():
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def test_store_opens_and_reads_while_the_kernel_refuses_writes(log_file):
+    with closing(log_file.open_store()) as store:
+        write_payload(store, "key", b"first")
+        store.commit()
+        expected = dump_logs(store, ["key"])
+
+    with refuse_file_writes():
+        store = log_file.open_store()
+        with pytest.raises(UnavailableError, match="storage failed"), translate_errors():
+            write_payload(store, "key", b"refused")
+            store.commit()
+        store.roll_back()
+        assert dump_logs(store, ["key"]) == expected
+    write_payload(store, "key", b"second")
+    store.commit()
+    store.close()
+
+    with closing(log_file.open_store()) as store:
+        assert [entry.payload for entry in store.get_entries("key", 0)] == [b"first", b"second"]
 
 
 def test_other_format_version_is_refused(log_file, monkeypatch):

@@ -34,10 +34,11 @@ _PAGE_BYTES = 1024
 _OVERFLOW_PAGE_BYTES = _PAGE_BYTES - 4
 _MIN_LOCAL_BYTES = (_PAGE_BYTES - 12) * 32 // 255 - 23
 
+# Exclusive locking, if set before any read, needs no -shm file. So a log opens on a full disk.
 _SETTINGS = f"""
+PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA page_size = {_PAGE_BYTES};
 PRAGMA max_page_count = 4294967294;
-PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA wal_autocheckpoint = 4096;
 PRAGMA synchronous = FULL;

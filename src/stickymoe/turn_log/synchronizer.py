@@ -21,7 +21,6 @@ REPAIR_INTERVAL_S = 2.0
 FIRST_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
 START_TIMEOUT_S = 10.0
-START_POLL_INTERVAL_S = 0.02
 SEED_NODE_COUNT = 4
 
 
@@ -29,7 +28,6 @@ SEED_NODE_COUNT = 4
 class _PendingSync:
     is_requested: bool = True
     retry_now: asyncio.Event = field(default_factory=asyncio.Event)
-    attempt_ended: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Synchronizer:
@@ -60,9 +58,7 @@ class Synchronizer:
         self._environment.spawn_task(self._repair_periodically())
         with suppress(TimeoutError):
             async with asyncio.timeout(START_TIMEOUT_S):
-                await asyncio.gather(
-                    *itertools.starmap(self._wait_for_mutual_sync, self._pending.items())
-                )
+                await asyncio.gather(*map(self._wait_for_mutual_sync, self._worker.status.peers))
 
     def request_sync(self, peer: str) -> None:
         """Schedule a pass that starts after this call, if `peer` shares a shard with this node."""
@@ -93,12 +89,16 @@ class Synchronizer:
         if has_caught_up:
             logger.info("turn log caught up", extra={"map_version": status.shard_map.version})
 
-    async def _wait_for_mutual_sync(self, peer: str, sync: _PendingSync) -> None:
-        await sync.attempt_ended.wait()
-        environment = self._environment
+    async def _wait_for_mutual_sync(self, peer: str) -> None:
+        """Return early if `peer` is unreachable."""
+        name, delay_s = self._environment.name, FIRST_RETRY_DELAY_S
         with suppress(UnavailableError):
-            while environment.name in (await environment.call(peer, GetProgress())).missing_sources:
-                await asyncio.sleep(START_POLL_INTERVAL_S)
+            while await self._needs_source(peer, name) or await self._needs_source(name, peer):
+                await asyncio.sleep(delay_s)
+                delay_s += FIRST_RETRY_DELAY_S
+
+    async def _needs_source(self, node: str, source: str) -> bool:
+        return source in (await self._environment.call(node, GetProgress())).missing_sources
 
     async def _run_passes(self, peer: str) -> None:
         sync, delay_s = self._pending[peer], FIRST_RETRY_DELAY_S
@@ -107,7 +107,6 @@ class Synchronizer:
                 sync.is_requested = False
                 sync.retry_now.clear()
                 error = await self._try_pass(peer)
-                sync.attempt_ended.set()
                 if error is None:
                     continue
                 if delay_s < MAX_RETRY_DELAY_S <= 2 * delay_s:
