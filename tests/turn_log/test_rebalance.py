@@ -95,6 +95,22 @@ async def test_dead_site_is_replaced_only_when_declared_lost(cluster):
     assert dead.name not in home.log.shard_map.locations
 
 
+async def test_joining_node_catches_up_once_a_peer_supplies_the_map(cluster):
+    joining, *others = cluster.get_replicas("key")
+    await joining.append_payloads("key", [b"saved"])
+    await cluster.stop()
+    await joining.wipe_disk()
+
+    await joining.start(is_joining=True)
+
+    assert joining.log.catching_up_shards > 0
+    assert await joining.log.find_home("key") is None
+    with pytest.raises(UnavailableError):
+        await joining.read_dialogue("key")
+    await asyncio.gather(*(node.start() for node in others))
+    await joining.wait_until_stored("key", [b"saved"])
+
+
 async def test_retiring_too_many_sites_is_refused(cluster):
     with pytest.raises(UsageError, match="at least 3 sites"):
         await cluster.nodes[0].log.rebalance_shards([node.site for node in cluster.nodes[:3]])

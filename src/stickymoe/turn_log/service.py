@@ -16,7 +16,7 @@ from stickymoe.turn_log.core.reconfiguration import (
     RebalanceStatus,
     advance_shard_map,
 )
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, Location, ShardMap
+from stickymoe.turn_log.core.shard_map import SHARD_COUNT, UNKNOWN_SHARD_MAP, Location, ShardMap
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
@@ -138,7 +138,9 @@ class TurnLog:
 
     @property
     def catching_up_shards(self) -> int:
-        return self._worker.status.catching_up_shards
+        """A node that has yet to obtain the shard map counts every shard."""
+        status = self._worker.status
+        return status.catching_up_shards if status.shard_map.shards else SHARD_COUNT
 
     @property
     def shard_map(self) -> ShardMap:
