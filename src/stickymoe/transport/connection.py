@@ -22,6 +22,7 @@ IDLE_TIMEOUT_S = 120.0
 
 _MAX_BATCH_BYTES = 64 << 10
 _MAX_BUFFERED_BYTES = 64 << 20
+_MAX_HELD_FRAMES = 100_000
 _MAX_UNSENT_SOCKET_BYTES = 128 << 10
 _MESSAGE_OVERHEAD_BYTES = 32
 _FRAME_OVERHEAD_BYTES = 102  # frame header, TLS record, TCP and IP
@@ -180,7 +181,9 @@ class Connection(asyncio.Protocol, ABC):
                 self._held_frames.append((due_ns, frame))
         except ProtocolError as error:
             self._reject_peer(error)
-        if not is_timer_pending:
+        if len(self._held_frames) > _MAX_HELD_FRAMES:
+            self.close(f"more than {_MAX_HELD_FRAMES} frames wait for the emulated link")
+        elif not is_timer_pending:
             self._deliver_due_frames()
 
     def _deliver_due_frames(self) -> None:
