@@ -5,6 +5,7 @@ python benchmarks/token_path.py stickymoe-data/cluster.json
 
 import argparse
 import asyncio
+import time
 import uuid
 from pathlib import Path
 
@@ -13,8 +14,20 @@ from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.schema import TurnRequest
 
 
+async def measure_event_loops(admins, awaitable):
+    """Return the event loops' CPU seconds and the elapsed seconds during `awaitable`."""
+
+    async def read_cpu_seconds():
+        statuses = await asyncio.gather(*(admin.get_status() for admin in admins))
+        return sum(status["event_loop_cpu_seconds"] for status in statuses)
+
+    start_cpu_s, start_s = await read_cpu_seconds(), time.monotonic()
+    await awaitable
+    return await read_cpu_seconds() - start_cpu_s, time.monotonic() - start_s
+
+
 async def measure_token_cost(session, cluster, options, is_streamed, is_relayed):
-    """Return event-loop and process CPU seconds per token, summed over the nodes."""
+    """Return event-loop CPU seconds per token above the idle rate, summed over the nodes."""
     clients = {node.site: NodeClient(session, node.url, cluster.api_key) for node in cluster.nodes}
     admins = [NodeClient(session, node.url, cluster.admin_key) for node in cluster.nodes]
     entry_clients = {}
@@ -28,18 +41,17 @@ async def measure_token_cost(session, cluster, options, is_streamed, is_relayed)
     request = TurnRequest(
         message="", max_tokens=options.tokens, ignore_eos=True, stream=is_streamed
     )
-    before = [await admin.get_status() for admin in admins]
-    await asyncio.gather(
-        *(client.put_turn(key, 1, request) for key, client in entry_clients.items())
-    )
-    after = [await admin.get_status() for admin in admins]
+
+    async def run_turns():
+        await asyncio.gather(
+            *(client.put_turn(key, 1, request) for key, client in entry_clients.items())
+        )
+
+    idle_cpu_s, idle_s = await measure_event_loops(admins, asyncio.sleep(5))
+    cpu_s, elapsed_s = await measure_event_loops(admins, run_turns())
     for dialogue_id, client in entry_clients.items():
         await client.delete_dialogue(dialogue_id)
-    return [
-        sum(end[field] - start[field] for start, end in zip(before, after, strict=True))
-        / (options.streams * options.tokens)
-        for field in ("event_loop_cpu_seconds", "cpu_seconds")
-    ]
+    return (cpu_s - idle_cpu_s * elapsed_s / idle_s) / (options.streams * options.tokens)
 
 
 async def main():
@@ -54,10 +66,8 @@ async def main():
     async with create_session() as session:
         for _ in range(options.repeats):
             for name, mode in modes.items():
-                loop_s, process_s = await measure_token_cost(session, cluster, options, *mode)
-                print(
-                    f"{name:10} event loop {loop_s * 1e6:5.1f} us, process {process_s * 1e6:.0f} us"
-                )
+                cost_s = await measure_token_cost(session, cluster, options, *mode)
+                print(f"{name:10} {cost_s * 1e6:4.0f} us per token", flush=True)
 
 
 if __name__ == "__main__":

@@ -75,6 +75,8 @@ class RunningTurn:
     def abort_generation(self) -> None:
         if not isinstance(self._admission, RetryableError):
             self._admission.abort()
+        # Breaks the reference cycle through `_on_tokens`, so the engine's buffers are freed now.
+        self._admission = UnavailableError("the generation was aborted")
 
     async def join(self, sink: TextSink | None) -> TurnOutcome:
         """Stream the reply from its start. Cancelling the last call cancels `outcome`."""

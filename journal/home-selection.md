@@ -1,0 +1,68 @@
+# Home selection
+
+## Problem
+
+Entry sites are Zipf-skewed, and the busiest node sets the capacity. A dialogue stays for about 20
+minutes and is idle for most of them, so utilization shows the cost of a new home minutes late. Every
+entry node decides alone, on gossip that is a second or two old. A relayed token costs CPU at two
+nodes ([turn-lifecycle.md](turn-lifecycle.md)).
+
+All figures below are **simulated**. The selection code is real; utilization is a model (85% follows
+the node's own dialogues, 15% varies by node, plus noise from the number of running turns).
+
+    python benchmarks/home_selection.py scenarios/two-metros.toml
+
+## Policies
+
+6,960 dialogues created in 60 s and then replaced for 50 minutes. Each cell is the busiest node's
+load over the mean, and the relayed share of dialogues: the range over three seeds.
+
+| Policy | After creation | Steady state |
+| --- | --- | --- |
+| Entry node (`home_selection = "nearest"`) | 2.42-2.75, 0% | 2.41-2.70, 0% |
+| Least utilized | 1.25-1.50, 91-92% | 1.19, 91-92% |
+| Least committed load | 1.25-1.30, 91% | 1.13-1.16, 91-92% |
+| Nearest node below a load limit | 1.19-1.21, 70-74% | 1.10-1.11, 77-79% |
+| **Entry node below the limit, else a draw by headroom and distance** | 1.07-1.10, 32% | 1.08-1.09, 37-40% |
+
+"The nearest site with headroom", taken literally, cascades: a hot site's overflow fills its
+neighbour, which must then relay its own clients. The chosen policy lets a node keep its own clients
+up to 1.05 of the mean, but gives it others' only below the mean. The draw is proportional to
+headroom, so stale reports do not cause herding.
+
+With all dialogues created in 10 s (`--creation-s 10 --duration-s 60`) the chosen policy reaches
+1.26-1.37, and the other balancing policies 1.62-2.30. Nothing is moved later to correct that.
+
+## Constants
+
+`--creation-s 120 --duration-s 2000 --set NAME VALUE`, steady state, worst of three seeds:
+
+| `UTILIZATION_GAIN` | `LOCAL_LOAD_LIMIT` | Smoothing | Busiest | Relayed |
+| --- | --- | --- | --- | --- |
+| 0 | 1.03 | | 1.18 | 29% |
+| 2 | 1.03 | 60 s | 1.11 | 41% |
+| 2 | 1.03 | 180 s | 1.10 | 34% |
+| 4 | 1.03 | 60 s | 1.10 | 47% |
+| 4 | 1.03 | 180 s | 1.09 | 41% |
+| 4 | 1.1 | 180 s | 1.09 | 31% |
+| 4 | 1.2 | 180 s | 1.12 | 28% |
+
+The first guess was the second row. It relayed 30% in a first simulation without noise; with noise
+it relays on fluctuations. A limit of 1.1 is as good as 1.03 in steady state, but 0.02-0.04 worse
+after creation, so the defaults are 4, 1.05 and 180 s. `DIALOGUE_BASE_TOKENS` and the light-load
+limits are estimates, not measurements.
+
+A first version excluded overloaded nodes, and drew among all nodes when no candidate was left. A
+unit test showed that a node with a full cache then kept receiving dialogues. Overload now only
+lowers a weight.
+
+## Lost and drained homes
+
+- Displaced dialogues ignore distance: weighted rendezvous hashing over all eligible nodes, with the
+  load term clamped to 0.75-1.25. Entry nodes therefore mostly agree without coordination.
+- The new home takes over the log before it asks for admission, so a refused rebuild returns to the
+  same node. A refused turn 0 does the opposite, and may start elsewhere.
+- `drain` copies a cache if the link is faster than prefill by a nominal estimate, and otherwise
+  has the target recompute it. The source serves the dialogue until then.
+- `home_selection = "per_turn"` is the baseline without stickiness. It hashes every turn to a node,
+  which may reuse an older prefix that it still holds.
