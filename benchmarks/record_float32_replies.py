@@ -47,8 +47,6 @@ def record_reply(model, tokenizer, message, max_tokens):
     output = model.generate(
         **inputs,
         max_new_tokens=max_tokens,
-        do_sample=True,
-        top_k=0,
         output_logits=True,
         return_dict_in_generate=True,
     )
@@ -76,10 +74,13 @@ def main():
     parser.add_argument("model")
     parser.add_argument("output", type=Path)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--greedy", action="store_true", help="temperature 0 instead of 1")
     arguments = parser.parse_args()
     torch.manual_seed(arguments.seed)
     tokenizer = AutoTokenizer.from_pretrained(arguments.model)
     model = AutoModelForCausalLM.from_pretrained(arguments.model, dtype=torch.float32, experts_implementation="eager")
+    if not arguments.greedy:
+        model.generation_config.update(do_sample=True, top_k=0)
     groups = {}
     for name, messages, max_tokens in [
         ("short", QUESTIONS, 250),
