@@ -26,9 +26,7 @@ class FastBackend:
         self._decoder = packed_model.decoder
         self._workspace = packed_model.create_workspace()
         self._activations = create_activations(self._decoder)
-        experts = np.ndindex(config.num_layers, config.num_experts)
-        addresses = [packed_model.get_expert_address(layer, expert) for layer, expert in experts]
-        self._expert_addresses = get_pointer(np.array(addresses, np.int64))
+        self._expert_addresses = get_pointer(packed_model.get_expert_addresses())
         block_table = np.arange(MAX_CONTEXT_TOKENS // BLOCK_SIZE, dtype=np.int32)
         self._layer_kv_bytes = len(block_table) * get_block_bytes(config)
         kv_pool = allocate_aligned(np.uint8, config.num_layers, self._layer_kv_bytes)

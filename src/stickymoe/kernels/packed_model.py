@@ -1,6 +1,5 @@
 """A model's packed weights, memory-mapped from the user cache directory."""
 
-import contextlib
 import mmap
 from pathlib import Path
 from typing import Any
@@ -10,7 +9,14 @@ from filelock import FileLock
 from msgspec.structs import asdict
 from numpy.typing import NDArray
 
-from stickymoe.kernels.packing import FORMAT_VERSION, Section, compute_layout, write_packed_model
+from stickymoe.errors import UsageError
+from stickymoe.kernels.packing import (
+    FORMAT_VERSION,
+    Section,
+    compute_layout,
+    map_packed_model,
+    write_packed_model,
+)
 from stickymoe.kernels.quantization import SCALE_BYTES
 from stickymoe.kernels.structs import Decoder, Layer, Workspace
 from stickymoe.kernels.workspace import create_workspace
@@ -38,12 +44,9 @@ def _create_decoder(config: ModelConfig, arrays: dict[Section, NDArray[Any]]) ->
 class PackedModel:
     """A read-only mapping of a packed model file. Processes on one machine share its pages."""
 
-    def __init__(self, config: ModelConfig, path: Path) -> None:
+    def __init__(self, config: ModelConfig, mapping: mmap.mmap) -> None:
         self.config = config
-        with path.open("rb") as file:
-            self._mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-        with contextlib.suppress(OSError):  # Linux may be built without transparent huge pages.
-            self._mapping.madvise(mmap.MADV_HUGEPAGE)
+        self._mapping = mapping
         self._bytes = np.frombuffer(self._mapping, np.uint8)
         self._address: int = self._bytes.ctypes.data
         self._layout = compute_layout(config)
@@ -59,6 +62,12 @@ class PackedModel:
     def get_expert_address(self, layer: int, expert: int) -> int:
         """Return the address for `run_experts`. It is valid whether or not the expert is loaded."""
         return self._address + self._get_expert_offset(layer, expert)
+
+    def get_expert_addresses(self) -> NDArray[np.int64]:
+        """Return the address of every expert, indexed by [layer, expert]."""
+        shape = self.config.num_layers, self.config.num_experts
+        addresses = [self.get_expert_address(layer, expert) for layer, expert in np.ndindex(shape)]
+        return np.array(addresses, np.int64).reshape(shape)
 
     def load_expert(self, layer: int, expert: int) -> None:
         """Fault in the pages of an expert. Blocks, without the GIL, if they are on disk."""
@@ -80,12 +89,24 @@ class PackedModel:
         )
 
 
-def open_packed_model(model: Model) -> PackedModel:
-    """Map the packed weights of `model`, packing them first if the file is missing or truncated."""
-    path = get_cache_directory() / "models" / f"{model.fingerprint}-v{FORMAT_VERSION}.bin"
+def _pack_once(model: Model, path: Path) -> mmap.mmap:
     path.parent.mkdir(parents=True, exist_ok=True)
-    expected_bytes = max(extent.end for extent in compute_layout(model.config).values())
     with FileLock(path.with_suffix(".lock")):
-        if not path.is_file() or path.stat().st_size != expected_bytes:
-            write_packed_model(model, path)
-        return PackedModel(model.config, path)
+        if mapping := map_packed_model(path):  # Another process held the lock first.
+            return mapping
+        write_packed_model(model, path)
+        if mapping := map_packed_model(path):
+            return mapping
+    raise OSError("the checksum of the written file does not match")
+
+
+def open_packed_model(model: Model) -> PackedModel:
+    """Map the packed weights of `model`, packing them first if the file is missing or damaged."""
+    path = get_cache_directory() / "models" / f"{model.fingerprint}-v{FORMAT_VERSION}.bin"
+    try:
+        return PackedModel(model.config, map_packed_model(path) or _pack_once(model, path))
+    except OSError as error:
+        raise UsageError(
+            f"cannot pack model {model.config.name} into {path}: {error}. "
+            "STICKYMOE_CACHE_DIR selects another directory"
+        ) from error

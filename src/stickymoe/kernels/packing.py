@@ -1,16 +1,21 @@
 """The packed model file: a model's weights in the layouts that the kernels read.
 
-The file has no header. Its name holds the format version and the model fingerprint, and the
-configuration determines the offset of each section.
+The file name holds the format version and the model fingerprint, and the configuration determines
+the offset of each section. An XXH3 checksum of the sections ends the file.
 """
 
+import contextlib
+import mmap
 import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
+from rich.console import Console
+from rich.progress import track
 
 from stickymoe.kernels.linear import PANEL_WIDTH, get_packed_bytes, pack_matrix, round_up_to_panels
 from stickymoe.model.arrays import Float32Array
@@ -18,7 +23,8 @@ from stickymoe.model.config import MAX_CONTEXT_TOKENS, ModelConfig
 from stickymoe.model.registry import Model
 from stickymoe.model.tables import build_rotary_tables
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+_CHECKSUM_BYTES = 8
 
 
 class Section(NamedTuple):
@@ -38,12 +44,10 @@ def compute_layout(config: ModelConfig) -> dict[Section, Extent]:
     """Return the byte range of each section, in file order. Each starts at a cache line."""
     hidden_size, query_size = config.hidden_size, config.num_attention_heads * config.head_dim
     qkv_size = query_size + 2 * config.num_key_value_heads * config.head_dim
-    sections: list[tuple[Section, type[np.generic], int]] = [
-        (Section("experts", layer), np.uint8, config.num_experts * config.expert_bytes)
-        for layer in range(config.num_layers)
-    ]
+    sections: list[tuple[Section, type[np.generic], int]] = []
     for layer in range(config.num_layers):
         sections += [
+            (Section("experts", layer), np.uint8, config.num_experts * config.expert_bytes),
             (Section("qkv", layer), np.uint8, get_packed_bytes(hidden_size, qkv_size)),
             (Section("output", layer), np.uint8, get_packed_bytes(query_size, hidden_size)),
             (Section("router", layer), np.uint8, get_packed_bytes(hidden_size, config.num_experts)),
@@ -68,7 +72,15 @@ def _pad_bias(bias: Float32Array) -> Float32Array:
 
 
 def _generate_sections(model: Model) -> Iterator[tuple[Section, NDArray[Any]]]:
-    for index in range(model.config.num_layers):
+    """Yield the sections in file order, holding one layer in memory at a time."""
+    console = Console(stderr=True)
+    for index in track(
+        range(model.config.num_layers),
+        "Packing layers",
+        console=console,
+        transient=True,
+        disable=not console.is_terminal,
+    ):
         layer = model.weights.load_layer(index)
         expert_matrices = [
             pack_matrix(matrices[expert])
@@ -88,8 +100,9 @@ def _generate_sections(model: Model) -> Iterator[tuple[Section, NDArray[Any]]]:
 
 
 def write_packed_model(model: Model, path: Path) -> None:
-    """Write the file atomically, one layer at a time. The caller excludes other writers."""
+    """Write the file atomically. The caller excludes other writers."""
     layout = compute_layout(model.config)
+    checksum = xxhash.xxh3_64()
     temporary_path = path.with_suffix(".tmp")
     try:
         with temporary_path.open("wb") as file:
@@ -100,8 +113,10 @@ def write_packed_model(model: Model, path: Path) -> None:
                         f"{section} has {array.nbytes} bytes of {array.dtype}, "
                         f"expected {end - start} bytes of {np.dtype(dtype)}"
                     )
-                file.seek(start)
-                file.write(np.ascontiguousarray(array).data)
+                data = np.ascontiguousarray(array).data
+                checksum.update(data)
+                file.write(data)
+            file.write(checksum.digest())
             file.flush()
             os.fsync(file.fileno())
             # Evict the small pages that the writes created: readers then map huge pages.
@@ -109,3 +124,19 @@ def write_packed_model(model: Model, path: Path) -> None:
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
+
+
+def map_packed_model(path: Path) -> mmap.mmap | None:
+    """Map the file read-only. Return None if it is missing or its checksum does not match."""
+    if not path.is_file() or path.stat().st_size <= _CHECKSUM_BYTES:
+        return None
+    with path.open("rb") as file:
+        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    with contextlib.suppress(OSError):  # Linux may be built without transparent huge pages.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    checksum = xxhash.xxh3_64()
+    checksum.update(memoryview(mapping)[:-_CHECKSUM_BYTES])
+    if checksum.digest() != mapping[-_CHECKSUM_BYTES:]:
+        return None
+    mapping.madvise(mmap.MADV_DONTNEED)  # Only the weights that a node uses become resident again.
+    return mapping
