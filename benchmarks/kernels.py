@@ -52,6 +52,7 @@ class Fixture(Struct):
     layer_kv_bytes: int
     expert_addresses: Pointer[np.int64]
     random_integers: Pointer[np.int64]
+    iteration: int
 
 
 def create_fixture(packed_model, context_tokens, seed):
@@ -63,7 +64,6 @@ def create_fixture(packed_model, context_tokens, seed):
     memory.madvise(mmap.MADV_HUGEPAGE)
     pool = np.frombuffer(memory, np.uint8).reshape(config.num_layers, -1, get_block_bytes(config))
     tables = rng.permutation(pool.shape[1]).astype(np.int32).reshape(sequence_count, -1)
-    experts = np.ndindex(config.num_layers, config.num_experts)
     fixture = Fixture(
         decoder=packed_model.decoder,
         workspace=packed_model.create_workspace(),
@@ -73,7 +73,7 @@ def create_fixture(packed_model, context_tokens, seed):
         prefill_rows=create_rows(range(BLOCK_SIZE), [tables[0]] * BLOCK_SIZE),
         kv_pool=pool,
         layer_kv_bytes=pool[0].nbytes,
-        expert_addresses=np.array([packed_model.get_expert_address(*key) for key in experts]),
+        expert_addresses=packed_model.get_expert_addresses(),
         random_integers=rng.integers(0, 2**31, RANDOM_COUNT),
     )
     # Every block is a copy of one that the model computed.
@@ -114,10 +114,10 @@ def read_memory(fixture, _row_count, start, end):
 @kernel
 def multiply_registers(fixture, _row_count, start, end):
     words = fixture.buffers.expert_sums
-    sums, signed = load_tile(words, 64, 4, 64), load_tile(words, 1, 4, 1)
+    sums = load_tile(words, 64, 4, 64)
     unsigned = load_vector(cast_pointer(words, np.uint32), 64)
     for _ in range(start, end):
-        sums = add_byte_products(sums, unsigned, signed)
+        sums = add_byte_products(sums, words, 1, unsigned)
     store_tile(words, 64, sums)
 
 
@@ -239,13 +239,15 @@ def list_cases(config, context_tokens):
 
 
 def measure_call_seconds(case, fixture, duration_s):
-    """Run `case` for `duration_s`, in batches long enough to amortize the Python call."""
-    iteration_count, start_time = 0, time.perf_counter()
-    while (elapsed_s := time.perf_counter() - start_time) < duration_s:
-        end = iteration_count + iteration_count // 8 + 1
-        case.function(fixture, case.row_count, iteration_count, end)
-        iteration_count = end
-    return elapsed_s / iteration_count
+    """Run `case` for `duration_s` in a few long batches, so that threads rarely need the GIL."""
+    call_count, batch_size, elapsed_s, start_time = 0, 1, 0.0, time.perf_counter()
+    while elapsed_s < duration_s:
+        case.function(fixture, case.row_count, fixture.iteration, fixture.iteration + batch_size)
+        fixture.iteration += batch_size
+        call_count += batch_size
+        elapsed_s = time.perf_counter() - start_time
+        batch_size = min(30 * call_count, int((duration_s / elapsed_s - 1) * call_count) + 1)
+    return elapsed_s / call_count
 
 
 def parse_arguments():

@@ -7,6 +7,7 @@ from stickymoe.kernels.kv_layout import (
     GROUP_SIZE,
     SCALE_BYTES_PER_POSITION,
     VALUE_LANES,
+    VALUE_PAIR_BYTES,
 )
 from stickymoe.kernels.quantization import ZERO_POINT, compute_row_scale, round_row
 from stickymoe.kernels.tile import Tile
@@ -28,15 +29,9 @@ def get_head_bytes(head_dim: int) -> int:
 
 
 @inline_kernel
-def get_key_offset(head_dim: int, group_start: int) -> int:
-    """Return the offset, within a head of a block, of the keys from position `group_start`."""
-    return group_start % BLOCK_SIZE * (head_dim + SCALE_BYTES_PER_POSITION)
-
-
-@inline_kernel
-def get_value_offset(head_dim: int, group_start: int) -> int:
-    """Return the offset, within a head of a block, of the values from position `group_start`."""
-    return BLOCK_SIZE * (head_dim + SCALE_BYTES_PER_POSITION) + group_start % BLOCK_SIZE * head_dim
+def get_key_group_bytes(head_dim: int) -> int:
+    """Return the size of the keys and scales of one group."""
+    return GROUP_SIZE * (head_dim + SCALE_BYTES_PER_POSITION)
 
 
 @inline_kernel
@@ -48,38 +43,32 @@ def decode_log_scale(log_scale: int) -> Tile:
 
 
 @inline_kernel
-def write_key(
-    head: Pointer[np.uint8],
+def write_position(
+    head_kv: Pointer[np.uint8],
     head_dim: int,
     position: int,
     key: Pointer[np.float32],
-    scratch: Pointer[np.uint8],
-) -> None:
-    lane = position % GROUP_SIZE
-    group = head + get_key_offset(head_dim, position - lane)
-    scale_bits = (view_lanes(compute_row_scale(key, head_dim), np.uint32) + 0xFFFF) >> 16
-    cast_pointer(group + GROUP_SIZE * head_dim, np.uint16)[lane] = get_scalar(scale_bits)
-    round_row(key, head_dim, view_lanes(scale_bits << 16, np.float32), scratch)
-    source, target = cast_pointer(scratch, np.uint32), cast_pointer(group, np.uint32) + lane
-    for word in range(head_dim // 4):
-        target[word * GROUP_SIZE] = source[word] ^ _ZERO_POINT_WORD
-
-
-@inline_kernel
-def write_value(
-    head: Pointer[np.uint8],
-    head_dim: int,
-    position: int,
     value: Pointer[np.float32],
     scratch: Pointer[np.uint8],
 ) -> None:
-    lane = position % GROUP_SIZE
-    scale_bits = get_scalar(view_lanes(compute_row_scale(value, head_dim), np.int32))
-    log_scale = (scale_bits >> VALUE_LOG_SHIFT) - VALUE_LOG_BIAS
-    scales = head + (get_key_offset(head_dim, position - lane) + GROUP_SIZE * head_dim)
-    cast_pointer(scales, np.int16)[GROUP_SIZE + lane] = log_scale
+    """Quantize `key` and `value` into one KV head of a block. No other position is written."""
+    group, lane = position % BLOCK_SIZE // GROUP_SIZE, position % GROUP_SIZE
+    keys = head_kv + group * get_key_group_bytes(head_dim)
+    scales = cast_pointer(keys + GROUP_SIZE * head_dim, np.int16) + lane
+
+    key_scale_bits = (view_lanes(compute_row_scale(key, head_dim), np.uint32) + 0xFFFF) >> 16
+    scales[0] = get_scalar(key_scale_bits)
+    round_row(key, head_dim, view_lanes(key_scale_bits << 16, np.float32), scratch)
+    source, target = cast_pointer(scratch, np.uint32), cast_pointer(keys, np.uint32) + lane
+    for word in range(0, head_dim // 4, 4):
+        words = load_tile(source + word, 1, 4, 1) ^ _ZERO_POINT_WORD
+        store_tile(target + word * GROUP_SIZE, GROUP_SIZE, words)
+
+    value_scale_bits = get_scalar(view_lanes(compute_row_scale(value, head_dim), np.int32))
+    scales[GROUP_SIZE] = log_scale = (value_scale_bits >> VALUE_LOG_SHIFT) - VALUE_LOG_BIAS
     round_row(value, head_dim, decode_log_scale(log_scale), scratch)
-    group = head + get_value_offset(head_dim, position - lane)
-    target = group + (lane // 4 * 4 * VALUE_LANES + lane % 4)
+    values_end = get_head_bytes(head_dim) - group * GROUP_SIZE * head_dim
+    first_offset = values_end - (lane // 2 + 1) * VALUE_PAIR_BYTES + lane % 2
     for start in range(0, head_dim, VALUE_LANES):
-        store_tile(target + start * GROUP_SIZE, 4, load_tile(scratch + start, 1, VALUE_LANES, 1))
+        channels = load_tile(scratch + start, 1, VALUE_LANES, 1)
+        store_tile(head_kv + (first_offset - start * GROUP_SIZE), 2, channels)

@@ -6,17 +6,24 @@ A block holds `BLOCK_SIZE` positions of each KV head in turn. Each head consists
         keys + 128          uint8     [head_dim / 4, GROUP_SIZE, 4]
         key scales          bfloat16  [GROUP_SIZE]
         value log scales    int16     [GROUP_SIZE]
-    per group of GROUP_SIZE positions, read by the value pass:
-        values              int8      [head_dim / VALUE_LANES, GROUP_SIZE / 4, VALUE_LANES, 4]
+    read by the value pass, with the first three axes reversed:
+        values              int8      [BLOCK_GROUPS, head_dim / 16, GROUP_SIZE / 2, 16, 2]
 
-Both passes read sequentially, and the last axis is the one that a byte dot product reduces.
+The last axis is the one that a dot product instruction reduces. Keys are read upward and values
+downward, so the hardware prefetcher overshoots only into bytes of the same block that are needed
+anyway. See journal/decode-attention.md.
 """
 
 from stickymoe.model.config import ModelConfig
 
+# Blocks are spilled to disk and sent to peers. Increment this with any change to the layout.
+LAYOUT_VERSION = 2
+
 BLOCK_SIZE = 256
 GROUP_SIZE = 32
+BLOCK_GROUPS = BLOCK_SIZE // GROUP_SIZE
 VALUE_LANES = 16
+VALUE_PAIR_BYTES = 2 * VALUE_LANES
 SCALE_BYTES_PER_POSITION = 4
 
 

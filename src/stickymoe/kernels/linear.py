@@ -68,8 +68,7 @@ def _multiply_panel(
     sums = fill_tile(load_tile(row_offsets, 1, tile_rows, 1), tile_rows, PANEL_WIDTH)
     for word in range(word_count):
         prefetch_bytes(panel + _PREFETCH_DISTANCE_WORDS, _STEP_BYTES)
-        inputs = load_tile(rows + word, row_stride, tile_rows, 1)
-        sums = add_byte_products(sums, load_vector(panel, PANEL_WIDTH), inputs)
+        sums = add_byte_products(sums, rows + word, row_stride, load_vector(panel, PANEL_WIDTH))
         panel += PANEL_WIDTH
     channel_scales = view_lanes(load_vector(panel, PANEL_WIDTH), np.float32)
     row_scales = view_lanes(load_tile(rows + word_count, row_stride, tile_rows, 1), np.float32)

@@ -16,7 +16,9 @@ from stickymoe.errors import UsageError
 from stickymoe.kernels.tile import (
     INT32,
     LANES,
+    TileType,
     create_constant,
+    emit_broadcast,
     emit_call,
     emit_generic_call,
     emit_shuffle,
@@ -76,60 +78,80 @@ def _map_registers(emit_register: Callable[..., Any]) -> Callable[..., Any]:
     return emit_row
 
 
-def _emit_pair_sums(builder: Any, row: Any) -> Any:
-    even, odd = (emit_shuffle(builder, row, range(start, row.type.count, 2)) for start in (0, 1))
-    return builder.add(even, odd)
+def _emit_int16_dot_vnni(builder: Any, sums: Any, left: Any, right: Any) -> Any:
+    return emit_call(builder, "x86.avx512.vpdpwssd.512", sums.type, sums, left, right)
 
 
-def _emit_widen(builder: Any, row: Any) -> Any:
-    return builder.sext(row, ir.VectorType(INT32, row.type.count))
+def _emit_int16_dot_portable(builder: Any, sums: Any, left: Any, right: Any) -> Any:
+    """Use the pattern that the x86 backend selects as `pmaddwd`."""
+    product_type = ir.VectorType(INT32, 2 * LANES)
+    factors = (builder.bitcast(words, _INT16_REGISTER) for words in (left, right))
+    products = builder.mul(*(builder.sext(factor, product_type) for factor in factors))
+    even, odd = (emit_shuffle(builder, products, range(start, 2 * LANES, 2)) for start in (0, 1))
+    return builder.add(sums, builder.add(even, odd))
 
 
-def _emit_dot_vnni(builder: Any, sums: Any, unsigned: Any, signed: Any) -> Any:
+def _emit_byte_dot_vnni(builder: Any, sums: Any, unsigned: Any, signed: Any) -> Any:
     return emit_call(builder, "x86.avx512.vpdpbusd.512", sums.type, sums, unsigned, signed)
 
 
-def _emit_dot_portable(builder: Any, sums: Any, unsigned: Any, signed: Any) -> Any:
-    """Multiply even and odd bytes as int16, in the pattern that x86 selects as `pmaddwd`."""
+def _emit_byte_dot_portable(builder: Any, sums: Any, unsigned: Any, signed: Any) -> Any:
+    """Multiply the even bytes, and then the odd bytes, as int16."""
     eight = create_constant(_INT16_REGISTER, 8)
     unsigned, signed = (builder.bitcast(words, _INT16_REGISTER) for words in (unsigned, signed))
     even_bytes = builder.shl(unsigned, eight), builder.shl(signed, eight)
     for left, right in even_bytes, (unsigned, signed):
         factors = builder.lshr(left, eight), builder.ashr(right, eight)
-        products = builder.mul(*(_emit_widen(builder, factor) for factor in factors))
-        sums = builder.add(sums, _emit_pair_sums(builder, products))
+        sums = _emit_int16_dot_portable(builder, sums, *factors)
     return sums
 
 
-@tile_intrinsic
-def add_byte_products(_typing_context: Any, sums: Any, left: Any, right: Any) -> Any:
-    """Add to each int32 lane of `sums` the dot product of the four bytes of `left` and `right`.
+def _define_matrix_product(emit_dot: Callable[..., Any], sums: Any, left: Any, right: Any) -> Any:
+    """Define `sums + left @ right` over 32-bit words, fully unrolled. `left` is in memory."""
+    emit_row = _map_registers(emit_dot)
+    row_type = TileType(types.int32, 1, sums.lane_count)
 
-    One factor has dtype uint32 and holds unsigned bytes; the other has int32 and signed bytes.
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        sum_rows = cgutils.unpack_tuple(builder, values[0])
+        words, stride = builder.bitcast(values[1], INT32.as_pointer()), values[2]
+        for column, right_row in enumerate(cgutils.unpack_tuple(builder, values[3])):
+            for row, sum_row in enumerate(sum_rows):
+                index = builder.add(builder.mul(stride, stride.type(row)), stride.type(column))
+                word = builder.load(builder.gep(words, [index]), align=1)
+                (left_row,) = emit_broadcast(context, builder, word, types.int32, row_type)
+                sum_rows[row] = emit_row(builder, sum_row, right_row, left_row)
+        return cgutils.pack_array(builder, sum_rows)
+
+    return sums(sums, left, types.int64, right), emit
+
+
+@tile_intrinsic
+def add_byte_products(_typing_context: Any, sums: Any, left: Any, _stride: Any, right: Any) -> Any:
+    """Return `sums + left @ right`, where a product of words is a dot product of four bytes.
+
+    `left` points to signed bytes, in rows that are `stride` words apart. The words of the tile
+    `right` hold unsigned bytes.
     """
-    if {left.dtype, right.dtype} != {types.uint32, types.int32}:
-        return None
-    emit_dot = _map_registers(_select_emitter(_emit_dot_vnni, _emit_dot_portable))
-
-    def emit_row(builder: Any, sum_row: Any, *factors: Any) -> Any:
-        return emit_dot(builder, sum_row, *(factors[::-1] if left.dtype.signed else factors))
-
-    return map_rows(emit_row, [sums, left, right])
+    emit_dot = _select_emitter(_emit_byte_dot_vnni, _emit_byte_dot_portable)
+    return _define_matrix_product(emit_dot, sums, left, right)
 
 
 @tile_intrinsic
-def sum_lane_pairs(_typing_context: Any, tile: Any) -> Any:
-    """Add adjacent lanes of rows of 32 int16, which gives rows of 16 int32."""
+def add_int16_products(_typing_context: Any, sums: Any, left: Any, _stride: Any, right: Any) -> Any:
+    """Like `add_byte_products`, but each word of both factors holds two int16."""
+    emit_dot = _select_emitter(_emit_int16_dot_vnni, _emit_int16_dot_portable)
+    return _define_matrix_product(emit_dot, sums, left, right)
 
-    def emit_vnni(builder: Any, row: Any) -> Any:
-        ones = create_constant(row.type, 1)
-        return emit_call(builder, "x86.avx512.pmaddw.d.512", _INT32_REGISTER, row, ones)
 
-    def emit_portable(builder: Any, row: Any) -> Any:
-        return _emit_pair_sums(builder, _emit_widen(builder, row))
+@tile_intrinsic
+def add_int16_pairs(_typing_context: Any, sums: Any, words: Any) -> Any:
+    """Add both int16 halves of each lane of `words` to that lane of `sums`."""
+    emit_dot = _map_registers(_select_emitter(_emit_int16_dot_vnni, _emit_int16_dot_portable))
 
-    emit_row = _select_emitter(emit_vnni, emit_portable)
-    return map_rows(emit_row, [tile], dtype=types.int32, lane_count=LANES)
+    def emit_row(builder: Any, sum_row: Any, word_row: Any) -> Any:
+        return emit_dot(builder, sum_row, word_row, create_constant(word_row.type, 0x0001_0001))
+
+    return map_rows(emit_row, [sums, words])
 
 
 def _emit_round_vnni(builder: Any, register: Any) -> Any:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.kv_blocks import get_head_bytes, write_key, write_value
+from stickymoe.kernels.kv_blocks import get_head_bytes, write_position
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kernels.linear import apply_linear
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
@@ -71,8 +71,8 @@ def _write_kv(
     block = row.block_table[row.position // BLOCK_SIZE]
     for kv_head in range(head_count):
         head = layer_kv + (block * head_count + kv_head) * get_head_bytes(head_dim)
-        write_key(head, head_dim, row.position, keys + kv_head * head_dim, scratch)
-        write_value(head, head_dim, row.position, keys + (head_count + kv_head) * head_dim, scratch)
+        key = keys + kv_head * head_dim
+        write_position(head, head_dim, row.position, key, key + head_count * head_dim, scratch)
 
 
 @kernel

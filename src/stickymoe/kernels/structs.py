@@ -56,19 +56,23 @@ class Decoder(Struct):
 
 
 class AttentionTile(Struct):
-    """The inputs, scratch memory and outputs of `attend_tile`."""
+    """Queries of one sequence and KV head, and the intermediate results of their attention."""
 
     queries: Pointer[np.uint8]
     positions: Pointer[np.int16]
-    min_position: int
-    max_position: int
-    blocks: Pointer[np.int64]  # The address of the KV head within each block.
-    offsets: Pointer[np.int32]
-    scores: Pointer[np.int16]
-    weight_bytes: Pointer[np.uint8]
-    value_sums: Pointer[np.int32]
-    outputs: Pointer[np.float32]
     output_indices: Pointer[np.int32]
+    group_count: int
+    first_masked_group: int
+    # The addresses of the key groups, of the value groups, and of the next head's first key groups.
+    groups: Pointer[np.int64]
+    offsets: Pointer[np.int32]
+    score_shifts: Pointer[np.int32]
+    scores: Pointer[np.int16]
+    maxima: Pointer[np.int16]
+    scaled_maxima: Pointer[np.int16]  # Of each score plus its value log scale.
+    weights: Pointer[np.int16]
+    numerators: Pointer[np.int64]
+    outputs: Pointer[np.float32]
 
 
 class Workspace(Struct):

@@ -113,13 +113,6 @@ def select_lanes(_typing_context: Any, if_true: Any, condition: Any, if_false: A
 
 
 @tile_intrinsic
-def deinterleave_lanes(_typing_context: Any, tile: Any) -> Any:
-    """Move the even lanes to the first half of each row, and the odd lanes to the second."""
-    indices = [*range(0, tile.lane_count, 2), *range(1, tile.lane_count, 2)]
-    return map_rows(lambda builder, row: emit_shuffle(builder, row, indices), [tile])
-
-
-@tile_intrinsic
 def apply_row_hadamard(_typing_context: Any, tile: Any) -> Any:
     """Apply the Walsh-Hadamard butterflies to each row, in ascending order of lane stride."""
     lanes = range(tile.lane_count)

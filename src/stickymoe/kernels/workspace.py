@@ -6,8 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from stickymoe.kernels.attention_tile import SCORE_ROWS, TILE_QUERIES, WEIGHT_ROWS
-from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.attention_tile import SCORE_ROWS, TILE_QUERIES
+from stickymoe.kernels.attention_values import CHUNK_GROUPS
+from stickymoe.kernels.kv_layout import GROUP_SIZE
 from stickymoe.kernels.linear import OUTPUT_PADDING, round_up_to_panels
 from stickymoe.kernels.quantization import SCALE_BYTES
 from stickymoe.kernels.sampling import MAX_LOGIT_ROWS
@@ -28,11 +29,14 @@ def _create_attention_tile(head_dim: int) -> AttentionTile:
     return AttentionTile(
         queries=allocate_aligned(np.uint8, TILE_QUERIES, head_dim + SCALE_BYTES),
         positions=allocate_aligned(np.int16, TILE_QUERIES),
-        blocks=allocate_aligned(np.int64, MAX_CONTEXT_TOKENS // BLOCK_SIZE + 1),
+        groups=allocate_aligned(np.int64, 3 * MAX_CONTEXT_TOKENS // GROUP_SIZE),
         offsets=allocate_aligned(np.int32, TILE_QUERIES),
-        scores=allocate_aligned(np.int16, MAX_CONTEXT_TOKENS * SCORE_ROWS),
-        weight_bytes=allocate_aligned(np.uint8, BLOCK_SIZE * WEIGHT_ROWS),
-        value_sums=allocate_aligned(np.int32, WEIGHT_ROWS, head_dim),
+        scores=allocate_aligned(np.int16, MAX_CONTEXT_TOKENS, SCORE_ROWS),
+        weights=allocate_aligned(np.int16, CHUNK_GROUPS, TILE_QUERIES, GROUP_SIZE),
+        score_shifts=allocate_aligned(np.int32, TILE_QUERIES),
+        maxima=allocate_aligned(np.int16, TILE_QUERIES),
+        scaled_maxima=allocate_aligned(np.int16, TILE_QUERIES),
+        numerators=allocate_aligned(np.int64, TILE_QUERIES, head_dim),
         outputs=allocate_aligned(np.float32, TILE_QUERIES, head_dim),
         output_indices=allocate_aligned(np.int32, TILE_QUERIES),
     )
