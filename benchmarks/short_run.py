@@ -14,7 +14,7 @@ from pathlib import Path
 
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
 from stickymoe.cluster.local import open_local_cluster
-from stickymoe.cluster.process import build_command, interrupt_on_stop_signals, start_child
+from stickymoe.cluster.process import build_command, interrupt_on_stop_signals, run_child
 from stickymoe.config.topology import load_topology
 from stickymoe.errors import UsageError
 
@@ -46,8 +46,7 @@ def main() -> int:
         ) as cluster,
     ):
         cluster.prepare_model()
-        cluster.start_nodes(cluster.nodes)
-        cluster.wait_until_ready(cluster.nodes)
+        cluster.start_cluster()
         command = build_command(
             "bench",
             f"--cluster={cluster.directory.cluster_file}",
@@ -55,7 +54,7 @@ def main() -> int:
             *BENCH_DEFAULTS,
             *bench_arguments,
         )
-        return start_child(command, sys.stdout, sys.stderr).wait()
+        return run_child(command)
 
 
 if __name__ == "__main__":

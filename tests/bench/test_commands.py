@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import write_json_file
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_usage_error, run_command
-from tests.support.configs import create_topology
+from tests.support.configs import count_ports, create_topology
 from tests.support.mock_cluster import create_cluster_file
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
@@ -77,6 +78,22 @@ def test_capacity_search_reports_every_measure(tmp_path, cluster):
     assert all(report[name] >= 0 for name in MEASURED_FIELDS)
     assert report["ttft_ms"]["p99"] > 0 and report["itl_ms"]["p99"] >= 0
     assert "nodes are not confined to their cores" in report["run"]["contract_deviations"]
+
+
+def test_the_short_run_starts_its_own_cluster(tmp_path):
+    topology = create_topology(3)
+    _, *bench_arguments = build_arguments(tmp_path, cluster_file=None)
+    command = [
+        sys.executable,
+        Path(__file__).parents[2] / "benchmarks" / "short_run.py",
+        f"--topology={write_topology_file(tmp_path / 'topology.toml', topology)}",
+        f"--base-port={reserve_ports(count_ports(topology))}",
+        "--dialogues-per-core=1",
+        "--duration=2",
+        *bench_arguments,
+    ]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert read_report(tmp_path, result)["dialogues"] == 3
 
 
 @pytest.mark.parametrize("action", ["kill", "wipe", "pause", "partition"])
