@@ -14,7 +14,7 @@ from stickymoe.cluster.process import build_command
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import write_json_file
 from tests.support.cluster import run_cluster
-from tests.support.commands import assert_usage_error, run_command
+from tests.support.commands import assert_usage_error, run_command, write_topology_file
 from tests.support.configs import count_ports, create_topology
 from tests.support.mock_cluster import create_cluster_file
 from tests.support.ports import reserve_ports
@@ -90,6 +90,7 @@ def test_the_short_run_starts_its_own_cluster(tmp_path):
         f"--base-port={reserve_ports(count_ports(topology))}",
         "--dialogues-per-core=1",
         "--duration=2",
+        "--verify-fraction=1",
         *bench_arguments,
     ]
     result = subprocess.run(command, capture_output=True, text=True)
