@@ -11,7 +11,7 @@ from stickymoe.engine.interface import (
     GenerationResult,
     InferenceEngine,
 )
-from stickymoe.errors import RetryableError
+from stickymoe.errors import RetryableError, UnavailableError
 from stickymoe.model.tokenizer import IncrementalDecoder
 from stickymoe.schema import TurnInput
 
