@@ -66,3 +66,8 @@ lowers a weight.
   has the target recompute it. The source serves the dialogue until then.
 - `home_selection = "per_turn"` is the baseline without stickiness. It hashes every turn to a node,
   which may reuse an older prefix that it still holds.
+
+One functional run on real processes (`one-metro.toml`, 200 dialogues, a shortened site-loss
+workload, 6 contended CPUs) homed 25-41 dialogues on each of the six sites that meet the SLO, and
+none on `cloud-e`. The killed site's dialogues went to the five others as 8, 6, 6, 4 and 4, with no
+violation. Only 21% of its turns were good, so it says nothing about the SLO during a site loss.

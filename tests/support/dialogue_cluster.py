@@ -184,9 +184,11 @@ async def run_dialogue_cluster(root, topology=None):
 
 
 @pytest.fixture
-async def cluster(tmp_path):
+async def cluster(tmp_path, caplog):
+    """Three sites. Fails the test if a node logs an error, for example from a callback."""
     async with run_dialogue_cluster(tmp_path, create_topology(3)) as running_cluster:
         yield running_cluster
+    assert not [record for record in caplog.get_records("call") if record.levelname == "ERROR"]
 
 
 async def verify_history(node, dialogue_id, turn_count):
