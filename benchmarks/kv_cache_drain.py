@@ -47,12 +47,15 @@ async def drain_under_load(cluster: RunningCluster, home: str) -> None:
     gaps_s = []
     sites = [site for site in cluster.sites if site != home] * STREAMS_PER_SITE
     streams = [asyncio.create_task(record_token_gaps(cluster, site, gaps_s)) for site in sites]
-    await asyncio.sleep(BASELINE_S)
-    print_and_clear_gaps("before the drain", gaps_s)
+    for label in ("while placement settles", "before the drain"):
+        await asyncio.sleep(BASELINE_S)
+        print_and_clear_gaps(label, gaps_s)
     start_s = time.monotonic()
     result = await asyncio.to_thread(run_command, "drain", home, "--cluster", cluster.cluster_file)
     assert result.returncode == 0, result.stderr
     print_and_clear_gaps(f"during the drain ({time.monotonic() - start_s:.1f} s)", gaps_s)
+    await asyncio.sleep(BASELINE_S)
+    print_and_clear_gaps("after the drain", gaps_s)
     for stream in streams:
         assert stream.cancel(), stream.exception()
 
@@ -72,7 +75,7 @@ async def run_scenario(cluster: RunningCluster) -> None:
         await cluster.restart(home)
         await run_turn(1, "reloaded after a restart")
         await drain_under_load(cluster, home)
-        await run_turn(2, "after the drain")
+        await run_turn(2, "at the new home")
         dialogue = await client.get_dialogue("long")
     cluster.kill(*cluster.sites)
     assert_equal_to_reference([dialogue], backend="fast")

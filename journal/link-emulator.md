@@ -1,0 +1,54 @@
+# Link emulator and large payloads
+
+## Problem
+
+A token crosses links of 2-5 ms about twenty times, so a timer that rounds to milliseconds would
+distort every result. A cache copy of 1 GB shares those links with expert frames.
+
+All timings are from a 32-core Firecracker VM that other jobs kept at a load average of 20-35.
+Command: `python -m benchmarks.transport_latency` (two processes, 3 ms, 1 Gbit/s, 1 KB echoes).
+
+## Decision
+
+The receiver holds each frame until the sender's timestamp, on a `timerfd`. Holding at the sender
+would add the real path's delay to `rtt_ms`. The price is a clock offset per connection.
+
+Round-trip time beyond the link's, RPC and TLS included, in two runs. No call returned early.
+
+| Calls per second | p50, µs | p99, µs | CPU per call, both sides, µs |
+| --- | --- | --- | --- |
+| 176, 170 | 470, 640 | 768, 1,023 | 1,234, 1,731 |
+| 1,461, 1,396 | 460, 618 | 971, 1,556 | 359, 495 |
+| 5,855, 5,396 | 627, 867 | 1,338, 2,171 | 147, 189 |
+| 19,488, 16,930 | 1,430, 1,946 | 2,598, 4,990 | 68, 81 |
+
+With the server in a time namespace 100,000 s ahead, then restarted 500 s behind, the estimated
+offset was wrong by 0.8 and 3.7 µs, and the shortest of 500 round trips took 3.32 and 3.21 ms.
+
+## A wrong guess: a hot spot behind the CPU time of sparse calls
+
+The suspect was uvloop's 256 KiB TLS read buffer. There were no page faults, and `perf` was flat. The
+cost is waking with cold caches: after a 20 ms sleep, doing nothing took 73 µs of CPU, a loopback send
+and receive 76 µs more, and `schedule_frame` 70 µs instead of 3.3. Bypassing Numba's dispatcher saved
+38 µs cold and 2.4 µs warm, too little for using its internals.
+
+At about 1,000 unbatched stream items per second between idle processes, an item cost the sender
+100 µs and the receiver 177 µs (75 and 112 without emulation). Only fewer frames would lower that.
+
+## Large payloads
+
+Unfragmented, a 5 MB cache would hold a 1 Gbit/s link for 40 ms. Fragments take 0.5 ms and start only
+on an idle link. A 60 KB fragment is 40 packets, so at 0.05% loss one in fifty stalls its connection
+for two round trips; bulk methods therefore have their own connection. These are calculations.
+
+| While copying a 1.01 GB cache | Extra round trip: p50 | p95 | p99 | Copy |
+| --- | --- | --- | --- | --- |
+| First version | 0.8 ms | 19.7 ms | 36.4 ms | 12.0 s |
+| Target blocks prefaulted by a thread | 0.8 ms | 1.7 ms | 2.5 ms | 18.2 s, with the prefault |
+
+The tail was page faults on the event loop, not queueing on the link; see `kv-spill.md`.
+
+## Limit
+
+The nodes of a site split a link's bandwidth statically. Lending an idle node's share would need state
+shared between machines. The total is never exceeded, but a lone sender gets less than a real link.

@@ -1,0 +1,52 @@
+# Membership: link-state gossip on a fixed overlay
+
+## Problem
+
+Every node needs liveness and load for up to 1,000 nodes, failures within about 1.5 s, and no
+all-to-all traffic. Whole sites fail at once, and partitions may be partial or one-way.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Design | Objection |
+| --- | --- |
+| SWIM with random probes | Over TLS it ends in a connection to every node. Suspicion and refutation alternate under a partial partition. |
+| Gossiped heartbeat counters | A counter per node in every message, and a timeout that must cover the slowest path. |
+| Flooded neighbor lists, as in OSPF | Chosen: liveness floods nothing while stable, and a dead site is simply unreachable in the graph. |
+
+## Measurements
+
+CPU times are from a 32-core VM that other jobs kept at a load average of 20-35. Every node publishes
+a new 24-byte value each second.
+
+Protocol only, per node, in simulation (`python -m benchmarks.membership_scale`, about ten minutes):
+
+| Nodes | Messages/s | KB/s | CPU | Last value everywhere | Silent site known to all |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 18 | 3 | 0.02% | 0.35 s | 1.30 s |
+| 43 | 22 | 12 | 0.08% | 0.55 s | 1.45 s |
+| 172 | 29 | 62 | 0.45% | 0.70 s | 1.60 s |
+| 1,000 | 30 | 92 | 0.96% | 3.40 s | 1.60 s |
+
+Messages are nearly flat. Bytes and CPU are not: they grow until the flood limit applies, at 250
+nodes. A node receives each entry about six times; a spanning tree (Plumtree) would save most of that.
+
+Real processes, median/maximum over nodes (`python -m benchmarks.membership_processes 43 4`):
+
+| Nodes | Idle CPU, % of a core | Connections | SIGSTOP detected, s |
+| --- | --- | --- | --- |
+| 12 | 1.14/1.60 | 14/20 | 1.28/1.33 |
+| 12, second run | 0.93/1.14 | 14/20 | 1.45/1.49 |
+| 12, no emulation | 0.77/0.95 | 14/20 | 1.10/1.13 |
+| 43 | 1.33/1.70 | 18/24 | 1.34/1.38 |
+| 172 | 1.73/2.33 | 22/30 | 1.64/1.69 |
+
+No run raised a false alarm. The aim of well under 1% idle CPU is missed: the estimate was 130 µs per
+heartbeat, and a cold wake-up on this VM makes it about 500 (`link-emulator.md`). A longer interval
+would trade detection time for it in proportion.
+
+## What failed
+
+The simulation found that a newly selected neighbor was reported dead before its first heartbeat. A
+link now counts as failed only after a full timeout.
