@@ -2,7 +2,7 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 
-.PHONY: demo test lint format install
+.PHONY: demo test test-slow lint format install
 
 demo: $(VENV)/.installed
 	$(BIN)/stickymoe demo
@@ -10,6 +10,9 @@ demo: $(VENV)/.installed
 test: install
 	$(BIN)/stickymoe prepare
 	$(BIN)/pytest --numprocesses auto --dist loadfile $(PYTEST_ARGS)
+
+test-slow: install
+	$(BIN)/pytest -m slow --timeout 7200 $(PYTEST_ARGS)
 
 lint: install
 	$(BIN)/ruff check

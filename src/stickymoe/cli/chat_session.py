@@ -99,8 +99,8 @@ class ChatSession:
             if await NodeClient(session, url, self._api_key, HEALTH_TIMEOUT_S).is_ready():
                 urls = [*self._urls[index:], *self._urls[:index]]
                 client = ClusterClient(session, urls, self._api_key)
-                write_notice(f"dialogue {self._dialogue_id}; Ctrl-C cancels a reply, Ctrl-D exits")
                 await self._print_unseen_turns(client)
+                write_notice(f"dialogue {self._dialogue_id}; Ctrl-C cancels a reply, Ctrl-D exits")
                 return client
         raise UsageError(f"no node is ready, {self._urls[0]} included: see `stickymoe status`")
 

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import re
 import signal
 import subprocess
 import time
@@ -30,6 +31,7 @@ READY_TIMEOUT_S = 600.0
 CATCH_UP_TIMEOUT_S = 30.0
 STOP_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.05
+LOG_TAIL_BYTES = 4096
 
 
 class LocalCluster:
@@ -152,6 +154,8 @@ class LocalCluster:
 
     def _describe_failure(self, name: str, outcome: str) -> str:
         log_file = self.directory.get_log_file(name)
+        if last_error := _read_last_error(log_file):
+            outcome += f" ({last_error})"
         return f"node {name} (pid {self.nodes[name].pid}) {outcome}; see {log_file}"
 
 
@@ -178,3 +182,13 @@ def open_local_cluster(
         finally:
             directory.cluster_file.unlink(missing_ok=True)
             cluster.stop_nodes(cluster.nodes)
+
+
+def _read_last_error(log_file: Path) -> str | None:
+    """Return the log's last line if it is a usage error or the end of a traceback."""
+    with contextlib.suppress(OSError), log_file.open("rb") as log:
+        log.seek(max(0, log_file.stat().st_size - LOG_TAIL_BYTES))
+        last_line = log.read().decode(errors="replace").rstrip().rpartition("\n")[2]
+        if re.match(r"[\w.]*error: ", last_line, re.IGNORECASE):
+            return last_line
+    return None
