@@ -78,7 +78,9 @@ def main():
     arguments = parser.parse_args()
     torch.manual_seed(arguments.seed)
     tokenizer = AutoTokenizer.from_pretrained(arguments.model)
-    model = AutoModelForCausalLM.from_pretrained(arguments.model, dtype=torch.float32, experts_implementation="eager")
+    model = AutoModelForCausalLM.from_pretrained(
+        arguments.model, dtype=torch.float32, experts_implementation="eager"
+    )
     if not arguments.greedy:
         model.generation_config.update(do_sample=True, top_k=0)
     groups = {}

@@ -32,6 +32,8 @@ def measure_properties(probe, dialogue_count, turn_count, trial_count):
     yield "changed_hot_experts", np.mean(changes)
     variants = pairwise(probe.vary_first_turn(4000, trial_count + 1))
     yield "changed_replies", np.mean([first.reply != second.reply for first, second in variants])
+    first, second = probe.vary_first_turn(32_000, 2, max_tokens=1)
+    yield "changed_digest_at_32000", first.state_digest != second.state_digest
 
 
 def main():

@@ -113,10 +113,10 @@ class StandInProbe:
                 agreements.append((backend.run_tokens(*arguments).token_ids == true_ids).mean())
         return max(agreements)
 
-    def vary_first_turn(self, context_tokens, variant_count):
-        """Return one 64-token reply for each of several histories that differ in turn 0 only."""
+    def vary_first_turn(self, context_tokens, variant_count, max_tokens=64):
+        """Return one reply for each of several histories that differ in turn 0 only."""
         outputs = {"reply": "ok", "finish_reason": "stop", "state_digest": ""}
-        last_turn = self.create_turn(0, context_tokens - MESSAGE_TOKENS, max_tokens=64)
+        last_turn = self.create_turn(0, context_tokens - MESSAGE_TOKENS, max_tokens=max_tokens)
         return [
             self.complete_turns([self.create_turn(0, **outputs), last_turn])[-1]
             for _ in range(variant_count)

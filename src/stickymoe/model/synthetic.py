@@ -32,7 +32,7 @@ class SyntheticWeights:
     output_gain: float = 0.4
     down_gain: float = 0.7
     lm_head_gain: float = 2.0
-    router_skew: float = 0.285
+    router_skew: float = 0.3
     eos_bias: float = 0.7
 
     def load_layer(self, layer_index: int) -> LayerWeights:
