@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import socket
 import stat
@@ -159,3 +160,15 @@ def test_node_that_cannot_start_stops_the_others(arguments, root):
     assert result.returncode == 2
     assert "node edge-2-0" in result.stderr and "cannot open" in result.stderr
     assert not find_processes(root) and not (root / "cluster.json").exists()
+
+
+def test_sigterm_during_compilation_leaves_no_process(arguments, tmp_path, monkeypatch):
+    monkeypatch.setenv("STICKYMOE_CACHE_DIR", str(tmp_path / "cache"))
+    with start_child(build_command(*arguments), subprocess.DEVNULL, subprocess.PIPE) as process:
+        first_line = process.stderr.readline()
+        process.terminate()
+        assert process.wait() == 0 and b"compiling" in first_line
+        # End of file shows that the compiling child, which shares this pipe, has exited.
+        poller = select.poll()
+        poller.register(process.stderr, select.POLLHUP)
+        assert poller.poll(0)

@@ -46,6 +46,7 @@ def run_child(command: Sequence[str], stdout: IO[bytes] | None = None) -> int:
             return process.wait()
         finally:
             process.kill()
+            process.wait()  # Popen.__exit__ does not wait after KeyboardInterrupt.
 
 
 def set_parent_death_signal() -> None:
