@@ -68,7 +68,7 @@ class DialogueNode:
         self.config = config
         self.site = config.address.site
         self.url = f"http://{config.address.host}:{config.address.http_port}"
-        self.forecast = SimpleNamespace(meets_slo=True)
+        self.forecast = SimpleNamespace(meets_slo=True, token_gap_s=0.07)
         self.is_running = False
         self._cluster = cluster
         self.client = self.connect("alice")

@@ -16,6 +16,19 @@ from stickymoe.transport.membership import Membership, Topic
 LOAD_TOPIC = Topic("dialogues.load", LoadReport)
 POLL_INTERVAL_S = 0.2
 POLLS_PER_REPORT = 5
+_REFERENCE_TOKEN_GAP_S = 0.07
+_LOAD_FACTOR_PER_S = 8.0
+_MIN_LOAD_FACTOR = 0.88
+
+
+def _get_load_factor(forecast: Forecast | None) -> float:
+    """Weight the dialogues of a home far from its experts more: its turns hold KV memory longer,
+    and less queueing takes them past the token-gap SLO.
+    """
+    if forecast is None:
+        return 1.0
+    excess_s = forecast.token_gap_s - _REFERENCE_TOKEN_GAP_S
+    return max(_MIN_LOAD_FACTOR, 1 + _LOAD_FACTOR_PER_S * excess_s)
 
 
 class HomeBalancer:
@@ -119,9 +132,10 @@ class HomeBalancer:
         site = self._config.site
         forecast = self._get_forecast()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
+        committed_tokens = self.committed_load.committed_tokens * _get_load_factor(forecast)
         return LoadReport(
             core_count=site.cores_per_node,
-            committed_tokens_per_core=self.committed_load.committed_tokens / site.cores_per_node,
+            committed_tokens_per_core=committed_tokens / site.cores_per_node,
             utilization=self._utilization,
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),

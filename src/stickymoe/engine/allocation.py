@@ -46,6 +46,7 @@ def create_scheduler(
         updated_sequences=create_index_list(MAX_NUM_SEQS),
         cohort_size=1,
         cohort_deadline_ns=NEVER_NS,
+        notification_ns=NEVER_NS,
         batches=batches,
         free_batches=create_index_list(HOME_BATCH_COUNT, range(HOME_BATCH_COUNT)),
         ready_batches=create_index_list(HOME_BATCH_COUNT),
@@ -54,8 +55,7 @@ def create_scheduler(
 
 def create_workers(model: PackedModel, worker_count: int) -> list[Worker]:
     decoder = model.decoder
-    experts = np.ndindex(decoder.num_layers, decoder.num_experts)
-    addresses = np.array([model.get_expert_address(*expert) for expert in experts], np.int64)
+    addresses = model.get_expert_addresses()
     return [
         Worker(
             workspace=model.create_workspace(),

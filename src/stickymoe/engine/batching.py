@@ -30,7 +30,8 @@ _MAX_CHUNKS = 128
 def mark_updated(scheduler: Scheduler, sequence: Sequence) -> None:
     if not sequence.is_updated:
         sequence.is_updated = True
-        scheduler.needs_notification |= scheduler.updated_sequences.count == 0
+        due_ns = scheduler.exchange.now_ns + scheduler.send_interval_ns
+        scheduler.notification_ns = min(scheduler.notification_ns, due_ns)
         append_index(scheduler.updated_sequences, sequence.index)
 
 

@@ -4,10 +4,11 @@ from stickymoe.engine.state import CostModel
 from stickymoe.model.config import ModelConfig
 
 # One core with AVX-512 VNNI. Admission scales its forecasts by the speed that it measures.
-_MEMORY_BYTES_PER_NS = 15.0
+_MEMORY_BYTES_PER_NS = 11.0
 _GEMM_MACS_PER_NS = 120.0
-_ATTENTION_MACS_PER_NS = 200.0
-_ROW_OVERHEAD_NS = 200.0
+_ATTENTION_MACS_PER_NS = 250.0
+_SOFTMAX_SCORE_NS = 0.3
+_ROW_OVERHEAD_NS = 400.0
 
 
 def estimate_costs(config: ModelConfig) -> CostModel:
@@ -15,7 +16,8 @@ def estimate_costs(config: ModelConfig) -> CostModel:
     projection_size = query_size + config.num_key_value_heads * config.head_dim
     return CostModel(
         decode_position_ns=config.kv_bytes_per_token / config.num_layers / _MEMORY_BYTES_PER_NS,
-        prefill_position_ns=2 * query_size / _ATTENTION_MACS_PER_NS,
+        prefill_position_ns=2 * query_size / _ATTENTION_MACS_PER_NS
+        + config.num_attention_heads * _SOFTMAX_SCORE_NS,
         dense_row_ns=_ROW_OVERHEAD_NS + config.hidden_size * projection_size / _GEMM_MACS_PER_NS,
         expert_call_ns=config.expert_bytes / _GEMM_MACS_PER_NS,
     )

@@ -6,6 +6,7 @@ import functools
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.engine.admission import AdmissionController
 from stickymoe.engine.allocation import create_scheduler, create_workers
+from stickymoe.engine.batching_policy import choose_batching
 from stickymoe.engine.costs import estimate_costs
 from stickymoe.engine.executor import Executor
 from stickymoe.engine.generation import EngineGeneration
@@ -39,11 +40,10 @@ class Engine:
             packed_model.decoder, self.dispatcher.exchange, costs, kv_cache.pool
         )
         self._executor = Executor(self._scheduler, create_workers(packed_model, core_count))
-        self._monitor = LoadMonitor(
-            self._scheduler.statistics.get_fields, core_count, costs.prefill_position_ns
-        )
+        self._monitor = LoadMonitor(self.get_statistics, core_count, costs.prefill_position_ns)
         self._admission = AdmissionController(model.config, core_count, self._monitor)
         self._kv_cache = kv_cache
+        self._model_config = model.config
         self._core_count = core_count
         self._uses_cohorts = config.topology.policies.batching == "cohorts"
         self._tasks: set[asyncio.Task[object]] = set()
@@ -97,5 +97,10 @@ class Engine:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._monitor.record_sample()
             if self._uses_cohorts:
-                rows_per_core = self._admission.running_count / self._core_count
-                self._scheduler.cohort_size = max(1, int((rows_per_core - 20) / 6))
+                parameters = choose_batching(
+                    self._model_config,
+                    self._admission.running_count,
+                    self._core_count,
+                    self._monitor.remote_waits_per_token,
+                )
+                self._scheduler.set_fields(**parameters._asdict())

@@ -19,6 +19,7 @@ class LoadMonitor:
         self._previous = self._read_counters()
         self.utilization = 0.0
         self.token_gap_s = 0.0
+        self.remote_waits_per_token = 0.0
         self.slowdown = 1.0
         """Measured prefill time over the cost model's estimate."""
 
@@ -32,6 +33,9 @@ class LoadMonitor:
         token_gap_s = change["decode_latency_ns"] / max(1, change["decode_rows"]) / 1e9
         self.utilization += _SMOOTHING * (utilization - self.utilization)
         self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
+        if change["decode_rows"]:
+            waits = change["remote_waits"] / change["decode_rows"]
+            self.remote_waits_per_token += _SMOOTHING * (waits - self.remote_waits_per_token)
         estimated_ns = change["prefill_attention_positions"] * self._position_ns
         if estimated_ns > _MIN_CALIBRATION_NS:
             slowdown = change["prefill_attention_ns"] / estimated_ns

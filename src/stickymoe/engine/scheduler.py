@@ -21,9 +21,9 @@ from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import pop_index, remove_index
 from stickymoe.native.libc import copy_elements
 
-_SLICE_NS = 150_000
+_SLICE_NS = 100_000
 """A peer's request waits for a running slice at each of its layers, so slices are short."""
-_PREFILL_TILE_ROWS = 16
+_PREFILL_TILE_ROWS = 4
 _DENSE_TILE_ROWS = 16
 
 
@@ -119,6 +119,9 @@ def finish_slice(scheduler: Scheduler, batch: Batch, row_count: int) -> None:
     elif batch.stage == ATTEND:
         enqueue_stage(scheduler, batch, ROUTE)
     elif batch.stage == ROUTE:
+        batch.experts.send_interval_ns = (
+            scheduler.send_interval_ns if batch.experts.is_decode else 0
+        )
         start_batch(scheduler.exchange, batch.experts)
     else:
         retire_batch(scheduler, batch)

@@ -100,6 +100,8 @@ class Scheduler(Struct):
     updated_sequences: IndexList
     cohort_size: int
     cohort_deadline_ns: int
+    send_interval_ns: int
+    """How long decode requests, and tokens for the event loop, may wait to share a write."""
 
     batches: Pointer[Batch]
     free_batches: IndexList
@@ -109,7 +111,7 @@ class Scheduler(Struct):
 
     update_fd: int
     """An eventfd that tells the event loop to collect `updated_sequences`."""
-    needs_notification: bool
+    notification_ns: int
     semaphore_fd: int
     sleeping_worker_count: int
     is_polling: bool

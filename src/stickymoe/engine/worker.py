@@ -18,6 +18,7 @@ from stickymoe.experts.delivery import deliver_frames
 from stickymoe.experts.dispatch import combine_sums, free_request, is_request_stale
 from stickymoe.experts.frames import pack_request
 from stickymoe.experts.sockets import flush_channels, lock_exchange, poll_channels
+from stickymoe.experts.state import NEVER_NS
 from stickymoe.experts.timers import run_timers
 from stickymoe.kernels.experts import run_experts
 from stickymoe.native.atomic import release_lock
@@ -123,7 +124,11 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
     deadline_ns = min(
-        exchange.next_delivery_ns, exchange.next_timer_ns, scheduler.cohort_deadline_ns
+        exchange.next_delivery_ns,
+        exchange.next_timer_ns,
+        exchange.next_flush_ns,
+        scheduler.cohort_deadline_ns,
+        scheduler.notification_ns,
     )
     if not scheduler.is_polling:
         return _poll_until(scheduler, min(deadline_ns, start_ns + _MAX_SLEEP_NS))
@@ -146,12 +151,13 @@ def _process_events(scheduler: Scheduler) -> None:
         deliver_frames(exchange)
     if exchange.now_ns >= exchange.next_timer_ns:
         run_timers(exchange)
-    if exchange.has_output:
+    has_last_response = exchange.has_responses and exchange.local_requests.count == 0
+    if exchange.now_ns >= exchange.next_flush_ns or has_last_response:
         start_ns = exchange.now_ns
         flush_channels(exchange)
         scheduler.statistics.send_ns += exchange.now_ns - start_ns
-    if scheduler.needs_notification:
-        scheduler.needs_notification = False
+    if exchange.now_ns >= scheduler.notification_ns:
+        scheduler.notification_ns = NEVER_NS
         release_lock(exchange.lock)
         eventfd_write(scheduler.update_fd, 1)
         lock_exchange(exchange)
@@ -174,7 +180,7 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
             _run_local_request(scheduler, worker)
         elif batch_index >= 0:
             _run_slice(scheduler, scheduler.batches[batch_index], worker)
-        elif not scheduler.needs_notification:
+        else:
             start_ns += _wait_for_work(scheduler, worker)
         scheduler.statistics.busy_ns += exchange.now_ns - start_ns
     release_lock(exchange.lock)

@@ -27,7 +27,8 @@ SERVED_BATCH_COUNT = 512
 REQUEST_COUNT = 4096
 CHANNEL_COUNT = PEER_SLOT_COUNT + 448
 _HEDGE_FRACTION = 0.05
-_MIN_SPLIT_EXPERT_BYTES = 256 * 1024
+LARGE_EXPERT_BYTES = 256 * 1024
+"""Reading an expert of this size costs more than a frame or a thread's wakeup."""
 
 
 def create_calls(decoder: Decoder) -> Calls:
@@ -45,7 +46,7 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
     call_count = MAX_BATCH_ROWS * top_k
     batch_count = HOME_BATCH_COUNT + SERVED_BATCH_COUNT
     expert_bytes = 3 * decoder.hidden_size * decoder.moe_intermediate_size
-    local_job_count = 2 * worker_count if expert_bytes >= _MIN_SPLIT_EXPERT_BYTES else 1
+    local_job_count = 2 * worker_count if expert_bytes >= LARGE_EXPERT_BYTES else 1
 
     batches = allocate_array(ExpertBatch, batch_count)
     for index in range(batch_count):
@@ -95,5 +96,6 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
         channels=channels,
         open_channels=create_index_list(CHANNEL_COUNT),
         frame_calls=Calls(),
+        next_flush_ns=NEVER_NS,
         next_delivery_ns=NEVER_NS,
     )

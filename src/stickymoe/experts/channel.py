@@ -75,6 +75,9 @@ class Channel(Struct):
     link: LinkState
     clock_offset_ns: int
     last_delivery_ns: int
+    last_flush_ns: int
+    flush_ns: int
+    """When the queued output must be written."""
     input: ByteQueue
     output: ByteQueue
 

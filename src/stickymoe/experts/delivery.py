@@ -12,7 +12,7 @@ from stickymoe.experts.frames import (
     REQUEST,
     RESPONSE,
     get_frame_bytes,
-    queue_frame,
+    queue_empty_frame,
     unpack_request,
 )
 from stickymoe.experts.sockets import close_channel
@@ -29,7 +29,7 @@ _PROBE_SMOOTHING = 2
 @kernel
 def _serve_request(exchange: Exchange, channel: Channel, frame: FrameHeader) -> bool:
     if exchange.free_served_batches.count == 0:
-        queue_frame(exchange, channel, REFUSAL, frame.request_id, 0, 0)
+        queue_empty_frame(exchange, channel, REFUSAL, frame.request_id)
         return True
     batch = exchange.batches[pop_index(exchange.free_served_batches)]
     if not unpack_request(exchange, frame, batch.calls):
@@ -57,7 +57,7 @@ def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -
     if frame.row_count != request.row_count:
         return False
     if not request.is_relayed:
-        sample_ns = exchange.now_ns - request.sent_ns
+        sample_ns = max(0, exchange.now_ns - request.sent_ns)
         record_latency(exchange, exchange.peers[channel.index], sample_ns, _RESPONSE_SMOOTHING)
     payload = cast_pointer(frame, np.uint8) + HEADER_BYTES
     combine_sums(exchange, request, cast_pointer(payload, np.int32))
@@ -73,7 +73,7 @@ def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> b
     if is_outbound and frame.kind in (RESPONSE, REFUSAL):
         return _accept_response(exchange, channel, frame)
     if not is_outbound and frame.kind == PROBE:
-        queue_frame(exchange, channel, PROBE_RESPONSE, frame.request_id, 0, 0)
+        queue_empty_frame(exchange, channel, PROBE_RESPONSE, frame.request_id)
         return True
     if is_outbound and frame.kind == PROBE_RESPONSE and 0 <= frame.request_id <= exchange.now_ns:
         sample_ns = exchange.now_ns - frame.request_id

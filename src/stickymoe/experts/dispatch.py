@@ -9,6 +9,7 @@ from stickymoe.experts.frames import (
     RESPONSE,
     map_calls,
     pack_request,
+    queue_empty_frame,
     queue_frame,
 )
 from stickymoe.experts.replica_choice import choose_replicas
@@ -30,6 +31,8 @@ RETRY_DELAY_NS = 20_000_000
 _MIN_HEDGE_MARGIN_NS = 3_000_000
 _MIN_TIMEOUT_NS = 50_000_000
 _MAX_HEDGE_CREDIT = 64.0
+_MAX_RESPONSE_DELAY_NS = 200_000
+"""A response waits at most this long for queued requests, to share a write with theirs."""
 
 
 @kernel
@@ -39,16 +42,18 @@ def finish_batch(exchange: Exchange, batch: ExpertBatch) -> None:
     if not batch.is_served:
         append_index(exchange.finished_batches, batch.index)
         return
-    if batch.origin_channel.generation == batch.origin_generation:
-        kind = REFUSAL if batch.has_failed else RESPONSE
-        row_count = 0 if batch.has_failed else batch.calls.row_count
-        payload = queue_frame(
-            exchange, batch.origin_channel, kind, batch.origin_request_id, batch.layer, row_count
-        )
-        if payload:
-            value_count = row_count * exchange.hidden_size
-            copy_elements(cast_pointer(payload, np.int32), batch.sums, value_count)
     append_index(exchange.free_served_batches, batch.index)
+    channel, request_id = batch.origin_channel, batch.origin_request_id
+    if channel.generation != batch.origin_generation:
+        return
+    if batch.has_failed:
+        queue_empty_frame(exchange, channel, REFUSAL, request_id)
+        return
+    row_count, flush_ns = batch.calls.row_count, exchange.now_ns + _MAX_RESPONSE_DELAY_NS
+    payload = queue_frame(exchange, channel, RESPONSE, request_id, batch.layer, row_count, flush_ns)
+    if payload:
+        copy_elements(cast_pointer(payload, np.int32), batch.sums, row_count * exchange.hidden_size)
+        exchange.has_responses = True
 
 
 @kernel
@@ -80,11 +85,18 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
     append_index(exchange.remote_requests, request.index)
     channel, peer = exchange.channels[request.peer_index], exchange.peers[request.peer_index]
     request.channel_generation = channel.generation
-    request.sent_ns = exchange.now_ns
+    flush_ns = min(channel.flush_ns, channel.last_flush_ns + request.batch.send_interval_ns)
+    request.sent_ns = max(exchange.now_ns, flush_ns)
     request.hedge_ns = request.timeout_ns = exchange.now_ns + RETRY_DELAY_NS
     kind = RELAY_REQUEST if request.is_relayed else REQUEST
     payload = queue_frame(
-        exchange, channel, kind, request.request_id, request.batch.layer, request.row_count
+        exchange,
+        channel,
+        kind,
+        request.request_id,
+        request.batch.layer,
+        request.row_count,
+        flush_ns,
     )
     if payload:
         calls = exchange.frame_calls
@@ -93,8 +105,8 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
         expected_ns = (peer.latency_ns + peer.overdue_ns) * (3 if request.is_relayed else 1)
         expected_ns += request.call_count * exchange.call_cost_ns
         delay_ns = expected_ns + max(expected_ns, 4 * peer.deviation_ns, _MIN_HEDGE_MARGIN_NS)
-        request.hedge_ns = exchange.now_ns + delay_ns
-        request.timeout_ns = exchange.now_ns + max(2 * delay_ns, _MIN_TIMEOUT_NS)
+        request.hedge_ns = request.sent_ns + delay_ns
+        request.timeout_ns = request.sent_ns + max(2 * delay_ns, _MIN_TIMEOUT_NS)
         exchange.hedge_credit = min(
             exchange.hedge_credit + exchange.hedge_credit_per_request, _MAX_HEDGE_CREDIT
         )

@@ -49,8 +49,9 @@ def queue_frame(
     request_id: int,
     layer: int,
     row_count: int,
+    flush_ns: int,
 ) -> int:
-    """Queue a frame and return the address at which to write its payload, or 0 without room."""
+    """Queue a frame, to be sent by `flush_ns`. Return its payload's address, or 0 without room."""
     byte_count = get_frame_bytes(exchange, kind, row_count)
     if not can_append_frame(channel, byte_count):
         return 0
@@ -61,10 +62,19 @@ def queue_frame(
     frame.row_count = np.uint16(row_count)
     frame.byte_count = np.int32(byte_count)
     append_frame(channel, frame, exchange.now_ns)
-    exchange.has_output = True
+    channel.flush_ns = min(channel.flush_ns, flush_ns)
+    exchange.next_flush_ns = min(exchange.next_flush_ns, flush_ns)
     exchange.statistics.sent_frames += 1
     exchange.statistics.sent_bytes += byte_count
     return int(get_address(frame)) + HEADER_BYTES
+
+
+@kernel
+def queue_empty_frame(
+    exchange: Exchange, channel: Channel, kind: np.uint8, request_id: int
+) -> None:
+    zero = int(np.int64(0))  # A literal would compile a second copy of `queue_frame`.
+    queue_frame(exchange, channel, kind, request_id, zero, zero, exchange.now_ns)
 
 
 @kernel

@@ -4,7 +4,7 @@ Callers hold `exchange.lock`. Reading and writing release it around their system
 """
 
 from stickymoe.experts.channel import Channel, compact_queue, transfer_bytes
-from stickymoe.experts.state import WAKEUP_KEY, Exchange
+from stickymoe.experts.state import NEVER_NS, NO_PEER, WAKEUP_KEY, Exchange
 from stickymoe.native.atomic import acquire_lock, release_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, remove_index
@@ -43,6 +43,7 @@ def attach_channel(exchange: Exchange, channel: Channel) -> None:
     lock_exchange(exchange)
     channel.input.start = channel.input.end = channel.output.start = channel.output.end = 0
     channel.last_delivery_ns = 0
+    channel.flush_ns = NEVER_NS
     channel.is_open = True
     append_index(exchange.open_channels, channel.index)
     register_reader(exchange.poller, channel.fd, channel.index)
@@ -64,33 +65,38 @@ def detach_channel(exchange: Exchange, channel: Channel) -> None:
 @kernel
 def _send_output(exchange: Exchange, channel: Channel) -> None:
     queue = channel.output
+    data, pending_bytes = queue.data + queue.start, queue.end - queue.start
     channel.is_sending = True
-    while channel.is_open and queue.start < queue.end:
-        pending_bytes = queue.end - queue.start
-        release_lock(exchange.lock)
-        sent_bytes = transfer_bytes(channel, queue.data + queue.start, pending_bytes, True)
-        lock_exchange(exchange)
-        exchange.statistics.socket_writes += 1
-        if sent_bytes < 0:
-            close_channel(exchange, channel)
-            break
-        queue.start += sent_bytes
-        compact_queue(queue)
-        if sent_bytes < pending_bytes:
-            exchange.next_timer_ns = min(exchange.next_timer_ns, exchange.now_ns + _SEND_RETRY_NS)
-            break
+    channel.last_flush_ns = exchange.now_ns
+    channel.flush_ns = NEVER_NS
+    release_lock(exchange.lock)
+    sent_bytes = transfer_bytes(channel, data, pending_bytes, True)
+    lock_exchange(exchange)
     channel.is_sending = False
+    exchange.statistics.socket_writes += 1
+    if sent_bytes < 0:
+        close_channel(exchange, channel)
+        return
+    queue.start += sent_bytes
+    compact_queue(queue)
+    if sent_bytes < pending_bytes:
+        channel.flush_ns = exchange.now_ns + _SEND_RETRY_NS
 
 
 @kernel
 def flush_channels(exchange: Exchange) -> None:
-    """Write the queued frames of each channel, with one system call where they fit in a record."""
-    exchange.has_output = False
+    """Write the output that is due, and all responses once no request waits to be computed."""
+    flushes_responses = exchange.local_requests.count == 0
+    exchange.has_responses &= not flushes_responses
+    exchange.next_flush_ns = NEVER_NS
     # In reverse: a channel that closes meanwhile then shifts none past the cursor.
     for position in range(exchange.open_channels.count - 1, -1, -1):
         channel = exchange.channels[exchange.open_channels.values[position]]
-        if channel.output.start < channel.output.end and not channel.is_sending:
+        if channel.flush_ns == NEVER_NS or channel.is_sending or not channel.is_open:
+            continue
+        if channel.flush_ns <= exchange.now_ns or (flushes_responses and channel.index > NO_PEER):
             _send_output(exchange, channel)
+        exchange.next_flush_ns = min(exchange.next_flush_ns, channel.flush_ns)
 
 
 @kernel

@@ -44,6 +44,8 @@ class ExpertBatch(Struct):
     dispatched_rank_count: int
     allowed_peers: int
     is_decode: bool
+    send_interval_ns: int
+    """The batch's requests may wait until this long after their channel's previous write."""
     has_failed: bool
     start_ns: int
     is_served: bool
@@ -146,5 +148,6 @@ class Exchange(Struct):
     frame_calls: Calls
     poller: Poller
     wakeup_fd: int
-    has_output: bool
+    next_flush_ns: int
+    has_responses: bool
     next_delivery_ns: int

@@ -7,7 +7,7 @@ from stickymoe.experts.dispatch import (
     free_request,
     is_request_stale,
 )
-from stickymoe.experts.frames import PROBE, queue_frame
+from stickymoe.experts.frames import PROBE, queue_empty_frame
 from stickymoe.experts.state import NEVER_NS, NO_PEER, Exchange, Peer, Request
 from stickymoe.native.compiler import kernel
 
@@ -77,14 +77,13 @@ def _probe_unused_peers(exchange: Exchange) -> None:
         peer = exchange.peers[index]
         if exchange.now_ns - max(peer.last_response_ns, peer.last_probe_ns) > _PROBE_INTERVAL_NS:
             peer.last_probe_ns = exchange.now_ns
-            queue_frame(exchange, exchange.channels[index], PROBE, exchange.now_ns, 0, 0)
+            queue_empty_frame(exchange, exchange.channels[index], PROBE, exchange.now_ns)
 
 
 @kernel
 def run_timers(exchange: Exchange) -> None:
     """Check every remote request, and set `next_timer_ns`. An idle node has no timer."""
     exchange.next_timer_ns = NEVER_NS
-    exchange.has_output = True  # Retries the channels whose sockets were full.
     # In reverse, because a step removes its own entry and appends new ones.
     for position in range(exchange.remote_requests.count - 1, -1, -1):
         request = exchange.requests[exchange.remote_requests.values[position]]

@@ -18,7 +18,7 @@ from stickymoe.placement.problem import COHORT_ROW_COUNT, PREFILL_ROW_COUNT
 
 SHARE_SCALE = 2**30
 
-_DECODE_WEIGHT, _COHORT_WEIGHT, _PREFILL_WEIGHT = 0.4, 0.45, 0.15
+_DECODE_WEIGHT, _COHORT_WEIGHT, _PREFILL_WEIGHT = 0.15, 0.6, 0.25
 # The cost of each site that a cohort calls in a layer: a frame's CPU time and exposure to jitter.
 _FRAME_COST_S = 0.0003
 # Fractions of the latency cost: per unit of load variance, and per expert loaded or not replicated.
