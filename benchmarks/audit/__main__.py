@@ -1,0 +1,79 @@
+"""Audit the promises of docs/guarantees.md. Exits with status 1 if one is broken.
+
+python -m benchmarks.audit
+python -m benchmarks.audit --cluster cluster.json --duration 300
+"""
+
+import argparse
+import random
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from benchmarks.audit.rounds import plan_rounds
+from benchmarks.audit.runner import AuditOptions, Report, audit_local_cluster, audit_running_cluster
+from stickymoe.cluster.process import raise_open_file_limit
+from stickymoe.config.cluster_file import load_cluster_file
+from stickymoe.config.topology import load_topology
+from stickymoe.errors import UsageError
+
+MAX_PRINTED_FINDINGS = 20
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add_argument = parser.add_argument
+    add_argument("--topology", type=Path, default=Path(__file__).with_name("topology.toml"))
+    add_argument("--turns", type=int, default=20_000, help="minimum number of completed turns")
+    add_argument("--rounds", type=int, help="run only the first ROUNDS rounds of faults")
+    add_argument("--clients", type=int, default=160, help="number of concurrent dialogues")
+    add_argument("--think", type=float, default=1.5, help="mean seconds between a client's turns")
+    add_argument("--seed", type=int, default=int(time.time()), help="default: the current time")
+    add_argument("--output", type=Path, help="a new directory; default: build/audit-SEED")
+    add_argument("--cluster", type=Path, help="audit this running cluster, and inject no faults")
+    add_argument("--duration", type=float, default=300, help="seconds of load with --cluster")
+    arguments = parser.parse_args()
+    if arguments.clients < 1:
+        parser.error(f"--clients {arguments.clients} must be at least 1")
+    return arguments
+
+
+async def run_audit(arguments: argparse.Namespace, output_directory: Path) -> Report:
+    if output_directory.exists():
+        raise UsageError(f"output directory {output_directory} already exists")
+    options = AuditOptions(
+        output_directory, arguments.seed, arguments.clients, arguments.think, arguments.turns
+    )
+    print(f"Recording to {output_directory} with seed {options.seed}", flush=True)
+    if arguments.cluster is not None:
+        cluster = load_cluster_file(arguments.cluster)
+        return await audit_running_cluster(cluster, arguments.duration, options)
+    rounds = plan_rounds(random.Random(options.seed))[: arguments.rounds]
+    return await audit_local_cluster(load_topology(arguments.topology), rounds, options)
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    output_directory = arguments.output or Path("build", f"audit-{arguments.seed}")
+    raise_open_file_limit()
+    try:
+        report = uvloop.run(run_audit(arguments, output_directory))
+    except UsageError as error:
+        sys.exit(f"error: {error}")
+    (output_directory / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)))
+    for finding in report.findings[:MAX_PRINTED_FINDINGS]:
+        print(f"{finding.kind} {finding.subject}: {finding.detail}")
+    print(
+        f"{report.completed_turns} turns, {sum(report.outcomes.values())} requests, "
+        f"{sum(report.faults.values())} faults: {len(report.findings)} violations"
+    )
+    sys.exit(1 if report.findings else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,98 @@
+"""Checks `complete` events and deletions against the log files of stopped nodes."""
+
+import contextlib
+import re
+import shutil
+import tempfile
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from benchmarks.audit.record import Finding, Operation
+from stickymoe.bench.history import MIN_SAVED_SITES
+from stickymoe.cluster.keys import DEFAULT_TENANT
+from stickymoe.dialogues.records import decode_record
+from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
+
+MESSAGE_MARKER_PATTERN = re.compile(rb"<([0-9a-f]{12})>")
+
+
+@dataclass
+class SiteDisk:
+    """The logs of one site's nodes. `turns` has (dialogue id, index, reply, state digest)."""
+
+    turns: set[tuple[str, int, str, str]] = field(default_factory=set)
+    damaged_ids: set[str] = field(default_factory=set)
+    ids_with_text: set[str] = field(default_factory=set)
+
+    def has_turn(self, operation: Operation) -> bool:
+        event = operation.event
+        assert event is not None
+        return (operation.dialogue_id, event.index, event.reply, event.state_digest) in self.turns
+
+
+def read_site_disk(
+    data_directories: Iterable[Path], fingerprint: str, dialogue_ids: Collection[str]
+) -> SiteDisk:
+    """Read copies of the files, so that recovering the write-ahead log is left to the node."""
+    disk = SiteDisk()
+    for data_directory in data_directories:
+        with tempfile.TemporaryDirectory() as copy_directory:
+            for path in data_directory.glob("turn-log.*"):
+                shutil.copy(path, copy_directory)
+                markers = MESSAGE_MARKER_PATTERN.findall(path.read_bytes())
+                disk.ids_with_text.update(map(bytes.decode, markers))
+            with contextlib.closing(SqliteStore(Path(copy_directory, LOG_FILE_NAME))) as store:
+                store.load_metadata(fingerprint)
+                for dialogue_id in dialogue_ids:
+                    _read_dialogue(store, dialogue_id, disk)
+    return disk
+
+
+def _read_dialogue(store: SqliteStore, dialogue_id: str, disk: SiteDisk) -> None:
+    try:
+        with translate_errors():
+            entries = store.get_entries(f"{DEFAULT_TENANT}/{dialogue_id}", 0)
+    except CorruptLogError:
+        disk.damaged_ids.add(dialogue_id)
+        return
+    for index, entry in enumerate(entries):
+        if entry.payload:
+            record = decode_record(entry.payload)
+            disk.turns.add((dialogue_id, index, record.reply, record.state_digest))
+
+
+def list_completions(operations: Sequence[Operation]) -> list[Operation]:
+    """Return the completed turns of the dialogues that no client has tried to delete."""
+    deleted_ids = {item.dialogue_id for item in operations if item.method == "DELETE"}
+    return [item for item in operations if item.event and item.dialogue_id not in deleted_ids]
+
+
+def check_site_disk(
+    site: str, disk: SiteDisk, completions: Iterable[Operation], was_corrupted: bool
+) -> Iterator[Finding]:
+    """A site holds each turn whose `saved_on` names it, except in records that a fault damaged."""
+    for item in completions:
+        is_exempt = was_corrupted and item.dialogue_id in disk.damaged_ids
+        if item.event and site in item.event.saved_on and not (disk.has_turn(item) or is_exempt):
+            detail = f"index={item.index} has saved_on={item.event.saved_on}, but is not at {site}"
+            yield Finding("not_durable", item.dialogue_id, detail)
+
+
+def check_all_disks(
+    disks: Mapping[str, SiteDisk], operations: Sequence[Operation], corrupted_sites: Collection[str]
+) -> Iterator[Finding]:
+    """Check a stopped cluster whose nodes had all caught up after the last operation."""
+    completions = list_completions(operations)
+    deleted_ids = {
+        item.dialogue_id for item in operations if (item.method, item.outcome) == ("DELETE", "ok")
+    }
+    for site, disk in disks.items():
+        yield from check_site_disk(site, disk, completions, site in corrupted_sites)
+        for dialogue_id in deleted_ids & disk.ids_with_text:
+            yield Finding("not_purged", dialogue_id, f"deleted text is in a log file at {site}")
+    for item in completions:
+        sites = [site for site, disk in disks.items() if disk.has_turn(item)]
+        if len(sites) < MIN_SAVED_SITES:
+            yield Finding("not_durable", item.dialogue_id, f"index={item.index} is only at {sites}")

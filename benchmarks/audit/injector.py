@@ -1,0 +1,134 @@
+"""Applies faults to the sites of a local cluster, and reverts them."""
+
+import asyncio
+import random
+import resource
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from benchmarks.audit.disks import SiteDisk, check_site_disk, list_completions, read_site_disk
+from benchmarks.audit.proxy import LinkProxy
+from benchmarks.audit.record import Fault, Finding, Operation
+from stickymoe.model.registry import load_model
+from tests.support.cluster import RunningCluster
+
+DATA_LOSS_ACTIONS = ("wipe", "old_disk", "corrupt_log")
+KILL_ACTIONS = ("kill", "cluster_restart", *DATA_LOSS_ACTIONS)
+PARTITION_ACTIONS = ("partition", "block_inbound", "block_outbound")
+SITE_ACTIONS = ("kill", "pause", "full_disk", *PARTITION_ACTIONS, *DATA_LOSS_ACTIONS)
+
+
+class FaultInjector:
+    """Also checks the disk of each killed site, before the site can repair it."""
+
+    def __init__(
+        self,
+        cluster: RunningCluster,
+        proxy: LinkProxy,
+        operations: list[Operation],
+        rng: random.Random,
+    ) -> None:
+        self.cluster = cluster
+        self.faults: list[Fault] = []
+        self.findings: list[Finding] = []
+        self.corrupted_sites: set[str] = set()
+        self._proxy = proxy
+        self._operations = operations
+        self._rng = rng
+        self._fingerprint = load_model(cluster.local.description.model).fingerprint
+        self._disk_check_times_s = dict.fromkeys(cluster.sites, 0.0)
+
+    async def save_snapshot(self, site: str) -> None:
+        """Keep a crash-consistent copy of the site's data directories, for `old_disk`."""
+        self.cluster.pause(site)
+        await asyncio.sleep(0.05)  # SIGSTOP lets system calls in progress finish.
+        for directory in self._list_data_directories(site):
+            await asyncio.to_thread(shutil.copytree, directory, directory.with_name("snapshot"))
+        self.cluster.resume(site)
+
+    def inject_fault(self, fault: Fault) -> None:
+        """Does not block, so that a token callback can hit a commit in progress."""
+        fault.start_s = time.monotonic()
+        self.faults.append(fault)
+        for site in fault.sites:
+            other_sites = [other for other in self.cluster.sites if other != site]
+            if fault.action in KILL_ACTIONS:
+                names = self.cluster.local.get_node_names(site)
+                self.cluster.local.signal_nodes(names, signal.SIGKILL)
+            if fault.action == "pause":
+                self.cluster.pause(site)
+            if fault.action == "full_disk":
+                self._set_file_size_limit(site, 0)
+            if fault.action in ("partition", "block_inbound"):
+                self._proxy.block_directions([(other, site) for other in other_sites])
+            if fault.action in ("partition", "block_outbound"):
+                self._proxy.block_directions([(site, other) for other in other_sites])
+
+    async def revert_fault(self, fault: Fault) -> None:
+        if fault.action in KILL_ACTIONS:
+            await asyncio.to_thread(self.cluster.kill, *fault.sites)
+            for site in fault.sites:
+                await asyncio.to_thread(self._check_recent_turns, site)
+                await asyncio.to_thread(self._damage_disks, site, fault.action)
+            await self.cluster.restart(*fault.sites)
+        elif fault.action in PARTITION_ACTIONS:
+            self._proxy.heal_partitions()
+        elif fault.action == "pause":
+            self.cluster.resume(*fault.sites)
+        else:
+            for site in fault.sites:
+                self._set_file_size_limit(site, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+        fault.end_s = time.monotonic()
+
+    def read_disk(self, site: str, completions: list[Operation]) -> SiteDisk:
+        dialogue_ids = {item.dialogue_id for item in completions}
+        return read_site_disk(self._list_data_directories(site), self._fingerprint, dialogue_ids)
+
+    def _check_recent_turns(self, site: str) -> None:
+        start_s, self._disk_check_times_s[site] = self._disk_check_times_s[site], time.monotonic()
+        completions = [item for item in list_completions(self._operations) if item.end_s >= start_s]
+        disk = self.read_disk(site, completions)
+        self.findings += check_site_disk(site, disk, completions, site in self.corrupted_sites)
+
+    def _damage_disks(self, site: str, action: str) -> None:
+        for directory in self._list_data_directories(site):
+            if action in ("wipe", "old_disk"):
+                shutil.rmtree(directory)
+            if action == "old_disk":
+                directory.with_name("snapshot").rename(directory)
+            if action == "corrupt_log":
+                self.corrupted_sites.add(site)
+                for path in sorted(directory.rglob("*")):
+                    if path.is_file() and path.stat().st_size:
+                        _corrupt_file(path, self._rng)
+
+    def _set_file_size_limit(self, site: str, byte_count: int) -> None:
+        """With a limit of 0, every write to a file fails. Unlike a mount, this needs no root."""
+        for node in self.cluster.nodes:
+            if node.site == site:
+                _, hard_limit = resource.prlimit(node.pid, resource.RLIMIT_FSIZE)
+                resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (byte_count, hard_limit))
+
+    def _list_data_directories(self, site: str) -> list[Path]:
+        return [Path(node.data_dir) for node in self.cluster.nodes if node.site == site]
+
+
+def _corrupt_file(path: Path, rng: random.Random) -> None:
+    """Truncate the file, or overwrite its header, one 4 KiB range or 16 single bytes."""
+    size = path.stat().st_size
+    ranges = rng.choice(
+        [
+            [],
+            [(0, 64)],
+            [(rng.randrange(size), 4096)],
+            [(rng.randrange(size), 1) for _ in range(16)],
+        ]
+    )
+    with path.open("r+b") as file:
+        if not ranges:
+            file.truncate(rng.randrange(size))
+        for offset, byte_count in ranges:
+            file.seek(offset)
+            file.write(rng.randbytes(min(byte_count, size - offset)))

@@ -1,0 +1,72 @@
+"""What an audit writes down: client operations, injected faults and findings."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from stickymoe.bench.history import Violation
+from stickymoe.schema import CompleteEvent, Turn, TurnRequest
+
+
+class Operation(msgspec.Struct, omit_defaults=True):
+    """One HTTP request. Times come from one process's monotonic clock.
+
+    `outcome` is "ok", an API error code, "no_response", "disconnected" or "invalid_response".
+    """
+
+    method: Literal["PUT", "GET", "DELETE"]
+    dialogue_id: str
+    node: str
+    index: int = 0
+    request: TurnRequest | None = None
+    start_s: float = 0.0
+    end_s: float = 0.0
+    outcome: str = "disconnected"
+    error_message: str = ""
+    streamed_text: str = ""
+    streamed_token_count: int = 0
+    event: CompleteEvent | None = None
+    turns: list[Turn] | None = None
+
+
+class Fault(msgspec.Struct):
+    """`action` on the site with `role` in a probe turn, when that turn reaches `phase`.
+
+    `observed_phase` is the phase that the probe's client saw at the injection.
+    """
+
+    action: str
+    role: str
+    phase: str
+    sites: tuple[str, ...] = ()
+    dialogue_id: str = ""
+    observed_phase: str = ""
+    start_s: float = 0.0
+    end_s: float = 0.0
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """A broken promise. `subject` is a dialogue id or a node name."""
+
+    kind: str
+    subject: str
+    detail: str
+
+
+def convert_violations(violations: Iterable[Violation]) -> list[Finding]:
+    return [
+        Finding(item.kind, item.dialogue_id, f"index={item.index}: {item.detail}")
+        for item in violations
+    ]
+
+
+def create_turn(request: TurnRequest, index: int, event: CompleteEvent | None = None) -> Turn:
+    """Return the turn that GET would show. Without `event`, its outputs are missing."""
+    outputs = msgspec.structs.asdict(event) if event else {}
+    return msgspec.convert(msgspec.structs.asdict(request) | outputs | {"index": index}, Turn)
+
+
+def write_json_lines(path: Path, items: Iterable[object]) -> None:
+    path.write_bytes(msgspec.json.Encoder().encode_lines(items))

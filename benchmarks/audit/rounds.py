@@ -1,0 +1,144 @@
+"""Plans rounds of concurrent faults, and aims each fault at a probe turn."""
+
+import asyncio
+import itertools
+import random
+from collections.abc import Collection, Sequence
+
+from benchmarks.audit.clients import DialogueClient
+from benchmarks.audit.injector import DATA_LOSS_ACTIONS, SITE_ACTIONS, FaultInjector
+from benchmarks.audit.record import Fault, Finding
+from benchmarks.audit.recorder import Recorder
+from stickymoe.config.topology import Topology
+from stickymoe.schema import CompleteEvent, TokenEvent
+
+ROLES = ("entry", "home", "expert", "replica")
+PHASES = ("prefill", "decode", "commit")
+ROUND_SIZES = (1, 2, 3)
+PROBE_MESSAGE_CHARACTERS = 500
+PROBE_REPLY_TOKENS = 12
+PREFILL_TRIGGER_DELAY_S = 0.04
+TRIGGER_TOKEN_COUNTS = {"prefill": 0, "decode": 5, "commit": PROBE_REPLY_TOKENS}
+# Spans the failure detector's 1.2-1.6 s and the transport's 3 s of silence.
+FAULT_DURATION_RANGE_S = (0.2, 4.0)
+PAUSED_ENTRY_TIMEOUT_S = 2.0
+
+
+def plan_rounds(rng: random.Random) -> list[list[Fault]]:
+    """Return every combination of action, role and phase once, and a cluster restart per phase.
+
+    A round has at most one fault that loses writes, which is the limit of the log's guarantee.
+    """
+    faults = list(itertools.starmap(Fault, itertools.product(SITE_ACTIONS, ROLES, PHASES)))
+    rng.shuffle(faults)
+    faults.sort(key=lambda fault: fault.action in DATA_LOSS_ACTIONS)
+    sizes = list(ROUND_SIZES) * (len(faults) // sum(ROUND_SIZES))
+    rounds = [[faults.pop()] for _ in sizes]
+    for round_faults, size in zip(rounds, sizes, strict=True):
+        round_faults.extend(faults.pop() for _ in range(size - 1))
+    rounds += [[Fault("cluster_restart", "all", phase)] for phase in PHASES]
+    rng.shuffle(rounds)
+    return rounds
+
+
+class RoundRunner:
+    def __init__(
+        self, topology: Topology, injector: FaultInjector, recorder: Recorder, rng: random.Random
+    ) -> None:
+        self._topology = topology
+        self._injector = injector
+        self._cluster = injector.cluster
+        self._recorder = recorder
+        self._rng = rng
+
+    async def run_round(self, faults: Sequence[Fault]) -> None:
+        """A fault on a single site lasts until its probe turn has completed without that site."""
+        clients: list[DialogueClient] = []
+        for fault in faults:
+            used_sites = {site for other in faults for site in other.sites}
+            clients.append(await self._prepare_probe(fault, used_sites))
+        is_single_site = sum(len(fault.sites) for fault in faults) == 1
+        async with asyncio.TaskGroup() as tasks:
+            for fault, client in zip(faults, clients, strict=True):
+                injected = asyncio.Event()
+                probe = tasks.create_task(self._run_probe(fault, client, injected))
+                tasks.create_task(
+                    self._end_fault(fault, injected, probe if is_single_site else None)
+                )
+        exits = self._cluster.local.collect_exits(self._cluster.local.nodes)
+        self._injector.findings += [Finding("crashed", "cluster", detail) for detail in exits]
+        await self._cluster.wait_until_caught_up()
+
+    async def _prepare_probe(self, fault: Fault, used_sites: Collection[str]) -> DialogueClient:
+        """Start dialogues until the site with `fault.role` is not another fault's target."""
+        while not fault.sites or fault.sites[0] in used_sites:
+            client = DialogueClient(self._recorder, self._rng)
+            event = (await client.run_turn(client.create_request(max_tokens=1))).event
+            assert event is not None, f"turn 0 of probe {client.dialogue_id} was rejected"
+            entry = self._rng.choice([n for n in self._cluster.nodes if n.site != event.home])
+            client.entry_node, fault.dialogue_id = entry.name, client.dialogue_id
+            fault.sites = await self._find_sites(fault.role, entry.site, event)
+        if fault.action == "old_disk":
+            await self._injector.save_snapshot(fault.sites[0])
+            await client.run_turn()
+            client.entry_node = entry.name
+        return client
+
+    async def _find_sites(
+        self, role: str, entry_site: str, event: CompleteEvent
+    ) -> tuple[str, ...]:
+        match role:
+            case "entry":
+                return (entry_site,)
+            case "home":
+                return (event.home,)
+            case "replica":
+                return (self._rng.choice([site for site in event.saved_on if site != event.home]),)
+            case "expert":
+                return (await self._find_expert_site(event.home),)
+        return tuple(self._cluster.sites)
+
+    async def _find_expert_site(self, home: str) -> str:
+        """Return the nearest site that holds an expert which `home` lacks."""
+        local_experts = (await self._cluster.get_status(home))["experts"]
+        sites = self._cluster.sites
+        for site in sorted(sites, key=lambda site: self._topology.get_link(home, site).rtt_ms):
+            experts = (await self._cluster.get_status(site))["experts"]
+            if any(set(ids) - set(local_experts[layer]) for layer, ids in experts.items()):
+                return site
+        raise ValueError(f"home={home} holds every expert, so it has no expert site")
+
+    async def _run_probe(
+        self, fault: Fault, client: DialogueClient, injected: asyncio.Event
+    ) -> None:
+        def inject_once(observed_phase: str) -> None:
+            if not injected.is_set():
+                self._injector.inject_fault(fault)
+                fault.observed_phase = observed_phase
+                injected.set()
+                if (fault.action, fault.role) == ("pause", "entry"):
+                    loop.call_later(PAUSED_ENTRY_TIMEOUT_S, attempt.cancel)
+
+        def inject_at_trigger(progress: TokenEvent) -> None:
+            if progress.token_count >= TRIGGER_TOKEN_COUNTS[fault.phase]:
+                inject_once("commit" if progress.token_count == PROBE_REPLY_TOKENS else "decode")
+
+        loop = asyncio.get_running_loop()
+        request = client.create_request(PROBE_MESSAGE_CHARACTERS, PROBE_REPLY_TOKENS)
+        attempt = asyncio.create_task(client.send_request(request, inject_at_trigger))
+        if fault.phase == "prefill":
+            loop.call_later(PREFILL_TRIGGER_DELAY_S, inject_once, "prefill")
+        await asyncio.wait([attempt])
+        inject_once("retry")
+        nodes = [node for node in self._cluster.nodes if node.site not in fault.sites]
+        client.entry_node = self._rng.choice(nodes or self._cluster.nodes).name
+        await client.run_turn(request)
+
+    async def _end_fault(
+        self, fault: Fault, injected: asyncio.Event, probe: asyncio.Task[None] | None
+    ) -> None:
+        await injected.wait()
+        await asyncio.sleep(self._rng.uniform(*FAULT_DURATION_RANGE_S))
+        if probe is not None:
+            await probe
+        await self._injector.revert_fault(fault)
