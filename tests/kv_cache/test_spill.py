@@ -124,6 +124,12 @@ async def test_restart_recovers_caches_of_the_same_model(
         assert await run_turn(restarted, "a", TOKEN_IDS) == expected_count
 
 
+async def test_restart_discards_caches_of_another_block_layout(manager, tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.spill_store.LAYOUT_VERSION", -1)
+    async with start_services([create_manager(tmp_path, 8, 100)]) as (restarted,):
+        assert restarted.count_cached_tokens("a", TOKEN_IDS) == 0
+
+
 async def test_unused_recovered_caches_expire(manager, tmp_path, monkeypatch):
     monkeypatch.setattr(manager_module, "RECOVERED_CACHE_TTL_S", 0.01)
     async with start_services([create_manager(tmp_path, 8, 100)]):

@@ -63,6 +63,13 @@ async def test_send_reports_failures(tmp_path):
         assert await run_turn(target, "a", TOKEN_IDS) == 512
 
 
+async def test_copy_between_different_block_layouts_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.transfer.LAYOUT_VERSION", -1)
+    async with start_pair(tmp_path) as (transfer, _, target):
+        assert not await transfer.send(TARGET, "a")
+        assert target.get_usage().cache_count == 0
+
+
 async def test_frames_of_a_cancelled_copy_do_not_reach_reused_blocks(tmp_path):
     async with start_pair(tmp_path, SLOW_LINK) as (transfer, _, target):
         copy = asyncio.create_task(transfer.send(TARGET, "a"))

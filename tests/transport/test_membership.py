@@ -28,16 +28,13 @@ async def cluster(tmp_path):
         yield transports, views
 
 
-async def test_values_reach_every_node_and_notify_subscribers(cluster):
+async def test_values_reach_every_node(cluster):
     _, views = cluster
-    notified = []
-    views[-1].subscribe(LOAD, notified.append)
     assert views[-1].get_value(LOAD, FIRST) is None
     for value in range(5):
         views[0].publish(LOAD, value)
         assert views[0].get_value(LOAD, FIRST) == value
-    await wait_until(lambda: all(view.get_value(LOAD, FIRST) == 4 for view in views) and notified)
-    assert set(notified) == {FIRST}
+    await wait_until(lambda: all(view.get_value(LOAD, FIRST) == 4 for view in views))
     assert views[-1].get_value(Topic("other", str), FIRST) is None
 
 

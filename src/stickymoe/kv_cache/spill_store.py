@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
+from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION, get_block_bytes
 from stickymoe.kv_cache.direct_io import (
     ALIGNMENT_BYTES,
     allocate_aligned,
@@ -55,7 +55,7 @@ class SpillStore:
 
     def __init__(self, directory: Path, model_config: ModelConfig, fingerprint: str) -> None:
         self._directory = directory
-        self._fingerprint = fingerprint
+        self._fingerprint = f"{fingerprint}/layout-{LAYOUT_VERSION}"
         self._layers = range(model_config.num_layers)
         self._block_bytes = get_block_bytes(model_config)
         self._stride_bytes = self._block_bytes * len(self._layers)
@@ -131,7 +131,7 @@ class SpillStore:
         status = path.stat()
         manifest = _read_manifest(path, status.st_size)
         if manifest.fingerprint != self._fingerprint:
-            raise DamagedSpillError(f"{path} has the model fingerprint {manifest.fingerprint}")
+            raise DamagedSpillError(f"{path} has the fingerprint {manifest.fingerprint}")
         token_ids = np.frombuffer(manifest.token_ids, np.int32)
         shape = count_blocks(len(token_ids)), len(self._layers)
         checksums = np.frombuffer(manifest.checksums, np.uint64).reshape(shape)

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from stickymoe.errors import NotFoundError, ServiceError
-from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
 from stickymoe.kv_cache.entry import CacheLease, TokenIds, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.transport.rpc import ItemCallback, Method
@@ -22,6 +22,11 @@ logger = logging.getLogger(__name__)
 
 _MAX_PENDING_CHUNKS = 24
 _DESCRIBE_TIMEOUT_S = 30.0
+
+
+class _DescribeRequest(msgspec.Struct, array_like=True):
+    key: str
+    layout_version: int = LAYOUT_VERSION
 
 
 class _Description(msgspec.Struct, array_like=True):
@@ -42,7 +47,7 @@ class _ChunkRequest(msgspec.Struct, array_like=True):
         return count_blocks(self.end_position) - 1
 
 
-_DESCRIBE = Method("kv_cache.describe", str, _Description, is_bulk=True)
+_DESCRIBE = Method("kv_cache.describe", _DescribeRequest, _Description, is_bulk=True)
 # Streams without items: they have no timeout on a thin link, and cancellation stops the peer.
 _FETCH = Method("kv_cache.fetch", str, bool, is_bulk=True)
 _READ_CHUNK = Method("kv_cache.read_chunk", _ChunkRequest, bytes, is_bulk=True)
@@ -70,7 +75,8 @@ class CacheTransfer:
 
     async def _fetch_cache(self, peer: str, key: str, _send_item: ItemCallback) -> bool:
         try:
-            description = await self._transport.call(peer, _DESCRIBE, key, _DESCRIBE_TIMEOUT_S)
+            request = _DescribeRequest(key)
+            description = await self._transport.call(peer, _DESCRIBE, request, _DESCRIBE_TIMEOUT_S)
             token_ids = np.frombuffer(description.token_ids, np.int32)
             # A cache is reused only up to the last token of a prompt, so add one.
             prompt_token_ids = np.append(token_ids, np.int32(0))
@@ -124,8 +130,10 @@ class CacheTransfer:
             for group in range(len(self._manager.layer_groups))
         ]
 
-    async def _describe_cache(self, _peer: str, key: str) -> _Description:
-        entry = self._manager.get_entry(key)
+    async def _describe_cache(self, _peer: str, request: _DescribeRequest) -> _Description:
+        if request.layout_version != LAYOUT_VERSION:
+            raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {request.layout_version}")
+        entry = self._manager.get_entry(request.key)
         if entry is None or len(entry.token_ids) == 0:
             raise NotFoundError("the peer has no cache of this key")
         return _Description(entry.version, entry.token_ids.tobytes())

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import random
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any, Generic, TypeVar
 
@@ -47,7 +46,6 @@ class Membership:
             select_neighbors(config.address, config.nodes, config.topology),
         )
         self._decoded_values: dict[tuple[str, str], Any] = {}
-        self._value_callbacks: dict[str, list[Callable[[str], None]]] = defaultdict(list)
         self._liveness_callbacks: list[Callable[[str, bool], None]] = []
         self._watched_nodes: set[str] = set()
         self._tick_timer: asyncio.TimerHandle | None = None
@@ -94,10 +92,6 @@ class Membership:
                 logger.debug("invalid gossip value", extra={"peer": node, "topic": topic.name})
         return value
 
-    def subscribe(self, topic: Topic[ValueT], callback: Callable[[str], None]) -> None:
-        """Call `callback(node)` after another node's value changes."""
-        self._value_callbacks[topic.name].append(callback)
-
     def subscribe_liveness(self, callback: Callable[[str, bool], None]) -> None:
         """Call `callback(node, is_alive)` after each change of `is_alive(node)`."""
         self._liveness_callbacks.append(callback)
@@ -115,8 +109,6 @@ class Membership:
             return
         for entry in self._core.receive_heartbeat(sender, heartbeat):
             self._decoded_values.pop((entry.topic, entry.node), None)
-            for callback in self._value_callbacks.get(entry.topic, ()):
-                asyncio.get_running_loop().call_soon(callback, entry.node)
         self._schedule_flush()
 
     def _set_reachable(self, node: str, is_reachable: bool) -> None:
