@@ -31,7 +31,7 @@ PANEL_WIDTH = 64
 OUTPUT_PADDING = LANES
 
 _STEP_BYTES = 4 * PANEL_WIDTH
-_PREFETCH_DISTANCE_WORDS = 1024
+_PREFETCH_DISTANCE_WORDS = 1024  # See journal/expert-gemm.md.
 
 
 def round_up_to_panels(output_size: int) -> int:

@@ -1,0 +1,49 @@
+# Expert GEMM
+
+## Problem
+
+In decode an expert sees one to three rows, and its 103 KB of weights are cold. In prefill it sees
+dozens. One GEMM must approach memory bandwidth in the first case and the VNNI peak in the second.
+The method and its noise are in [register-tiles.md](register-tiles.md).
+
+## Result
+
+Weights are packed in panels of 64 channels with their scales, so an expert is one sequential
+stream, prefetched 4 KB ahead. `python benchmarks/kernels.py --model NAME`, per core:
+
+| Model | Case | Measured | Roofline in the same run | Fraction |
+| --- | --- | --- | --- | --- |
+| `synthetic-small` | Cold, 1 row | 5.0 µs, 20.6 GB/s | 23.5 GB/s | 88% |
+| | Cold, 1 row, 24 threads | 15.9 µs, 6.4 GB/s | 7.7 GB/s | 84% |
+| | Cold, 3 rows | 6.2 µs, 16.6 GB/s | 23.5 GB/s | 71% |
+| | Cached, 32 rows | 160 GMAC/s | 269 GMAC/s | 59% |
+| Granite | Cold, 1 row | 60 µs, 26.2 GB/s | 28.5 GB/s | 92% |
+| | Cold, 32 rows | 193 GMAC/s | 270 GMAC/s | 72% |
+| | Output head, 1 row | 1.9 ms, 26.9 GB/s | 28.5 GB/s | 94% |
+
+The times include SwiGLU, the rotation and quantization. At context 1,000 one core runs Granite at
+366 prefill tokens/s, and at 54 and 216 decode tokens/s with 1 and 32 rows.
+
+With 24 busy cores, two cold experts cost 32 µs per token-layer against 39 µs for attention, so
+batching rows per expert matters more than any change below.
+
+## Options
+
+Each change alone, as a ratio of time, on cold experts of `synthetic-small`:
+
+| Variant | 1 row | 3 rows | 8 rows | Cached, 32 rows |
+| --- | --- | --- | --- | --- |
+| **Fixed 4 KB prefetch distance, huge pages** | 1.00 | 1.00 | 1.00 | 1.00 |
+| Paced prefetch, unrolled by 4 | 1.05 | 1.00 | 0.95 | 1.00 |
+| The same at 2 KB | 1.07 | 1.07 | 1.03 | 1.00 |
+| The same at 8 KB | 1.08 | 1.05 | 0.97 | 1.00 |
+| 8 rows per GEMM instead of 64 (relative to paced) | 0.99 | 0.99 | 1.00 | 1.01 |
+| 4 KB pages (relative to paced) | 1.12 | 1.10 | 1.07 | 1.00 |
+
+The paced variant spreads the next panel's prefetches over all row tiles, primes the start of each
+matrix and stops at its end. It was expected to win on Granite's 64 KB panels, but took 1.12, 0.98
+and 1.00 of the time at 1, 8 and 32 rows. Prefetching the next expert's first 4 KB changed a 24-thread
+decode step by +5% at 1 row and -4% at 32, both within the noise. Neither was kept.
+
+Huge pages are the one clear gain. The packed file is mapped with `MADV_HUGEPAGE`, which takes effect
+on file systems with large folios (`FilePmdMapped` in `/proc/PID/smaps_rollup` shows it).

@@ -1,0 +1,44 @@
+# Prefill attention
+
+## Problem
+
+Prefill attention bounds long first turns, rebuilds and verification. The design's estimate of its
+roofline is 4 Gscore/s per core, and the target is half of that. The method and its noise are in
+[register-tiles.md](register-tiles.md).
+
+## Result
+
+`python benchmarks/kernels.py --filter 'prefill attention'`, `synthetic-small`, context 5,600:
+2.25 Gscore/s. Medians of other runs ranged from 1.7 to 2.8 with the machine's load, and from 1.2 to
+1.5 with 24 threads beside other jobs.
+
+Four queries over 32 positions take about 224 vector instructions, 96 of them dot products. They ran
+in 45 ns in the best run, of which the dot products alone need about 21.
+
+## Options
+
+Each change alone, as a ratio of time. Some are upper bounds that would not be exact or general.
+
+| Variant | Time |
+| --- | --- |
+| **`vpdpwssd` on 15-bit weights, unrolled** | 1.00 |
+| `vpdpbusd` on the high and low weight bytes, not unrolled | 1.00 |
+| No software prefetch | 1.05 |
+| `head_dim` as a compile-time constant | 0.99 |
+| No clamp and no lane permutation when narrowing scores | 0.97 |
+| Weights and values fused per group | 1.09 |
+| Fused, with the weights one group ahead | 0.98 |
+| No prefetch, constant `head_dim`, no clamp, fused one group ahead | 0.98 |
+
+The wrong guess was that the loop is bound by instruction count: `vpdpwssd` with embedded broadcasts
+removed about a fifth of the instructions and gained nothing. The results fit a limit in the vector
+pipes. `vpdpwssd` stays because it needs no byte shuffle, and half the multiplications in the
+portable lowering.
+
+In a standalone loop of 16 dot products, 128-bit weight broadcasts without sign extension took
+2.7 ns against 3.5 ns for the current form. Exact results would need an extra shift and a zero-point
+correction, which leaves an estimated 4% of the kernel, so it was not built.
+
+A larger gain needs less arithmetic: 8-bit weights would remove a third of the dot products, but
+change the specification. Rows that are not sampled also need nothing after `project_qkv` in the
+last layer, which is 1/24 of their work.
