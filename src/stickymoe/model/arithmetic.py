@@ -10,7 +10,8 @@ import numpy as np
 
 from stickymoe.model.arrays import Float32Array, Int8Array, Int32Array
 
-# Part of every model fingerprint. Increment it with any change to the bits of a result.
+# Part of every model fingerprint. Increment it with any change to the bits of a result: in these
+# operations, the tables, weight generation or conversion, or the byte tokenizer.
 ARITHMETIC_VERSION = 2
 
 ONE = np.float32(1)
