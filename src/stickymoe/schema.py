@@ -3,19 +3,32 @@
 import json
 import re
 import reprlib
-from typing import Annotated, Literal, TypeVar
+from collections.abc import Container
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
 
 MAX_BODY_BYTES = 4 << 20
 DEFAULT_MAX_TOKENS = 256
+MAX_HISTORY_EXCHANGES = 8192
 SEED_RANGE = range(-(1 << 63), 1 << 64)
 
 FinishReason = Literal["stop", "length"]
+MaxTokens = Annotated[int, Meta(ge=1, le=(1 << 63) - 1)]
+StopString = Annotated[str, Meta(min_length=1, max_length=256)]
+TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
 RequestT = TypeVar("RequestT", bound=Struct)
+
+
+class Exchange(Struct, frozen=True, forbid_unknown_fields=True):
+    """A message and a reply that a dialogue imports as given, instead of generating the reply."""
+
+    message: str
+    reply: str
+    reply_token_ids: list[TokenId] | UnsetType = UNSET
 
 
 class TurnInput(Struct, frozen=True, kw_only=True):
@@ -26,15 +39,31 @@ class TurnInput(Struct, frozen=True, kw_only=True):
 
     message: str
     system: str | None = None
-    max_tokens: Annotated[int, Meta(ge=1, le=(1 << 63) - 1)] | None = None
+    max_tokens: MaxTokens | None = None
     temperature: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
     top_p: Annotated[float, Meta(gt=0, le=1)] = 1.0
     seed: int = 0
     ignore_eos: bool = False
+    stop: Annotated[tuple[StopString, ...], Meta(max_length=16)] | UnsetType = UNSET
+    history: Annotated[tuple[Exchange, ...], Meta(max_length=MAX_HISTORY_EXCHANGES)] | UnsetType = (
+        UNSET
+    )
 
     def __post_init__(self) -> None:
         if self.seed not in SEED_RANGE:
             raise ValueError("Expected a signed or unsigned 64-bit `int` - at `$.seed`")
+        for name in ("stop", "history"):
+            if not getattr(self, name):  # An empty list equals the default.
+                msgspec.structs.force_setattr(self, name, UNSET)
+
+    def check_index(self, index: int) -> None:
+        """Raise InvalidRequestError if a field is not allowed in the turn at `index`."""
+        for name in ("system", "history"):
+            if index > 0 and (value := getattr(self, name)) not in (None, UNSET):
+                raise InvalidRequestError(
+                    f"{name} is allowed in turn 0 only, but turn {index} has "
+                    f"{name}={reprlib.repr(value)}"
+                )
 
 
 class TurnRequest(TurnInput, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -53,7 +82,7 @@ class Turn(TurnInput, frozen=True, kw_only=True):
     reply: str | None = None
     finish_reason: FinishReason | None = None
     state_digest: str | None = None
-    reply_token_ids: list[int] | msgspec.UnsetType = msgspec.UNSET
+    reply_token_ids: list[int] | UnsetType = UNSET
 
 
 class Dialogue(Struct, frozen=True):
@@ -137,6 +166,11 @@ def resolve_max_tokens(max_tokens: int | None, prompt_tokens: int, context_limit
 
 def decode_request(body: bytes, request_type: type[RequestT]) -> RequestT:
     """Parse a request body. Raises InvalidRequestError naming the invalid field and its value."""
+    return convert_fields(decode_fields(body, request_type.__struct_fields__), request_type)
+
+
+def decode_fields(body: bytes, known_names: Container[str]) -> dict[str, Any]:
+    """Parse a JSON object that has only `known_names` and valid Unicode."""
     try:
         # Unlike msgspec.json, this parser accepts a BOM and keeps invalid values for the message.
         fields = json.loads(body.decode("utf-8-sig", "surrogateescape"))
@@ -145,24 +179,30 @@ def decode_request(body: bytes, request_type: type[RequestT]) -> RequestT:
     if not isinstance(fields, dict):
         raise InvalidRequestError(f"body={reprlib.repr(fields)} is not a JSON object")
     for name, value in fields.items():
-        if name not in request_type.__struct_fields__:
+        if name not in known_names:
             raise InvalidRequestError(f"unknown field {reprlib.repr(name)}={reprlib.repr(value)}")
-        if isinstance(value, str):
-            _check_unicode(name, value)
+        _check_unicode(name, value)
+    return fields
+
+
+def convert_fields(fields: dict[str, Any], request_type: type[RequestT]) -> RequestT:
     try:
         return msgspec.convert(fields, request_type)
     except msgspec.ValidationError as error:
-        match = re.fullmatch(r"(.*) - at `\$\.(\w+)`", str(error))
+        match = re.fullmatch(r"(.*) - at `\$\.(\w+)([\w.\[\]]*)`", str(error), re.DOTALL)
         if match is None:
             raise InvalidRequestError(str(error)) from None
-        reason, name = match.groups()
+        reason, name, path = match.groups()
+        reason = f"{reason[:200]} at {name}{path}" if path else reason
         raise InvalidRequestError(f"{name}={reprlib.repr(fields[name])}: {reason}") from None
 
 
-def _check_unicode(name: str, text: str) -> None:
+def _check_unicode(name: str, value: object) -> None:
     try:
-        text.encode()
+        msgspec.json.encode(value)
+    except RecursionError:
+        raise InvalidRequestError(f"{name} is nested too deeply") from None
     except UnicodeEncodeError as error:
         raise InvalidRequestError(
-            f"{name} has invalid Unicode {text[error.start]!a} at index {error.start}"
+            f"{name} has invalid Unicode {error.object[error.start]!a} at index {error.start}"
         ) from None

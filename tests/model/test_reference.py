@@ -14,7 +14,7 @@ from stickymoe.model.history_file import parse_history_lines
 from stickymoe.model.numpy_backend import NumpyBackend
 from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
-from stickymoe.schema import Turn
+from stickymoe.schema import Exchange, Turn
 from tests.support.checkpoints import write_checkpoint
 from tests.support.commands import assert_usage_error, run_command
 
@@ -155,3 +155,23 @@ def test_command_fills_in_and_verifies_lines(tmp_path):
 def test_command_refuses_invalid_input(text, expected_fragments):
     result = run_command("reference", "--backend", "numpy", "-", input=text)
     assert_usage_error(result, *expected_fragments)
+
+
+def test_imported_history_equals_saved_turns(saved_turns):
+    first, second = saved_turns
+    history = (Exchange(first.message, first.reply),)
+    assert list_differences([replace(second, system=first.system, history=history)]) == []
+    assert (0, "state_digest") in list_differences([replace(second, history=history)])
+
+
+def test_reply_cut_by_a_stop_string_verifies_only_with_that_string(saved_turns):
+    first = saved_turns[0]
+    stop = first.reply[3:7]
+    request = Turn(message=first.message, system=first.system, stop=(stop,))
+    turns = run_turns([request, Turn(message="next", max_tokens=4)])[0]
+    assert (turns[0].reply, turns[0].finish_reason) == (first.reply[:3], "stop")
+    assert list_differences(turns) == []
+    assert list_differences([replace(turns[0], stop=(stop[:-1],)), turns[1]]) == [
+        (0, "state_digest")
+    ]
+    assert (0, "reply") in list_differences([replace(turns[0], reply=first.reply[:2])])

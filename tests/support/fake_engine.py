@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import math
 import operator
+from functools import partial
 
 from stickymoe.engine.interface import EngineLoad, GenerationResult
 
@@ -16,8 +17,12 @@ def compute_reply(context_ids, sampling):
 
 
 class FakeGeneration:
-    def __init__(self, coroutine):
-        self.task = asyncio.create_task(coroutine)
+    def __init__(self, generate):
+        self.stop_token_count = None
+        self.task = asyncio.create_task(generate(self))
+
+    def stop_after(self, token_count):
+        self.stop_token_count = token_count
 
     async def wait(self):
         return await asyncio.shield(self.task)
@@ -49,7 +54,7 @@ class FakeEngine:
         if self.refusal is not None:
             raise self.refusal
         self.requests.append(request)
-        self.generations.append(FakeGeneration(self._generate(request, on_tokens)))
+        self.generations.append(FakeGeneration(partial(self._generate, request, on_tokens)))
         return self.generations[-1]
 
     def drop_cache(self, cache_key):
@@ -58,7 +63,7 @@ class FakeEngine:
     def get_load(self):
         return EngineLoad(0.0, self.running_count, 0.0, is_overloaded=False)
 
-    async def _generate(self, request, on_tokens):
+    async def _generate(self, request, on_tokens, generation):
         context_ids = request.prompt_token_ids.tolist()
         matches = map(operator.eq, self.caches.get(request.cache_key, []), context_ids)
         cached_count = sum(itertools.takewhile(bool, matches))
@@ -73,5 +78,7 @@ class FakeEngine:
                 await asyncio.sleep(0.005)
             cache.append(token_id)
             on_tokens([token_id])
+            if (token_count := generation.stop_token_count) is not None:
+                return GenerationResult(reply_ids[:token_count], "stop", digest, cached_count)
             await asyncio.sleep(0)
         return GenerationResult(reply_ids, "length", digest, cached_count)

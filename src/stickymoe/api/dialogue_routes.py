@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from stickymoe.api.event_stream import EventStream
+from stickymoe.api.event_stream import EventStream, encode_event
 from stickymoe.api.protocol import (
     authenticate_tenant,
     create_json_response,
@@ -52,11 +52,11 @@ class DialogueRoutes:
             return create_json_response(await put_turn())
         stream = EventStream(request, _encode_token_event)
         try:
-            final_event = _encode_event(b"complete", await put_turn(stream.write_text))
+            final_event = encode_event(b"complete", await put_turn(stream.write_text))
         except Exception as error:
             if not stream.is_started:
                 raise
-            final_event = _encode_event(b"error", to_error_event(to_service_error(error)))
+            final_event = encode_event(b"error", to_error_event(to_service_error(error)))
         return await stream.finish(final_event)
 
     async def _get_dialogue(self, request: web.Request) -> web.Response:
@@ -82,7 +82,3 @@ def _get_path_parameter(request: web.Request, name: str, pattern: re.Pattern[str
 def _encode_token_event(text: str, token_count: int) -> bytes:
     template = b'event: token\ndata: {"text":%b,"token_count":%d}\n\n'
     return template % (_encode_json(text), token_count)
-
-
-def _encode_event(name: bytes, data: object) -> bytes:
-    return b"event: %b\ndata: %b\n\n" % (name, _encode_json(data))

@@ -15,6 +15,7 @@ from stickymoe.errors import (
     RequestTooLargeError,
     RetryableError,
     ServiceError,
+    TurnConflictError,
     UnauthorizedError,
     UnavailableError,
 )
@@ -99,4 +100,6 @@ def _create_error_response(error: ServiceError) -> web.Response:
         response.headers["Retry-After"] = str(max(1, math.ceil(error.retry_after_s)))
     elif isinstance(error, UnauthorizedError):
         response.headers["WWW-Authenticate"] = "Bearer"
+    elif isinstance(error, TurnConflictError):
+        response.headers["X-Should-Retry"] = "false"  # OpenAI's SDKs retry a 409 by default.
     return response

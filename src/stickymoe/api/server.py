@@ -10,6 +10,7 @@ from aiohttp import web
 
 from stickymoe.api.admin_routes import AdminRoutes
 from stickymoe.api.dialogue_routes import DialogueRoutes
+from stickymoe.api.openai.routes import OpenAiRoutes
 from stickymoe.api.protocol import convert_errors, create_json_response
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
@@ -44,6 +45,7 @@ class HttpServer:
         self._node = node
         routes = [
             *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
+            *OpenAiRoutes(dialogues, key_store, config.topology.model).list_routes(),
             *AdminRoutes(key_store, transport, dialogues.drainer, node.get_status).list_routes(),
             *extra_routes,
         ]

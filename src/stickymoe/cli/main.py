@@ -17,6 +17,7 @@ from stickymoe.cli import (
     reference,
     serve,
     status,
+    tokenizer,
     up,
 )
 from stickymoe.cluster.process import set_parent_death_signal
@@ -39,6 +40,7 @@ app.command("rebalance")(rebalance.run_rebalance)
 app.command("bench")(bench.run_bench)
 app.command("capacity")(bench.search_capacity)
 app.command("bench-merge")(bench.merge_shard_files)
+app.command("export-tokenizer")(tokenizer.export_tokenizer)
 app.add_typer(keys.app, name="keys")
 
 

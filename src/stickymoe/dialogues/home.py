@@ -35,6 +35,7 @@ from stickymoe.errors import (
     UnavailableError,
 )
 from stickymoe.model.arrays import Int32Array
+from stickymoe.model.prompt import encode_turn_prompt
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import CompleteEvent, Usage
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -141,11 +142,11 @@ class Home:
         await asyncio.sleep(RELAY_DELIVERY_TIME_S)
 
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
-        encode_prompt = self.codec.tokenizer.encode_prompt
-        message, system = call.turn_input.message, call.turn_input.system
-        if len(message) + len(system or "") > MAX_INLINE_TOKENIZE_CHARACTERS:
-            return await asyncio.to_thread(encode_prompt, message, system, call.index == 0)
-        return encode_prompt(message, system, call.index == 0)
+        model, turn_input = self.codec.model, call.turn_input
+        character_count = len(turn_input.message) + len(turn_input.system or "")
+        if turn_input.history or character_count > MAX_INLINE_TOKENIZE_CHARACTERS:
+            return await asyncio.to_thread(encode_turn_prompt, model, turn_input, call.index == 0)
+        return encode_turn_prompt(model, turn_input, call.index == 0)
 
     def _can_join(self, turn: RunningTurn, call: TurnCall) -> bool:
         prompt_tokens = len(turn.request.prompt_token_ids)
@@ -241,10 +242,13 @@ class Home:
     def _create_record(self, turn: RunningTurn, reply: str, result: GenerationResult) -> TurnRecord:
         context_ids = turn.request.prompt_token_ids
         prompt_ids = context_ids[-turn.request.new_token_count :]
+        reply_ids = result.output_token_ids
+        if turn.has_stop_match:  # A stop string may begin inside a token.
+            reply_ids = self.codec.tokenizer.encode_text(reply).tolist()
         return TurnRecord(
             turn_input=turn.resolved_input,
             packed_prompt_ids=self.codec.pack_token_ids(prompt_ids),
-            packed_reply_ids=self.codec.pack_token_ids(result.output_token_ids),
+            packed_reply_ids=self.codec.pack_token_ids(reply_ids),
             reply=reply,
             finish_reason=result.finish_reason,
             state_digest=result.state_digest,

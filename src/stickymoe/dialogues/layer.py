@@ -4,8 +4,10 @@ import asyncio
 from collections.abc import Callable
 
 from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.chat import ChatService
 from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.drain import CacheSender, Drainer
+from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.router import TurnRouter
@@ -40,6 +42,7 @@ class DialogueLayer:
         self._router = TurnRouter(self.home, self.balancer, turn_log, transport)
         self._deleter = DialogueDeleter(self.home, self.balancer, transport)
         self.service = DialogueService(self.home, self._router, self._deleter)
+        self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
         self.drainer = Drainer(
             model.config, self.home, self.balancer, engine, transport, send_cache
         )

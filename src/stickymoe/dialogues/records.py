@@ -60,6 +60,7 @@ class HistoryCodec:
     """Converts between records, token ids and API turns for one model and context limit."""
 
     def __init__(self, model: Model, context_limit: int) -> None:
+        self.model = model
         self.tokenizer = model.tokenizer
         self._context_limit = context_limit
         self._token_dtype = np.min_scalar_type(model.config.vocab_size - 1).newbyteorder("<")

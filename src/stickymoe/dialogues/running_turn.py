@@ -12,6 +12,7 @@ from stickymoe.engine.interface import (
     InferenceEngine,
 )
 from stickymoe.errors import RetryableError, UnavailableError
+from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import IncrementalDecoder
 from stickymoe.schema import TurnInput
 
@@ -34,7 +35,7 @@ class RunningTurn:
         self.resolved_input = resolved_input
         self.request = request
         self.outcome: asyncio.Future[TurnOutcome] = asyncio.get_running_loop().create_future()
-        self._decoder = decoder
+        self._decoder = StopDecoder(decoder, resolved_input.stop or ())
         self._text_parts: list[str] = []
         self._token_count = 0
         self._client_count = 0
@@ -46,6 +47,10 @@ class RunningTurn:
         except RetryableError as refusal:
             # Raised only after the log read, which may still turn this request into a replay.
             self._admission = refusal
+
+    @property
+    def has_stop_match(self) -> bool:
+        return self._decoder.stop_token_count is not None
 
     async def resolve_with(self, complete: Callable[[], Awaitable[TurnOutcome]]) -> None:
         """Set `outcome` to the result of `complete`, unless the turn has ended meanwhile."""
@@ -68,8 +73,6 @@ class RunningTurn:
         for sink in self._sinks:
             self._send_backlog(sink)
         result = await generation.wait()
-        self._text_parts.append(self._decoder.decode(result.output_token_ids[self._token_count :]))
-        self._token_count = len(result.output_token_ids)
         return "".join(self._text_parts) + self._decoder.flush(), result
 
     def abort_generation(self) -> None:
@@ -99,6 +102,9 @@ class RunningTurn:
 
     def _on_tokens(self, token_ids: list[int]) -> None:
         text = self._decoder.decode(token_ids)
+        if (stop_token_count := self._decoder.stop_token_count) is not None:
+            self.require_generation().stop_after(stop_token_count)
+            token_ids = token_ids[: stop_token_count - self._token_count]
         self._text_parts.append(text)
         self._token_count += len(token_ids)
         if self._is_streaming:

@@ -2,15 +2,15 @@
 
 import asyncio
 import itertools
-import reprlib
 from collections import Counter
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.records import decode_record
 from stickymoe.dialogues.router import TurnRouter
-from stickymoe.errors import BusyError, InvalidRequestError, NotFoundError
+from stickymoe.errors import BusyError, NotFoundError
 from stickymoe.schema import CompleteEvent, Turn, TurnInput
 
 
@@ -35,10 +35,7 @@ class DialogueService:
 
         Cancelling the call counts as the client's disconnect.
         """
-        if index > 0 and turn_input.system is not None:
-            raise InvalidRequestError(
-                f"system={reprlib.repr(turn_input.system)} is allowed only at index 0, not {index}"
-            )
+        turn_input.check_index(index)
         call = TurnCall(_build_key(tenant, dialogue_id), index, turn_input, sink is not None)
         sink = sink or (lambda _text, _token_count: None)
         limit = tenant.max_concurrent_turns
@@ -53,15 +50,27 @@ class DialogueService:
         finally:
             self._turn_counts_by_tenant[tenant.name] -= 1
 
-    async def get_turns(self, tenant: Tenant, dialogue_id: str) -> list[Turn]:
-        """Read the saved turns linearizably. Raises NotFoundError if there are none."""
+    async def get_turns(
+        self, tenant: Tenant, dialogue_id: str, limit: int | None = None
+    ) -> list[Turn]:
+        """Read the first `limit` turns linearizably. Raises NotFoundError if there are none."""
         view = self._home.open_view(_build_key(tenant, dialogue_id))
         await view.read()
         if not view.payloads:
             raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
         # Decoding tokenizes every reply, which would stall the token streams on a long history.
-        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(view.payloads))
+        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(view.payloads[:limit]))
         return await asyncio.to_thread(list, turns)
+
+    async def get_complete_event(
+        self, tenant: Tenant, dialogue_id: str, index: int
+    ) -> CompleteEvent:
+        """Read the outcome of one saved turn linearizably. Raises NotFoundError."""
+        view = self._home.open_view(_build_key(tenant, dialogue_id))
+        await view.read()
+        if index >= len(view.payloads):
+            raise NotFoundError(f"turn {index} of dialogue {dialogue_id!r} does not exist")
+        return decode_record(view.payloads[index]).to_complete_event(index, view.saved_on)
 
     async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
         # A client's disconnect must not separate the tombstone from the cache purge.

@@ -36,6 +36,7 @@ class EngineGeneration:
         self._kv_cache = kv_cache
         self._sequence: RunningSequence | None = None
         self._is_aborted = False
+        self._stop_token_count: int | None = None
         cached_count = kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
         if predecessor is not None:
             cached_count = len(request.prompt_token_ids) - request.new_token_count
@@ -51,6 +52,10 @@ class EngineGeneration:
         # Unlike awaiting the task, this leaves it to release its lease if the caller is cancelled.
         await asyncio.wait([self.task])
         return self.task.result()
+
+    def stop_after(self, token_count: int) -> None:
+        self._stop_token_count = token_count
+        self._abort_sequence()
 
     def abort(self) -> None:
         self._is_aborted = True
@@ -93,15 +98,18 @@ class EngineGeneration:
         sampled_count = sequence.length - prompt_length
         computed_count = sequence.length - 1 if sampled_count else sequence.kv_lengths[-1]
         self._kv_cache.release(lease, sequence.token_ids[:computed_count])
+        output_count = sampled_count - (status == FINISHED_STOPPED)
+        if self._stop_token_count is not None:
+            status = FINISHED_STOPPED
+            output_count = sampled_count = self._stop_token_count
         if status == FINISHED_UNAVAILABLE:
             raise UnavailableError("an expert has no reachable replica")
         if status == FINISHED_ABORTED:
             raise UnavailableError("the generation was aborted")
-        is_stopped = status == FINISHED_STOPPED
-        output_token_ids = sequence.token_ids[prompt_length : sequence.length - is_stopped]
+        output_token_ids = sequence.token_ids[prompt_length : prompt_length + output_count]
         return GenerationResult(
             output_token_ids=output_token_ids.tolist(),
-            finish_reason="stop" if is_stopped else "length",
+            finish_reason="stop" if status == FINISHED_STOPPED else "length",
             state_digest=compute_state_digest(sequence.state_hashes[:sampled_count]),
             num_cached_tokens=num_cached_tokens,
         )

@@ -46,6 +46,9 @@ class Generation(Protocol):
     async def wait(self) -> GenerationResult:
         """Return the result. Raises `UnavailableError` if an expert has no reachable replica."""
 
+    def stop_after(self, token_count: int) -> None:
+        """From `on_tokens`: end the reply with reason `stop` after `token_count` of its tokens."""
+
     def abort(self) -> None:
         """Stop generating and release the reservation. Computed KV stays cached."""
 

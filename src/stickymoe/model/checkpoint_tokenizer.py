@@ -125,6 +125,20 @@ _UNPRINTABLE_BYTES = [*range(0x21), *range(0x7F, 0xA1), 0xAD]
 _BYTE_LEVEL_TRANSLATION = dict(enumerate(_UNPRINTABLE_BYTES, 0x100))
 
 
+def build_byte_tokenizer_definition() -> dict[str, object]:
+    """Return a `tokenizer.json` that encodes text like `ByteTokenizer`."""
+    code_points = {byte: code_point for code_point, byte in _BYTE_LEVEL_TRANSLATION.items()}
+    vocabulary = {chr(code_points.get(byte, byte)): byte for byte in range(256)}
+    byte_level = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": False}
+    return {
+        "version": "1.0",
+        "added_tokens": [],
+        "pre_tokenizer": byte_level,
+        "decoder": byte_level,
+        "model": {"type": "BPE", "vocab": vocabulary, "merges": []},
+    }
+
+
 def _decode_byte_level(token: str) -> bytes:
     return token.translate(_BYTE_LEVEL_TRANSLATION).encode("latin-1", "replace")
 

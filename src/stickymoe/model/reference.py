@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from stickymoe.errors import (
     ContextLengthExceededError,
-    InvalidRequestError,
     ServiceError,
     UsageError,
 )
@@ -18,7 +17,9 @@ from stickymoe.model.backend import Backend, Samples
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.model import Model
+from stickymoe.model.prompt import check_reply_ids, encode_turn_prompt
 from stickymoe.model.sampling import SamplingParams
+from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import decode_reply
 from stickymoe.schema import Turn, resolve_max_tokens
 
@@ -50,6 +51,7 @@ def run_dialogue(
     completed_turns, differences = [], []
     for index, turn in enumerate(turns):
         try:
+            turn.check_index(index)
             computed = runner.run_turn(turn)
         except ServiceError as error:
             raise UsageError(f"turn {index}: {error}") from error
@@ -79,6 +81,7 @@ class _DialogueRunner:
     """The context of one dialogue. History is prefilled only when a later output needs it."""
 
     def __init__(self, model: Model, backend: Backend, verify: bool) -> None:
+        self._model = model
         self._config = model.config
         self._tokenizer = model.tokenizer
         self._backend = backend
@@ -88,10 +91,7 @@ class _DialogueRunner:
 
     def run_turn(self, turn: Turn) -> Turn:
         """Append `turn` to the context, and return it with its computed outputs."""
-        is_first_turn = not self._context
-        if turn.system is not None and not is_first_turn:
-            raise InvalidRequestError("system is allowed in turn 0 only")
-        prompt_ids = self._tokenizer.encode_prompt(turn.message, turn.system, is_first_turn)
+        prompt_ids = encode_turn_prompt(self._model, turn, is_first_turn=not self._context)
         self._context += prompt_ids.tolist()
         max_tokens = resolve_max_tokens(turn.max_tokens, len(self._context), MAX_CONTEXT_TOKENS)
         sampling = SamplingParams(
@@ -107,13 +107,22 @@ class _DialogueRunner:
     def _generate_reply(self, turn: Turn, sampling: SamplingParams) -> tuple[Turn, list[int]]:
         reply_ids: list[int] = []
         state_hashes = []
-        while len(reply_ids) < sampling.max_tokens:
+        decoder = StopDecoder(self._tokenizer.create_decoder(), turn.stop or ())
+        reply = ""
+        while len(reply_ids) < sampling.max_tokens and not decoder.stop_token_count:
             samples = self._run_pending_tokens(reply_ids, 1, sampling)
             state_hashes.append(samples.state_hashes[0])
             if samples.token_ids[0] == self._config.eos_token_id:
                 break
             reply_ids.append(int(samples.token_ids[0]))
-        return self._fill_outputs(turn, reply_ids, np.array(state_hashes, np.uint64)), reply_ids
+            reply += decoder.decode(reply_ids[-1:])
+        computed = self._fill_outputs(turn, reply_ids, np.array(state_hashes, np.uint64))
+        if not decoder.stop_token_count:
+            return computed, reply_ids
+        self._num_computed_tokens = len(self._context)
+        reply_ids = self._tokenizer.encode_text(reply).tolist()
+        computed = replace(computed, reply=reply, reply_token_ids=reply_ids, finish_reason="stop")
+        return computed, reply_ids
 
     def _replay_reply(
         self, turn: Turn, reply: str, sampling: SamplingParams
@@ -122,6 +131,8 @@ class _DialogueRunner:
         reply_ids = self._get_reply_ids(turn, reply)
         if not self._verify and None not in (turn.finish_reason, turn.state_digest):
             return turn, reply_ids
+        if turn.stop:  # The tokens of a stop string are not recorded.
+            return self._regenerate_reply(turn, reply_ids, sampling)
         eos_token_id = self._config.eos_token_id
         target_ids = reply_ids + [eos_token_id] * (len(reply_ids) < sampling.max_tokens)
         samples = self._run_pending_tokens(target_ids[:-1], len(target_ids), sampling)
@@ -134,18 +145,21 @@ class _DialogueRunner:
             return self._fill_outputs(turn, reply_ids, samples.state_hashes), reply_ids
         # Either the reply is wrong, or it was recorded as text that tokenizes differently.
         self._num_computed_tokens = len(self._context) - 1
+        return self._regenerate_reply(turn, reply_ids, sampling)
+
+    def _regenerate_reply(
+        self, turn: Turn, reply_ids: list[int], sampling: SamplingParams
+    ) -> tuple[Turn, list[int]]:
         generated, generated_ids = self._generate_reply(turn, sampling)
         self._num_computed_tokens = len(self._context)
-        return generated, generated_ids if generated.reply == reply else reply_ids
+        return generated, generated_ids if generated.reply == turn.reply else reply_ids
 
     def _get_reply_ids(self, turn: Turn, reply: str) -> list[int]:
         reply_ids = turn.reply_token_ids
         if reply_ids is UNSET:
             reply_ids = list(self._tokenizer.encode_text(reply).tolist())
-        elif invalid_ids := [i for i in reply_ids if not 0 <= i < self._config.vocab_size]:
-            raise InvalidRequestError(f"reply_token_ids has the unknown id {invalid_ids[0]}")
-        elif not self._verify and decode_reply(self._tokenizer, reply_ids) != reply:
-            raise InvalidRequestError(f"reply_token_ids do not spell reply={reprlib.repr(reply)}")
+        else:
+            check_reply_ids(self._model, reply_ids, None if self._verify else reply)
         if (token_count := len(self._context) + len(reply_ids)) > MAX_CONTEXT_TOKENS:
             raise ContextLengthExceededError(
                 f"history, message and reply ({token_count} tokens) "

@@ -1,0 +1,98 @@
+"""The request parameters that both endpoints share: supported, ignored and refused."""
+
+import reprlib
+from typing import TypeVar
+
+from msgspec import Struct
+from msgspec.structs import asdict
+
+from stickymoe.api.openai.messages import Transcript
+from stickymoe.errors import InvalidRequestError
+from stickymoe.schema import TurnInput, convert_fields, decode_fields
+
+# These cannot change a reply.
+IGNORED_PARAMETERS = frozenset(
+    {
+        "metadata",
+        "max_tool_calls",
+        "parallel_tool_calls",
+        "prediction",
+        "prompt_cache_key",
+        "prompt_cache_retention",
+        "safety_identifier",
+        "service_tier",
+        "store",
+        "user",
+    }
+)
+
+# Unsupported parameters, each with the values other than null that request nothing.
+NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
+    "audio": (),
+    "background": (False,),
+    "context_management": ([],),
+    "conversation": (),
+    "frequency_penalty": (0,),
+    "function_call": ("none", "auto"),
+    "functions": ([],),
+    "include": ([], ["reasoning.encrypted_content"]),
+    "logit_bias": ({},),
+    "logprobs": (False,),
+    "min_p": (0,),
+    "min_tokens": (0,),
+    "modalities": (["text"],),
+    "n": (1,),
+    "presence_penalty": (0,),
+    "prompt": (),
+    "reasoning": ({}, {"effort": "none"}),
+    "reasoning_effort": ("none",),
+    "repetition_penalty": (1,),
+    "response_format": ({"type": "text"},),
+    "text": ({}, {"format": {"type": "text"}}),
+    "tool_choice": ("none", "auto"),
+    "tools": ([],),
+    "top_k": (-1, 0),
+    "top_logprobs": (0,),
+    "truncation": ("disabled",),
+    "verbosity": ("medium",),
+    "web_search_options": (),
+}
+
+
+class StreamOptions(Struct):
+    include_usage: bool | None = None
+
+
+class CommonRequest(Struct, kw_only=True):
+    """`TurnInput` has the defaults and ranges of the sampling parameters."""
+
+    model: str | None = None
+    stream: bool = False
+    stream_options: StreamOptions | None = None
+    temperature: float | None = None
+    top_p: float | None = None
+    seed: int | None = None
+    ignore_eos: bool | None = None
+    stop: str | list[str] | None = None
+
+    def build_turn_input(self, transcript: Transcript, max_tokens: int | None) -> TurnInput:
+        stop = [self.stop] if isinstance(self.stop, str) else self.stop
+        fields = asdict(self) | transcript._asdict() | {"stop": stop, "max_tokens": max_tokens}
+        return convert_fields(_remove_nulls(fields), TurnInput)
+
+
+RequestT = TypeVar("RequestT", bound=CommonRequest)
+
+
+def decode_parameters(body: bytes, request_type: type[RequestT]) -> RequestT:
+    """Parse a body, in which null selects a default. Raises InvalidRequestError."""
+    known_names = {*request_type.__struct_fields__, *IGNORED_PARAMETERS, *NEUTRAL_VALUES}
+    fields = _remove_nulls(decode_fields(body, known_names))
+    for name, value in fields.items():
+        if name in NEUTRAL_VALUES and value not in NEUTRAL_VALUES[name]:
+            raise InvalidRequestError(f"{name}={reprlib.repr(value)} is not supported")
+    return convert_fields(fields, request_type)
+
+
+def _remove_nulls(fields: dict[str, object]) -> dict[str, object]:
+    return {name: value for name, value in fields.items() if value is not None}

@@ -1,0 +1,82 @@
+"""Sends a turn's reply as one JSON body or as an event stream, in either endpoint's format."""
+
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+from aiohttp import web
+
+from stickymoe.api.event_stream import EventStream, encode_event
+from stickymoe.api.protocol import create_json_response, to_error_event, to_service_error
+from stickymoe.dialogues.chat import ChatCall
+from stickymoe.dialogues.history_index import Position
+from stickymoe.schema import CompleteEvent
+
+TurnRunner = Callable[[ChatCall], Awaitable[CompleteEvent]]
+
+
+class ReplyEncoder(Protocol):
+    """A stream is `encode_start`, any number of `encode_text`, and `encode_end`."""
+
+    def build_body(self, event: CompleteEvent) -> dict[str, object]: ...
+
+    def encode_start(self) -> bytes: ...
+
+    def encode_text(self, text: str) -> bytes: ...
+
+    def encode_end(self, event: CompleteEvent) -> bytes: ...
+
+
+def build_position_headers(position: Position) -> dict[str, str]:
+    return {"X-Dialogue-Id": position.dialogue_id, "X-Turn-Index": str(position.index)}
+
+
+class ReplyWriter:
+    """Creates the encoder only when the turn's position, which its ids contain, is final."""
+
+    def __init__(
+        self,
+        request: web.Request,
+        call: ChatCall,
+        create_encoder: Callable[[Position], ReplyEncoder],
+    ) -> None:
+        self._request = request
+        self._call = call
+        self._create_encoder = create_encoder
+        self._encoder: ReplyEncoder | None = None
+
+    async def send_reply(self, run_turn: TurnRunner, is_streamed: bool) -> web.StreamResponse:
+        if is_streamed:
+            return await self._send_stream(run_turn)
+        event = await run_turn(self._call)
+        response = create_json_response(self._create_encoder(self._call.position).build_body(event))
+        response.headers.update(self._build_headers())
+        return response
+
+    async def _send_stream(self, run_turn: TurnRunner) -> web.StreamResponse:
+        stream = self._call.stream = EventStream(
+            self._request, self._encode_text, self._build_headers
+        )
+        try:
+            event = await run_turn(self._call)
+        except Exception as error:
+            if not stream.is_started:
+                raise
+            detail = to_error_event(to_service_error(error)).error
+            return await stream.finish(encode_event(b"error", {"type": "error", "error": detail}))
+        finally:
+            self._call.stream = None  # Breaks a reference cycle that holds the request body.
+        # Events are numbered in the order of their encoding. An empty reply has not started yet.
+        text_events = stream.take_pending_events() or (
+            b"" if self._encoder else self._encode_text("", 0)
+        )
+        assert self._encoder is not None
+        return await stream.finish(text_events + self._encoder.encode_end(event))
+
+    def _build_headers(self) -> dict[str, str]:
+        return build_position_headers(self._call.position)
+
+    def _encode_text(self, text: str, _token_count: int) -> bytes:
+        if self._encoder is not None:
+            return self._encoder.encode_text(text)
+        self._encoder = self._create_encoder(self._call.position)
+        return self._encoder.encode_start() + self._encoder.encode_text(text)

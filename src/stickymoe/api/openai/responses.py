@@ -1,0 +1,169 @@
+"""Request and reply formats of `/v1/responses`."""
+
+import itertools
+import re
+import reprlib
+import time
+from typing import NamedTuple
+
+import msgspec
+
+from stickymoe.api.event_stream import encode_event
+from stickymoe.api.openai.messages import Messages, Transcript, build_transcript
+from stickymoe.api.openai.parameters import CommonRequest
+from stickymoe.dialogues.chat import PARAGRAPH_SEPARATOR, PreviousTurn, join_paragraphs
+from stickymoe.dialogues.history_index import Position, compute_digest
+from stickymoe.errors import InvalidRequestError, NotFoundError
+from stickymoe.schema import CompleteEvent, MaxTokens, TurnInput, Usage
+
+RESPONSE_ID_PATTERN = re.compile(
+    r"resp_([0-9a-f]{32})_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
+)
+
+_encode_json = msgspec.json.Encoder().encode
+
+
+class InstructionsTag(NamedTuple):
+    """Identifies the prefix of a dialogue's system message that came from `instructions`.
+
+    Instructions apply to one response only. The tag is part of the response id, so a request that
+    changes them is recognized without reading the dialogue.
+    """
+
+    length: int = 0
+    digest: str = ""
+
+
+def parse_response_id(field_name: str, response_id: str) -> tuple[Position, InstructionsTag]:
+    match = RESPONSE_ID_PATTERN.fullmatch(response_id)
+    if match is None:
+        raise NotFoundError(f"{field_name}={reprlib.repr(response_id)} does not exist")
+    dialogue_id, index, length, digest = match.groups("")
+    return Position(dialogue_id, int(index)), InstructionsTag(int(length or 0), digest)
+
+
+class ResponseRequest(CommonRequest, kw_only=True):
+    input: str | Messages
+    instructions: str | None = None
+    max_output_tokens: MaxTokens | None = None
+    previous_response_id: str | None = None
+
+    def to_turn_input(self) -> TurnInput:
+        if isinstance(self.input, str):
+            transcript = Transcript(None, (), self.input)
+        else:
+            transcript = build_transcript("input", self.input)
+        if transcript.system is not None and self.previous_response_id is not None:
+            raise InvalidRequestError(
+                "a system or developer message in input is not supported with "
+                "previous_response_id; use instructions"
+            )
+        system = join_paragraphs(self.instructions, transcript.system)
+        return self.build_turn_input(transcript._replace(system=system), self.max_output_tokens)
+
+    def compute_instructions_tag(self) -> InstructionsTag:
+        if self.instructions is None:
+            return InstructionsTag()
+        length = len(self.instructions + PARAGRAPH_SEPARATOR)
+        return InstructionsTag(length, compute_digest(self.instructions)[:14])
+
+    def parse_previous_turn(self) -> PreviousTurn | None:
+        if self.previous_response_id is None:
+            return None
+        position, tag = parse_response_id("previous_response_id", self.previous_response_id)
+        is_unchanged = tag == self.compute_instructions_tag()
+        return PreviousTurn(position, None if is_unchanged else tag.length)
+
+
+class ResponseEncoder:
+    """Implements `ReplyEncoder`."""
+
+    def __init__(self, model_name: str, tag: InstructionsTag, position: Position) -> None:
+        turn_id = f"{position.dialogue_id}_{position.index}"
+        self._sequence_numbers = itertools.count()
+        self._response: dict[str, object] = {
+            "id": f"resp_{turn_id}" + (f"_{tag.length}_{tag.digest}" if tag.digest else ""),
+            "object": "response",
+            "created_at": int(time.time()),
+            "model": model_name,
+            "status": "in_progress",
+            "error": None,
+            "output": [],
+            "parallel_tool_calls": False,
+            "tool_choice": "none",
+            "tools": [],
+        }
+        self._item: dict[str, object] = {
+            "id": f"msg_{turn_id}",
+            "type": "message",
+            "role": "assistant",
+            "status": "in_progress",
+            "content": [],
+        }
+        self._part_fields = {"item_id": self._item["id"], "output_index": 0, "content_index": 0}
+        placeholders = {"sequence_number": msgspec.Raw(b"%d"), "delta": msgspec.Raw(b"%b")}
+        self._text_template = _encode_typed_event(
+            "output_text.delta", {**self._part_fields, "logprobs": [], **placeholders}
+        )
+
+    def build_body(self, event: CompleteEvent) -> dict[str, object]:
+        item = self._build_item(event)
+        is_truncated = event.finish_reason == "length"
+        return self._response | {
+            "status": item["status"],
+            "incomplete_details": {"reason": "max_output_tokens"} if is_truncated else None,
+            "output": [item],
+            "usage": _build_usage(event.usage),
+        }
+
+    def encode_start(self) -> bytes:
+        return (
+            self._encode_event("created", response=self._response)
+            + self._encode_event("in_progress", response=self._response)
+            + self._encode_event("output_item.added", output_index=0, item=self._item)
+            + self._encode_event("content_part.added", **self._part_fields, part=_build_part(""))
+        )
+
+    def encode_text(self, text: str) -> bytes:
+        return self._text_template % (next(self._sequence_numbers), _encode_json(text))
+
+    def encode_end(self, event: CompleteEvent) -> bytes:
+        """Ends a truncated reply with `completed` too: the SDK raises after `incomplete`."""
+        part_fields, text = self._part_fields, event.reply
+        return (
+            self._encode_event("output_text.done", **part_fields, text=text, logprobs=[])
+            + self._encode_event("content_part.done", **part_fields, part=_build_part(text))
+            + self._encode_event("output_item.done", output_index=0, item=self._build_item(event))
+            + self._encode_event("completed", response=self.build_body(event))
+        )
+
+    def _build_item(self, event: CompleteEvent) -> dict[str, object]:
+        status = "incomplete" if event.finish_reason == "length" else "completed"
+        return self._item | {"status": status, "content": [_build_part(event.reply)]}
+
+    def _encode_event(self, name: str, /, **fields: object) -> bytes:
+        return _encode_typed_event(
+            name, {"sequence_number": next(self._sequence_numbers), **fields}
+        )
+
+
+def _encode_typed_event(name: str, fields: dict[str, object]) -> bytes:
+    event_type = f"response.{name}"
+    return encode_event(event_type.encode(), {"type": event_type, **fields})
+
+
+def _build_part(text: str) -> dict[str, object]:
+    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
+
+
+def _build_usage(usage: Usage) -> dict[str, object]:
+    return {
+        "input_tokens": usage.prompt_tokens,
+        "input_tokens_details": {
+            "cached_tokens": usage.cached_tokens,
+            "cache_write_tokens": usage.prompt_tokens - usage.cached_tokens,
+        },
+        "output_tokens": usage.completion_tokens,
+        "output_tokens_details": {"reasoning_tokens": 0},
+        "total_tokens": usage.prompt_tokens + usage.completion_tokens,
+    }

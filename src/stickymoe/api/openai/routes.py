@@ -1,0 +1,111 @@
+"""`/v1/models`, `/v1/chat/completions` and `/v1/responses`."""
+
+import reprlib
+import time
+from functools import partial
+
+from aiohttp import web
+
+from stickymoe.api import event_stream
+from stickymoe.api.openai.chat_completions import ChatEncoder, ChatRequest
+from stickymoe.api.openai.parameters import decode_parameters
+from stickymoe.api.openai.reply_writer import ReplyWriter, build_position_headers
+from stickymoe.api.openai.responses import ResponseEncoder, ResponseRequest, parse_response_id
+from stickymoe.api.protocol import authenticate_tenant, create_json_response, read_body
+from stickymoe.config.api_keys import KeyStore
+from stickymoe.dialogues.chat import ChatCall
+from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.errors import InvalidRequestError, NotFoundError
+from stickymoe.schema import CompleteEvent
+
+
+class OpenAiRoutes:
+    def __init__(self, dialogues: DialogueLayer, key_store: KeyStore, model_name: str) -> None:
+        self._dialogue_service = dialogues.service
+        self._chat_service = dialogues.chat_service
+        self._key_store = key_store
+        self._model_name = model_name
+        self._model_description = {
+            "id": model_name,
+            "object": "model",
+            "created": int(time.time()),
+            "owned_by": "stickymoe",
+        }
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/models", self._list_models),
+            web.get("/v1/models/{model:.+}", self._get_model),
+            web.post("/v1/chat/completions", self._create_chat_completion),
+            web.post("/v1/responses", self._create_response),
+            web.get("/v1/responses/{id}", self._get_response),
+        ]
+
+    async def _list_models(self, request: web.Request) -> web.Response:
+        authenticate_tenant(request, self._key_store)
+        return create_json_response({"object": "list", "data": [self._model_description]})
+
+    async def _get_model(self, request: web.Request) -> web.Response:
+        authenticate_tenant(request, self._key_store)
+        self._check_model(request.match_info["model"])
+        return create_json_response(self._model_description)
+
+    async def _create_chat_completion(self, request: web.Request) -> web.StreamResponse:
+        tenant = authenticate_tenant(request, self._key_store)
+        parameters = decode_parameters(await read_body(request), ChatRequest)
+        self._check_model(parameters.model)
+        call = ChatCall(tenant, parameters.to_turn_input(), _get_idempotency_key(request))
+        writer = ReplyWriter(request, call, partial(ChatEncoder, self._model_name, parameters))
+        return await writer.send_reply(self._chat_service.continue_history, parameters.stream)
+
+    async def _create_response(self, request: web.Request) -> web.StreamResponse:
+        tenant = authenticate_tenant(request, self._key_store)
+        parameters = decode_parameters(await read_body(request), ResponseRequest)
+        self._check_model(parameters.model)
+        call = ChatCall(tenant, parameters.to_turn_input(), _get_idempotency_key(request))
+        tag = parameters.compute_instructions_tag()
+        writer = ReplyWriter(request, call, partial(ResponseEncoder, self._model_name, tag))
+        return await writer.send_reply(partial(self._run_response, parameters), parameters.stream)
+
+    async def _run_response(self, parameters: ResponseRequest, call: ChatCall) -> CompleteEvent:
+        if (previous := parameters.parse_previous_turn()) is None:
+            return await self._chat_service.continue_history(call)
+        try:
+            return await self._chat_service.continue_turn(call, previous)
+        except NotFoundError as error:
+            response_id = parameters.previous_response_id
+            raise NotFoundError(f"previous_response_id={response_id!r}: {error}") from None
+
+    async def _get_response(self, request: web.Request) -> web.Response:
+        tenant = authenticate_tenant(request, self._key_store)
+        position, tag = parse_response_id("id", request.match_info["id"])
+        if (starting_after := request.query.get("starting_after")) is not None:
+            # A replay divides the text into other events than the original stream did.
+            raise InvalidRequestError(
+                f"starting_after={reprlib.repr(starting_after)} is not supported"
+            )
+        event = await self._dialogue_service.get_complete_event(
+            tenant, position.dialogue_id, position.index
+        )
+        encoder = ResponseEncoder(self._model_name, tag, position)
+        if request.query.get("stream") == "true":
+            body = (
+                encoder.encode_start()
+                + encoder.encode_text(event.reply)
+                + encoder.encode_end(event)
+            )
+            response = web.Response(body=body, headers=event_stream.HEADERS)
+        else:
+            response = create_json_response(encoder.build_body(event))
+        response.headers.update(build_position_headers(position))
+        return response
+
+    def _check_model(self, model_name: str | None) -> None:
+        if model_name not in (None, self._model_name):
+            raise NotFoundError(
+                f"model={reprlib.repr(model_name)} is not served; expected {self._model_name!r}"
+            )
+
+
+def _get_idempotency_key(request: web.Request) -> bytes:
+    return request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")

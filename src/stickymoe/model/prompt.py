@@ -1,0 +1,42 @@
+"""The token ids that a turn adds to the context before its reply."""
+
+import reprlib
+
+import numpy as np
+from msgspec import UNSET
+
+from stickymoe.errors import InvalidRequestError
+from stickymoe.model.arrays import Int32Array
+from stickymoe.model.model import Model
+from stickymoe.model.tokenizer import decode_reply
+from stickymoe.schema import Exchange, TurnInput
+
+
+def encode_turn_prompt(model: Model, turn_input: TurnInput, is_first_turn: bool) -> Int32Array:
+    """Frame the imported `history`, exactly like saved turns, and then `message`."""
+    tokenizer, system = model.tokenizer, turn_input.system
+    segments = []
+    for exchange in turn_input.history or ():
+        segments += [
+            tokenizer.encode_prompt(exchange.message, system, is_first_turn),
+            _encode_reply(model, exchange),
+            tokenizer.reply_suffix_token_ids,
+        ]
+        is_first_turn = False
+    segments.append(tokenizer.encode_prompt(turn_input.message, system, is_first_turn))
+    return np.concatenate(segments)
+
+
+def check_reply_ids(model: Model, reply_ids: list[int], reply: str | None) -> None:
+    """Check that `reply_ids` are in the vocabulary and, unless it is None, decode to `reply`."""
+    if invalid_ids := [i for i in reply_ids if not 0 <= i < model.config.vocab_size]:
+        raise InvalidRequestError(f"reply_token_ids has the unknown id {invalid_ids[0]}")
+    if reply is not None and decode_reply(model.tokenizer, reply_ids) != reply:
+        raise InvalidRequestError(f"reply_token_ids do not spell reply={reprlib.repr(reply)}")
+
+
+def _encode_reply(model: Model, exchange: Exchange) -> Int32Array:
+    if exchange.reply_token_ids is UNSET:
+        return model.tokenizer.encode_text(exchange.reply)
+    check_reply_ids(model, exchange.reply_token_ids, exchange.reply)
+    return np.array(exchange.reply_token_ids, np.int32)

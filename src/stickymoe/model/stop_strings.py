@@ -1,0 +1,43 @@
+"""Ends a reply at the first token whose text completes a stop string."""
+
+from collections.abc import Iterable, Sequence
+
+from stickymoe.model.tokenizer import IncrementalDecoder
+
+
+class StopDecoder:
+    """Decodes a reply, withholding text that may be the beginning of a stop string.
+
+    The text and `stop_token_count`, which includes the completing token, do not depend on how the
+    token ids are chunked.
+    """
+
+    def __init__(self, decoder: IncrementalDecoder, stop_strings: Sequence[str]) -> None:
+        self.stop_token_count: int | None = None
+        self._decoder = decoder
+        self._stop_strings = stop_strings
+        self._prefixes = {stop[:length] for stop in stop_strings for length in range(len(stop))}
+        self._withheld_text = ""
+        self._token_count = 0
+
+    def decode(self, token_ids: Iterable[int]) -> str:
+        """Return the text that is now known to be in the reply. Ignores tokens after a stop."""
+        if not self._stop_strings:
+            return self._decoder.decode(token_ids)
+        return "".join(map(self._decode_token, token_ids))
+
+    def flush(self) -> str:
+        """Return the rest of a reply that has ended."""
+        return "" if self.stop_token_count else self._withheld_text + self._decoder.flush()
+
+    def _decode_token(self, token_id: int) -> str:
+        if self.stop_token_count:
+            return ""
+        self._token_count += 1
+        text = self._withheld_text + self._decoder.decode([token_id])
+        if match_indices := [text.index(stop) for stop in self._stop_strings if stop in text]:
+            self.stop_token_count = self._token_count
+            return text[: min(match_indices)]
+        split_index = next(i for i in range(len(text) + 1) if text[i:] in self._prefixes)
+        self._withheld_text = text[split_index:]
+        return text[:split_index]

@@ -1,0 +1,65 @@
+"""Turns made with the SDK on real node processes verify with `stickymoe reference`."""
+
+import itertools
+
+import msgspec
+
+from stickymoe.schema import TurnRequest
+from tests.support.cluster import run_cluster
+from tests.support.commands import assert_equal_to_reference
+from tests.support.configs import create_topology
+from tests.support.openai_clients import TurnSender, build_messages
+
+
+async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
+    with run_cluster(tmp_path, create_topology(4)) as cluster:
+        modes = itertools.cycle(itertools.product(["chat", "responses"], [True, False]))
+        replies = []
+
+        async def send_turn(node, texts, **fields):
+            sender = TurnSender(*next(modes), cluster.api_key)
+            messages = build_messages(*texts, system="Be brief.")
+            replies.append(
+                await sender.send(node, messages, 24, max_retries=20, ignore_eos=True, **fields)
+            )
+            return replies[-1]
+
+        unstopped = await send_turn(cluster.nodes[0], ["hello"])
+        for stop in (unstopped.text[-4:], unstopped.text[10:14]):
+            previous = await send_turn(cluster.nodes[0], ["hello"], stop=stop)
+            assert (previous.text, previous.finish_reason) == (
+                unstopped.text.split(stop)[0],
+                "stop",
+            )
+        texts = ["hello"]
+        for node in cluster.nodes[1:]:
+            texts += [previous.text, "é歪🙂"]
+            reply = await send_turn(node, texts, stop="never sampled")
+            assert (reply.dialogue_id, reply.index) == (previous.dialogue_id, previous.index + 1)
+            assert reply.cached_tokens >= previous.prompt_tokens + len(previous.text) - 1
+            previous = reply
+        assert (await send_turn(node, texts, seed=1)).index == 0
+        assert (await send_turn(node, ["edited", *texts[1:]])).index == 0
+
+        async with cluster.connect() as client:
+            first_turn = (await client.get_dialogue(previous.dialogue_id)).turns[0]
+            request = msgspec.convert(
+                {
+                    name: value
+                    for name, value in msgspec.to_builtins(first_turn).items()
+                    if name in TurnRequest.__struct_fields__
+                },
+                TurnRequest,
+            )
+            home = (await client.put_turn(previous.dialogue_id, 0, request)).home
+            cluster.kill(home)
+            node = next(node for node in cluster.nodes if node.site != home)
+            resumed = await send_turn(node, [*texts, previous.text, "after the failure"])
+            assert (resumed.dialogue_id, resumed.index) == (previous.dialogue_id, 4)
+            dialogues = {
+                reply.dialogue_id: await client.get_dialogue(reply.dialogue_id) for reply in replies
+            }
+    for reply in replies:
+        assert dialogues[reply.dialogue_id].turns[reply.index].reply == reply.text
+    for backend in ("numpy", "fast"):
+        assert_equal_to_reference(list(dialogues.values()), backend)

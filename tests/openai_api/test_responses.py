@@ -1,0 +1,75 @@
+"""`previous_response_id`, `instructions`, retrieval and the SDK's stream helpers."""
+
+import openai
+import pytest
+
+from tests.support.dialogue_cluster import verify_history
+from tests.support.openai_clients import MODEL_NAME, TurnSender, build_messages, create_client
+
+
+@pytest.fixture
+def endpoint():
+    return "responses"
+
+
+async def test_previous_response_id_continues_retries_and_branches(cluster, sender):
+    nodes = cluster.nodes
+    first = await sender.send(nodes[0], "hello")
+    second = await sender.send(nodes[1], "next", previous_response_id=first.id)
+    assert (second.dialogue_id, second.index) == (first.dialogue_id, 1)
+    assert second.cached_tokens > first.prompt_tokens
+    branch = await sender.send(nodes[2], "other", previous_response_id=first.id)
+    assert await sender.send(nodes[0], "next", previous_response_id=first.id) == second
+    assert await sender.send(nodes[0], "other", previous_response_id=first.id) == branch
+    assert await sender.send(nodes[1], build_messages("hello", first.text, "other")) == branch
+    assert (await sender.send(nodes[1], "more", previous_response_id=branch.id)).index == 1
+    await verify_history(nodes[0], first.dialogue_id, 2)
+
+    texts = ("question", "invented reply", "last")
+    extended = await sender.send(nodes[0], build_messages(*texts), previous_response_id=branch.id)
+    messages = build_messages("hello", first.text, "other", branch.text, *texts)
+    assert await sender.send(nodes[1], messages) == extended
+
+
+@pytest.mark.parametrize("system", [None, "system"])
+async def test_instructions_apply_to_one_response(cluster, system):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    reply = await sender.send(node, build_messages("hello", system=system), instructions="é")
+    for instructions, expected_index in [("é", 1), ("new", 0), (None, 0), (None, 1), ("é", 0)]:
+        reply = await sender.send(
+            node, "next", previous_response_id=reply.id, instructions=instructions
+        )
+        turns = (await node.client.get_dialogue(reply.dialogue_id)).turns
+        assert turns[0].system == ("\n\n".join(filter(None, [instructions, system])) or None)
+        assert reply.index == expected_index
+
+
+async def test_unknown_deleted_and_other_tenants_responses_are_not_found(cluster, sender):
+    node = cluster.nodes[0]
+    first, deleted = [await sender.send(node, message) for message in "ab"]
+    await node.client.delete_dialogue(deleted.dialogue_id)
+    for key, response_id in [
+        ("alice", "malformed"),
+        ("alice", first.id[:-1] + "1"),
+        ("alice", deleted.id),
+        ("bob", first.id),
+    ]:
+        sender.key = key
+        with pytest.raises(openai.NotFoundError, match="previous_response_id"):
+            await sender.send(node, "next", previous_response_id=response_id)
+        async with create_client(node.url, key) as client:
+            with pytest.raises(openai.NotFoundError):
+                await client.responses.retrieve(response_id)
+
+
+async def test_stream_helper_retrieval_and_echoed_output_items(cluster):
+    async with create_client(cluster.nodes[0].url) as client:
+        async with client.responses.stream(model=MODEL_NAME, input="hello") as stream:
+            first = await stream.get_final_response()
+        retrieved = await client.responses.retrieve(first.id)
+        assert (retrieved.output_text, retrieved.usage) == (first.output_text, first.usage)
+        async with client.responses.stream(response_id=first.id) as stream:
+            assert (await stream.get_final_response()).output_text == first.output_text
+        items = [*build_messages("hello"), *first.output, *build_messages("next")]
+        second = await client.responses.create(model=MODEL_NAME, input=items)
+    assert second.usage.input_tokens_details.cached_tokens == first.usage.total_tokens
