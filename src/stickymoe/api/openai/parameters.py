@@ -18,6 +18,7 @@ IGNORED_PARAMETERS = frozenset(
         "parallel_tool_calls",
         "prediction",
         "prompt_cache_key",
+        "prompt_cache_options",
         "prompt_cache_retention",
         "safety_identifier",
         "service_tier",
