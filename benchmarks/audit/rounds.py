@@ -17,6 +17,8 @@ PHASES = ("prefill", "decode", "commit")
 ROUND_SIZES = (1, 2, 3)
 PROBE_MESSAGE_CHARACTERS = 500
 PROBE_REPLY_TOKENS = 12
+MAX_PROBE_ATTEMPTS = 20
+PROBE_RETRY_DELAY_S = 0.1
 PREFILL_TRIGGER_DELAY_S = 0.04
 TRIGGER_TOKEN_COUNTS = {"prefill": 0, "decode": 5, "commit": PROBE_REPLY_TOKENS}
 # Spans the failure detector's 1.2-1.6 s and the transport's 3 s of silence.
@@ -125,10 +127,15 @@ class RoundRunner:
 
         loop = asyncio.get_running_loop()
         request = client.create_request(PROBE_MESSAGE_CHARACTERS, PROBE_REPLY_TOKENS)
-        attempt = asyncio.create_task(client.send_request(request, inject_at_trigger))
-        if fault.phase == "prefill":
-            loop.call_later(PREFILL_TRIGGER_DELAY_S, inject_once, "prefill")
-        await asyncio.wait([attempt])
+        for _ in range(MAX_PROBE_ATTEMPTS):
+            attempt = asyncio.create_task(client.send_request(request, inject_at_trigger))
+            await asyncio.wait([attempt], timeout=PREFILL_TRIGGER_DELAY_S)
+            if fault.phase == "prefill" and not attempt.done():
+                inject_once("prefill")
+            await asyncio.wait([attempt])
+            if injected.is_set() or attempt.result().outcome != "busy":
+                break
+            await asyncio.sleep(PROBE_RETRY_DELAY_S)
         inject_once("retry")
         nodes = [node for node in self._cluster.nodes if node.site not in fault.sites]
         client.entry_node = self._rng.choice(nodes or self._cluster.nodes).name

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 import random
 import time
 from collections import Counter
@@ -16,6 +15,7 @@ from benchmarks.audit.checker import check_dialogue, group_by_dialogue
 from benchmarks.audit.clients import DialogueClient, generate_load
 from benchmarks.audit.disks import check_all_disks, list_completions
 from benchmarks.audit.injector import FaultInjector
+from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
 from benchmarks.audit.record import Fault, Finding, write_json_lines
 from benchmarks.audit.recorder import Recorder, open_recorder
@@ -31,9 +31,7 @@ from tests.support.configs import count_ports
 from tests.support.ports import lease_ports
 
 ROUND_TIMEOUT_S = 600.0
-IDLE_TIMEOUT_S = 30.0
 READ_CONCURRENCY = 32
-EXPECTED_ERROR_MESSAGES = ("turn log is corrupt",)
 
 
 @dataclass(frozen=True)
@@ -62,7 +60,7 @@ async def audit_local_cluster(
 ) -> Report:
     """Start a cluster under `output_directory`, and run `rounds` under load."""
     rng = random.Random(options.seed)
-    with _run_proxied_cluster(topology, options.output_directory / "cluster") as (cluster, proxy):
+    with run_proxied_cluster(topology, options.output_directory / "cluster") as (cluster, proxy):
         async with open_recorder(cluster.local.description) as recorder:
             injector = FaultInjector(cluster, proxy, recorder.operations, rng)
             runner = RoundRunner(topology, injector, recorder, rng)
@@ -71,16 +69,16 @@ async def audit_local_cluster(
                     await _run_rounds(runner, rounds, recorder)
                     while len(recorder.completed_turns) < options.min_turn_count:
                         await asyncio.sleep(0.1)
-                findings = injector.findings + await _check_nodes_are_idle(cluster)
+                findings = injector.findings + await check_nodes_are_idle(cluster)
                 # The final reads must come from the disks, not from a home's memory.
                 await injector.revert_fault(Fault("cluster_restart", "all", "", (*cluster.sites,)))
                 await cluster.wait_until_caught_up()
-                await _read_all_dialogues(recorder, rng)
+                await read_all_dialogues(recorder, rng)
         cluster.kill(*cluster.sites)
         completions = list_completions(recorder.operations)
         disks = {site: injector.read_disk(site, completions) for site in cluster.sites}
         findings += check_all_disks(disks, recorder.operations, injector.corrupted_sites)
-        findings += _check_node_logs(cluster)
+        findings += check_node_logs(cluster)
     return _create_report(recorder, injector.faults, findings, options)
 
 
@@ -93,12 +91,12 @@ async def audit_running_cluster(
         with _save_record(recorder, [], options):
             async with generate_load(recorder, rng, options.client_count, options.think_s):
                 await asyncio.sleep(duration_s)
-            await _read_all_dialogues(recorder, rng)
+            await read_all_dialogues(recorder, rng)
     return _create_report(recorder, [], [], options)
 
 
 @contextlib.contextmanager
-def _run_proxied_cluster(
+def run_proxied_cluster(
     topology: Topology, root: Path
 ) -> Iterator[tuple[RunningCluster, LinkProxy]]:
     with (
@@ -133,55 +131,30 @@ async def _run_rounds(
         print(f"{elapsed_s:4.0f} s {turn_count:6} turns  {names}", flush=True)
 
 
-async def _read_all_dialogues(recorder: Recorder, rng: random.Random) -> None:
+async def read_all_dialogues(recorder: Recorder, rng: random.Random) -> None:
     async def read_dialogue(dialogue_id: str) -> None:
         await DialogueClient(recorder, rng, dialogue_id).read_dialogue()
 
     await run_bounded(read_dialogue, list(group_by_dialogue(recorder.operations)), READ_CONCURRENCY)
 
 
-async def _check_nodes_are_idle(cluster: RunningCluster) -> list[Finding]:
-    """Without clients, each site must release its turns, reservations and cache leases."""
-    deadline = time.monotonic() + IDLE_TIMEOUT_S
-    while True:
-        findings = []
-        for status in await asyncio.gather(*map(cluster.get_status, cluster.sites)):
-            counts = {
-                "running_turns": status["running_turns"],
-                "running_count": status["load"]["running_count"],
-                "lease_count": status["kv_cache"]["lease_count"],
-            }
-            if any(counts.values()):
-                detail = f"{counts} after {IDLE_TIMEOUT_S:g} s without clients"
-                findings.append(Finding("leaked", status["name"], detail))
-        if not findings or time.monotonic() > deadline:
-            return findings
-        await asyncio.sleep(0.1)
-
-
-def _check_node_logs(cluster: RunningCluster) -> Iterator[Finding]:
-    """Report logged errors: the API turns an unexpected exception into a retryable 503."""
-    for site in cluster.sites:
-        for line in cluster.read_log(site).splitlines():
-            with contextlib.suppress(ValueError):  # A full disk truncates lines.
-                entry = json.loads(line)
-                if entry["level"] == "error" and entry["message"] not in EXPECTED_ERROR_MESSAGES:
-                    yield Finding("logged_error", site, line)
+def check_record(recorder: Recorder) -> list[Finding]:
+    """Call after `read_all_dialogues`."""
+    dialogues = group_by_dialogue(recorder.operations).values()
+    findings = [finding for operations in dialogues for finding in check_dialogue(operations)]
+    return findings + check_replies(load_model(recorder.cluster.model), dialogues)
 
 
 def _create_report(
     recorder: Recorder, faults: list[Fault], findings: list[Finding], options: AuditOptions
 ) -> Report:
-    dialogues = group_by_dialogue(recorder.operations).values()
-    findings += [finding for operations in dialogues for finding in check_dialogue(operations)]
-    findings += check_replies(load_model(recorder.cluster.model), dialogues)
     outcomes = Counter(f"{item.method} {item.outcome}" for item in recorder.operations)
     return Report(
         seed=options.seed,
         completed_turns=len(recorder.completed_turns),
-        dialogues=len(dialogues),
+        dialogues=len(group_by_dialogue(recorder.operations)),
         outcomes=dict(sorted(outcomes.items())),
         faults=dict(Counter(fault.action for fault in faults)),
         faults_in_phase=sum(fault.phase == fault.observed_phase for fault in faults),
-        findings=findings,
+        findings=findings + check_record(recorder),
     )

@@ -1,0 +1,54 @@
+"""Checks of the nodes themselves: leaked work and logged errors."""
+
+import asyncio
+import contextlib
+import json
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from benchmarks.audit.record import Finding
+from stickymoe.client import NodeClient, create_session
+from tests.support.cluster import RunningCluster
+
+IDLE_TIMEOUT_S = 30.0
+ERROR_LEVELS = ("error", "critical")
+EXPECTED_ERROR_MESSAGES = ("turn log is corrupt",)
+
+
+async def fetch_statuses(cluster: RunningCluster) -> list[dict[str, Any]]:
+    async with create_session() as session:
+        clients = [NodeClient(session, node.url, cluster.admin_key) for node in cluster.nodes]
+        return await asyncio.gather(*(client.get_status() for client in clients))
+
+
+async def check_nodes_are_idle(cluster: RunningCluster) -> list[Finding]:
+    """Without clients, each node must release its turns, reservations and cache leases."""
+    deadline = time.monotonic() + IDLE_TIMEOUT_S
+    while True:
+        findings = []
+        for status in await fetch_statuses(cluster):
+            counts = {
+                "running_turns": status["running_turns"],
+                "running_count": status["load"]["running_count"],
+                "lease_count": status["kv_cache"]["lease_count"],
+            }
+            if any(counts.values()):
+                detail = f"{counts} after {IDLE_TIMEOUT_S:g} s without clients"
+                findings.append(Finding("leaked", status["name"], detail))
+        if not findings or time.monotonic() > deadline:
+            return findings
+        await asyncio.sleep(0.1)
+
+
+def check_node_logs(cluster: RunningCluster) -> Iterator[Finding]:
+    """Report logged errors: the API turns an unexpected exception into a retryable 503."""
+    for site in cluster.sites:
+        for line in cluster.read_log(site).splitlines():
+            with contextlib.suppress(ValueError):  # A full disk truncates lines.
+                entry = json.loads(line)
+                if (
+                    entry["level"] in ERROR_LEVELS
+                    and entry["message"] not in EXPECTED_ERROR_MESSAGES
+                ):
+                    yield Finding("logged_error", site, line)

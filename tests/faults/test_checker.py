@@ -1,0 +1,147 @@
+"""The audit's checks accept a correct record, and report each kind of violation put into it."""
+
+import functools
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.audit.checker import check_dialogue
+from benchmarks.audit.disks import SiteDisk, check_all_disks
+from benchmarks.audit.record import Operation, create_turn
+from benchmarks.audit.replies import check_replies
+from stickymoe.kernels.backend import FastBackend
+from stickymoe.model.reference import run_dialogue
+from stickymoe.model.registry import load_model
+from stickymoe.schema import CompleteEvent, TurnRequest, Usage
+
+FIRST, SECOND, EDITED = (
+    TurnRequest(message=message, max_tokens=8, ignore_eos=True)
+    for message in ("first", "second", "an edit")
+)
+
+
+@functools.cache
+def compute_history(*requests):
+    model = load_model("synthetic-small")
+    turns = [create_turn(request, index) for index, request in enumerate(requests)]
+    return run_dialogue(model, FastBackend(model), turns)[0]
+
+
+def create_put(*requests, outcome="ok"):
+    """Return a PUT of the last of `requests` that streamed its reply to the earlier ones."""
+    turn = compute_history(*requests)[-1]
+    outputs = turn.reply, turn.finish_reason, turn.state_digest
+    event = CompleteEvent(turn.index, *outputs, "a", ["a", "b"], Usage(0, 0, 8))
+    return replace(
+        create_refusal(turn.index, requests[-1], outcome),
+        streamed_text=turn.reply,
+        streamed_token_count=8,
+        event=event if outcome == "ok" else None,
+    )
+
+
+def create_refusal(index, request, outcome):
+    return Operation("PUT", "d", "node", index, request, outcome=outcome)
+
+
+def create_get(*requests):
+    if not requests:
+        return Operation("GET", "d", "node", outcome="not_found")
+    return Operation("GET", "d", "node", outcome="ok", turns=compute_history(*requests))
+
+
+def create_delete(outcome="ok"):
+    return Operation("DELETE", "d", "node", outcome=outcome)
+
+
+def find_violation_kinds(*operations):
+    """Check `operations`, run one after another following a completed first turn."""
+    record = [
+        replace(operation, start_s=index, end_s=operation.end_s or index + 0.5)
+        for index, operation in enumerate([create_put(FIRST), *operations])
+    ]
+    findings = check_dialogue(record) + check_replies(load_model("synthetic-small"), [record])
+    return {finding.kind for finding in findings}
+
+
+def test_correct_records_pass():
+    put, get = create_put(FIRST, SECOND), create_get(FIRST, SECOND)
+    assert not find_violation_kinds(put, put, create_refusal(1, EDITED, "turn_conflict"), get)
+    assert not find_violation_kinds(replace(put, end_s=2.7), create_get(FIRST), get)
+    assert not find_violation_kinds(create_put(FIRST, EDITED, outcome="disconnected"), put, get)
+    assert not find_violation_kinds(put, create_delete("no_response"), get, create_get())
+
+
+@pytest.mark.parametrize("saved_requests", [(FIRST,), (FIRST, SECOND)])
+def test_turn_with_an_unknown_outcome_may_be_saved_late_or_never(saved_requests):
+    put = create_put(FIRST, SECOND, outcome="unavailable")
+    assert not find_violation_kinds(put, create_get(FIRST), create_get(*saved_requests))
+
+
+def test_lost_turn_is_reported():
+    put = create_put(FIRST, SECOND)
+    assert "lost" in find_violation_kinds(put, create_get(FIRST))
+    assert "lost" in find_violation_kinds(put, create_get())
+    edit = create_put(FIRST, EDITED)
+    assert "lost" in find_violation_kinds(put, edit, create_get(FIRST, EDITED))
+    assert "lost" in find_violation_kinds(put, edit, create_delete(), create_get())
+
+
+def test_doubled_turn_is_reported():
+    put = create_put(FIRST, SECOND)
+    assert "doubled" in find_violation_kinds(put, put, create_get(FIRST, SECOND, SECOND))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_consistent_turn_computed_on_another_history_is_reported(is_deleted):
+    turns = [*compute_history(FIRST), compute_history(EDITED, SECOND)[1]]
+    get = replace(create_get(FIRST), turns=turns)
+    ending = [create_delete(), create_get()] if is_deleted else [get]
+    assert find_violation_kinds(create_put(EDITED, SECOND), *ending) == {"wrong"}
+
+
+@pytest.mark.parametrize("saved_requests", [(FIRST,), (FIRST, SECOND)])
+def test_wrong_provisional_text_is_reported(saved_requests):
+    put = replace(create_put(FIRST, SECOND, outcome="no_response"), streamed_text="é")
+    assert find_violation_kinds(put, create_get(*saved_requests)) == {"wrong"}
+
+
+def test_stale_responses_are_reported():
+    put, get = create_put(FIRST, SECOND), create_get(FIRST, SECOND)
+    out_of_order = create_refusal(2, EDITED, "turn_out_of_order")
+    assert find_violation_kinds(put, create_get(FIRST), get) == {"stale"}
+    assert find_violation_kinds(replace(put, end_s=3.7), get, create_get(FIRST), get) == {"stale"}
+    assert find_violation_kinds(put, out_of_order, get) == {"stale"}
+    assert find_violation_kinds(put, create_delete(), get, create_get()) == {"stale"}
+    assert find_violation_kinds(create_delete(), put, create_get()) == {"stale"}
+
+
+def test_responses_without_a_cause_are_reported():
+    assert find_violation_kinds(create_get(), create_get(FIRST)) == {"uncaused"}
+    early_conflict = create_refusal(1, EDITED, "turn_conflict")
+    put, get = create_put(FIRST, SECOND), create_get(FIRST, SECOND)
+    assert find_violation_kinds(early_conflict, put, get) == {"uncaused"}
+
+
+def test_turn_applied_despite_busy_is_reported():
+    assert "changed" in find_violation_kinds(
+        create_refusal(1, SECOND, "busy"), create_get(FIRST, SECOND)
+    )
+
+
+@pytest.mark.parametrize("outcome", ["turn_conflict", "invalid_response", "invalid_request"])
+def test_refused_replay_is_reported(outcome):
+    kinds = find_violation_kinds(create_refusal(0, FIRST, outcome), create_get(FIRST))
+    assert kinds == {"rejected"}
+
+
+def test_disks_must_hold_completed_turns_and_no_deleted_text():
+    def find_kinds(disks, *operations):
+        return {finding.kind for finding in check_all_disks(disks, operations, ())}
+
+    put = create_put(FIRST)
+    disk = SiteDisk({("d", 0, put.event.reply, put.event.state_digest)}, ids_with_text={"d"})
+    assert not find_kinds({"a": disk, "b": disk, "c": SiteDisk()}, put)
+    assert find_kinds({"a": disk, "b": SiteDisk(), "c": disk}, put) == {"not_durable"}
+    assert find_kinds({"a": disk}, put) == {"not_durable"}
+    assert find_kinds({"a": SiteDisk(), "b": disk}, put, create_delete()) == {"not_purged"}
