@@ -33,7 +33,13 @@ and receive 76 µs more, and `schedule_frame` 70 µs instead of 3.3. Bypassing N
 38 µs cold and 2.4 µs warm, too little for using its internals.
 
 At about 1,000 unbatched stream items per second between idle processes, an item cost the sender
-100 µs and the receiver 177 µs (75 and 112 without emulation). Only fewer frames would lower that.
+100 µs and the receiver 177 µs (75 and 112 without emulation). Only fewer wake-ups would lower that.
+
+Frames that hold only stream items or heartbeats are therefore delivered on an 8 ms grid, never early,
+and share a timer wake-up. At about 330 frames per second, in four alternating runs at a load average
+of 50, the receiver's CPU per frame fell from 201, 270, 214 and 252 µs to 157, 222, 181 and 191 µs.
+Under emulation a relayed token arrives 4 ms later on average. The other figures here and in
+`membership.md` precede this change.
 
 ## Large payloads
 

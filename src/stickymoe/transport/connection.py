@@ -27,6 +27,10 @@ _MAX_UNSENT_SOCKET_BYTES = 128 << 10
 _MESSAGE_OVERHEAD_BYTES = 32
 _FRAME_OVERHEAD_BYTES = 102  # frame header, TLS record, TCP and IP
 
+# Emulated delivery of tokens and heartbeats is rounded up, so that they share timer wake-ups.
+_COARSELY_TIMED_TYPES = frozenset([frames.Item, frames.Notification])
+_COARSE_DELIVERY_INTERVAL_NS = 8_000_000
+
 
 @dataclass
 class ConnectionContext:
@@ -178,6 +182,8 @@ class Connection(asyncio.Protocol, ABC):
             for frame in self._parser.parse_frames(data):
                 self._clock.add_sample(frame.sent_ns, now_ns, frame.clock_bound_ns)
                 due_ns = frame.sent_ns + frame.delay_ns - self._clock.offset_ns
+                if frame.delay_ns and _COARSELY_TIMED_TYPES.issuperset(map(type, frame.messages)):
+                    due_ns += -due_ns % _COARSE_DELIVERY_INTERVAL_NS
                 self._held_frames.append((due_ns, frame))
         except ProtocolError as error:
             self._reject_peer(error)
