@@ -14,9 +14,13 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # benchmarks (journal/home-selection.md): "nearest" avoids relaying but overloads popular entry
     # sites, and "per_turn" spreads every turn evenly but recomputes most of its context.
     home_selection: Literal["balanced", "nearest", "per_turn"] = "balanced"
+    # "serial" waits for each expert of a row in turn; it is a baseline only.
     dispatch: Literal["parallel", "serial"] = "parallel"
+    # "immediate" sends every row at once: token gaps are shorter on a lightly loaded node, but
+    # frames exhaust the CPU far sooner. Select it where load stays low: journal/batching.md.
     batching: Literal["cohorts", "immediate"] = "cohorts"
     hedging: bool = True
+    pacing: bool = True
     # "striped" (static, no repair) and "eplb" (striped with hot replicas) skip the search but wait
     # longer per token. Select them as baselines only: journal/expert-placement.md.
     placement: PlacementPolicy = "latency"

@@ -28,10 +28,10 @@ _MAX_CHUNKS = 128
 
 @kernel
 def mark_updated(scheduler: Scheduler, sequence: Sequence) -> None:
+    due_ns = scheduler.exchange.now_ns + scheduler.send_interval_ns
+    scheduler.notification_ns = min(scheduler.notification_ns, due_ns)
     if not sequence.is_updated:
         sequence.is_updated = True
-        due_ns = scheduler.exchange.now_ns + scheduler.send_interval_ns
-        scheduler.notification_ns = min(scheduler.notification_ns, due_ns)
         append_index(scheduler.updated_sequences, sequence.index)
 
 

@@ -3,15 +3,13 @@
 import numpy as np
 
 from stickymoe.engine.batching import finish_sequence
-from stickymoe.engine.state import FINISHED_ABORTED, RUNNING, Scheduler, Sequence
+from stickymoe.engine.state import FINISHED_ABORTED, Scheduler, Sequence
 from stickymoe.experts.sockets import lock_exchange
 from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index
 from stickymoe.native.libc import eventfd_write
 from stickymoe.native.pointer import Pointer
-
-UPDATE_FIELD_COUNT = 3
 
 
 @kernel
@@ -46,23 +44,3 @@ def mark_layers_loaded(
     for layer in range(layer_count):
         kv_lengths[layer] = max(kv_lengths[layer], token_count)
     _unlock_and_wake(scheduler)
-
-
-@kernel
-def collect_updates(scheduler: Scheduler, updates: Pointer[np.int64]) -> int:
-    """Write (index, length, status) for each changed sequence, and return their count.
-
-    The status is `RUNNING` until no worker can touch the sequence or its KV again.
-    """
-    lock_exchange(scheduler.exchange)
-    update_count = scheduler.updated_sequences.count
-    scheduler.updated_sequences.count = 0
-    for position in range(update_count):
-        sequence = scheduler.sequences[scheduler.updated_sequences.values[position]]
-        sequence.is_updated = False
-        update = updates + position * UPDATE_FIELD_COUNT
-        update[0] = sequence.index
-        update[1] = sequence.length
-        update[2] = sequence.status if sequence.batch_count == 0 else RUNNING
-    release_lock(scheduler.exchange.lock)
-    return update_count

@@ -18,6 +18,7 @@ from stickymoe.engine.interface import (
     TokenCallback,
 )
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
+from stickymoe.engine.pacing import configure_pacing
 from stickymoe.engine.warmup import prepare_engine
 from stickymoe.errors import UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
@@ -45,7 +46,7 @@ class Engine:
         self._kv_cache = kv_cache
         self._model_config = model.config
         self._core_count = core_count
-        self._uses_cohorts = config.topology.policies.batching == "cohorts"
+        self._policies = config.topology.policies
         self._tasks: set[asyncio.Task[object]] = set()
         self._last_tasks: dict[str, asyncio.Task[GenerationResult]] = {}
 
@@ -96,7 +97,9 @@ class Engine:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._monitor.record_sample()
-            if self._uses_cohorts:
+            if self._policies.pacing:
+                configure_pacing(self._scheduler, self._monitor.token_gap_s)
+            if self._policies.batching == "cohorts":
                 parameters = choose_batching(
                     self._model_config,
                     self._admission.running_count,

@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from stickymoe.engine.admission import PrefillSchedule
 from stickymoe.engine.allocation import MAX_NUM_SEQS
-from stickymoe.engine.control import UPDATE_FIELD_COUNT, add_sequence, collect_updates
+from stickymoe.engine.control import add_sequence
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
+from stickymoe.engine.pacing import UPDATE_FIELD_COUNT, collect_updates
 from stickymoe.engine.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
 from stickymoe.engine.worker import run_worker
 from stickymoe.kernels.structs import Row
@@ -102,6 +103,8 @@ class Executor:
             prompt_length=prompt_length,
             max_length=len(sequence.token_ids),
             length=prompt_length,
+            released_length=prompt_length,
+            release_ns=0,
             num_scheduled_tokens=num_cached_tokens,
             kv_lengths=sequence.kv_lengths,
             deadline_ns=schedule.deadline_ns,

@@ -36,6 +36,8 @@ class Sequence(Struct):
     """When the next prefill chunk should finish its first layer."""
     layer_budget_ns: int
     is_updated: bool
+    released_length: int
+    release_ns: int
 
 
 class Batch(Struct):
@@ -98,6 +100,9 @@ class Scheduler(Struct):
     decode_sequences: IndexList
     """Sequences that wait for a cohort."""
     updated_sequences: IndexList
+    """Sequences with tokens or a status that the event loop has not collected."""
+    max_held_tokens: int
+    pace_ns: int
     cohort_size: int
     cohort_deadline_ns: int
     send_interval_ns: int

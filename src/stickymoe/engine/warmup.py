@@ -5,12 +5,8 @@ from typing import Any
 import numba
 import numpy as np
 
-from stickymoe.engine.control import (
-    abort_sequence,
-    add_sequence,
-    collect_updates,
-    mark_layers_loaded,
-)
+from stickymoe.engine.control import abort_sequence, add_sequence, mark_layers_loaded
+from stickymoe.engine.pacing import collect_updates
 from stickymoe.engine.state import Scheduler, Sequence, Worker
 from stickymoe.engine.worker import run_worker
 from stickymoe.experts.channel import Channel

@@ -99,6 +99,9 @@ def _deliver_channel_frames(exchange: Exchange, channel: Channel) -> bool:
         if frame.delivery_ns != 0 and due_ns > exchange.now_ns:
             exchange.next_delivery_ns = min(exchange.next_delivery_ns, due_ns)
             break
+        if frame.delivery_ns != 0:
+            exchange.statistics.emulated_frames += 1
+            exchange.statistics.delivery_delay_ns += exchange.now_ns - due_ns
         queue.start += frame.byte_count
         if not channel.link.is_blocked and not _handle_frame(exchange, channel, frame):
             return False

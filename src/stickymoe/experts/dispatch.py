@@ -39,9 +39,13 @@ _MAX_RESPONSE_DELAY_NS = 200_000
 def finish_batch(exchange: Exchange, batch: ExpertBatch) -> None:
     """Hand a complete or failed batch to the scheduler, or to the peer that sent it."""
     batch.generation += 1
+    statistics, elapsed_ns = exchange.statistics, exchange.now_ns - batch.start_ns
     if not batch.is_served:
+        statistics.decode_expert_wait_ns += batch.is_decode * batch.calls.row_count * elapsed_ns
         append_index(exchange.finished_batches, batch.index)
         return
+    statistics.served_batches += 1
+    statistics.service_ns += elapsed_ns
     append_index(exchange.free_served_batches, batch.index)
     channel, request_id = batch.origin_channel, batch.origin_request_id
     if channel.generation != batch.origin_generation:

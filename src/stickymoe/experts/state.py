@@ -102,6 +102,14 @@ class ExpertStatistics(Struct):
     sent_frames: int
     sent_bytes: int
     socket_writes: int
+    emulated_frames: int
+    delivery_delay_ns: int
+    """How long after their emulated arrival the `emulated_frames` were handled, in total."""
+    served_batches: int
+    service_ns: int
+    """Time from handling a peer's request to queueing the response, over `served_batches`."""
+    decode_expert_wait_ns: int
+    """Time from dispatch to the last partial sum, summed over decode rows and layers."""
 
 
 class Exchange(Struct):
