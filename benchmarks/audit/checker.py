@@ -32,7 +32,7 @@ def find_history(operations: Sequence[Operation]) -> list[Turn]:
     reads = [item.turns or [] for item in operations if item.method == "GET"]
     if not any(item.method == "DELETE" for item in operations):
         return reads[-1]
-    history = list(max(reads, key=len))
+    history = max(reads, key=len).copy()
     for item in operations:
         if item.request and item.event and item.index == len(history):
             history.append(create_turn(item.request, item.index, item.event))

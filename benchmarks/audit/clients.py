@@ -1,18 +1,21 @@
-"""The load: clients that roam, duplicate, edit, disconnect, stall, read and delete."""
+"""Clients that roam, duplicate, edit, disconnect, stall, read and delete."""
 
+import abc
 import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
+from typing import Any, ClassVar
 
 from msgspec.structs import replace
 
+from benchmarks.audit.openai_api import CHAT_PATH, RESPONSES_PATH
 from benchmarks.audit.record import Operation
 from benchmarks.audit.recorder import DisconnectError, Recorder
 from stickymoe.client import TokenCallback
 from stickymoe.config.topology import MAX_CONTEXT_TOKENS
-from stickymoe.schema import TokenEvent, TurnRequest
+from stickymoe.schema import Exchange, TokenEvent, TurnRequest
 
 RETRY_TIMEOUT_S = 180.0
 RETRYABLE_OUTCOMES = ("busy", "unavailable", "no_response", "disconnected")
@@ -20,8 +23,10 @@ MAX_TURNS_PER_DIALOGUE = 24
 ALPHABET = 'etaoin shrdlu\n"é歪🙂'
 
 
-class DialogueClient:
-    """The client of one dialogue. Each `run_*` method ends with the next index decided."""
+class Client(abc.ABC):
+    """The client of one dialogue. Each `run_*` method ends with one more turn decided."""
+
+    BEHAVIOR_WEIGHTS: ClassVar[dict[Callable[[Any], Awaitable[object]], float]]
 
     def __init__(self, recorder: Recorder, rng: random.Random, dialogue_id: str = "") -> None:
         self.dialogue_id = dialogue_id or f"{rng.getrandbits(48):012x}"
@@ -29,6 +34,16 @@ class DialogueClient:
         self.requests: list[TurnRequest] = []
         self._recorder = recorder
         self._rng = rng
+
+    @abc.abstractmethod
+    async def send_request(
+        self, request: TurnRequest, on_token: TokenCallback | None = None
+    ) -> Operation:
+        """Make one attempt at the entry node."""
+
+    async def run_random_behavior(self) -> None:
+        behaviors, weights = zip(*self.BEHAVIOR_WEIGHTS.items(), strict=True)
+        await self._rng.choices(behaviors, weights)[0](self)
 
     def create_request(self, character_count: int = 0, max_tokens: int = 0) -> TurnRequest:
         """The message starts with `<dialogue_id>`, by which disks.py finds deleted text."""
@@ -44,10 +59,39 @@ class DialogueClient:
             ignore_eos=bool(max_tokens) or rng.random() < 0.5,
         )
 
+    async def _send_and_disconnect(self) -> TurnRequest:
+        """Disconnect after a random token, the last included, or after a random time."""
+        request = self.create_request()
+        token_limit = self._rng.randint(1, request.max_tokens or 1)
+
+        def disconnect_at_limit(progress: TokenEvent) -> None:
+            if progress.token_count >= token_limit:
+                raise DisconnectError
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._rng.choice([None, self._rng.uniform(0, 0.1)])):
+                await self.send_request(request, disconnect_at_limit)
+        return request
+
+    async def _send_with_retries(
+        self, send: Callable[[str], Awaitable[Operation]], node: str = ""
+    ) -> Operation:
+        """Retries ignore Retry-After, so that more of them overlap with the failed attempt."""
+        deadline, max_delay_s = time.monotonic() + RETRY_TIMEOUT_S, 0.05
+        operation = await send(node or self._recorder.choose_node(self._rng))
+        while operation.outcome in RETRYABLE_OUTCOMES:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"still failing after {RETRY_TIMEOUT_S:g} s: {operation}")
+            await asyncio.sleep(self._rng.uniform(0, max_delay_s))
+            max_delay_s = min(3 * max_delay_s, 2.0)
+            operation = await send(self._recorder.choose_node(self._rng))
+        return operation
+
+
+class DialogueClient(Client):
     async def send_request(
         self, request: TurnRequest, on_token: TokenCallback | None = None
     ) -> Operation:
-        """Make one attempt at the entry node."""
         return await self._recorder.put_turn(
             self.entry_node, self.dialogue_id, len(self.requests), request, on_token
         )
@@ -97,9 +141,10 @@ class DialogueClient:
         index = len(self.requests)
         await self._put_with_retries(index + 2 * MAX_TURNS_PER_DIALOGUE, self.create_request())
         await self._put_with_retries(index, self.create_request(max_tokens=MAX_CONTEXT_TOKENS))
-        saved_index = self._rng.randrange(index)
-        await self._put_with_retries(saved_index, self.requests[saved_index])
-        await self._put_with_retries(saved_index, self.create_request())
+        if index > 0:
+            saved_index = self._rng.randrange(index)
+            await self._put_with_retries(saved_index, self.requests[saved_index])
+            await self._put_with_retries(saved_index, self.create_request())
         await self.run_turn()
 
     async def run_turn_with_stalled_reader(self) -> None:
@@ -110,92 +155,88 @@ class DialogueClient:
         await asyncio.gather(stalled, self.run_turn(request))
 
     async def read_dialogue(self) -> Operation:
-        return await self._retry(lambda node: self._recorder.get_dialogue(node, self.dialogue_id))
+        return await self._send_with_retries(
+            lambda node: self._recorder.get_dialogue(node, self.dialogue_id)
+        )
 
     async def delete_during_turn(self) -> None:
         turn = asyncio.create_task(self.run_turn())
         await asyncio.wait([turn], timeout=self._rng.uniform(0, 0.3))
         await asyncio.gather(
-            turn, self._retry(lambda node: self._recorder.delete_dialogue(node, self.dialogue_id))
+            turn,
+            self._send_with_retries(
+                lambda node: self._recorder.delete_dialogue(node, self.dialogue_id)
+            ),
         )
         await self._put_with_retries(0, self.requests[0])
         await self.read_dialogue()
 
-    async def _send_and_disconnect(self) -> TurnRequest:
-        """Disconnect after a random token, the last included, or after a random time."""
-        request = self.create_request()
-        token_limit = self._rng.randint(1, request.max_tokens or 1)
-
-        def disconnect_at_limit(progress: TokenEvent) -> None:
-            if progress.token_count >= token_limit:
-                raise DisconnectError
-
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._rng.choice([None, self._rng.uniform(0, 0.1)])):
-                await self.send_request(request, disconnect_at_limit)
-        return request
-
     async def _put_with_retries(
         self, index: int, request: TurnRequest, node: str = ""
     ) -> Operation:
-        return await self._retry(
+        return await self._send_with_retries(
             lambda node: self._recorder.put_turn(node, self.dialogue_id, index, request), node
         )
 
-    async def _retry(
-        self, send: Callable[[str], Awaitable[Operation]], node: str = ""
+    BEHAVIOR_WEIGHTS: ClassVar = {
+        run_turn: 50,
+        run_roaming_turn: 15,
+        run_duplicated_turn: 7,
+        run_competing_turns: 6,
+        run_disconnected_turn: 6,
+        run_edited_retry: 6,
+        run_turn_with_reads: 6,
+        run_turn_after_other_requests: 3,
+        run_turn_with_stalled_reader: 1,
+    }
+
+
+class OpenAiClient(Client):
+    """Resends its history to chat completions, or names the previous response."""
+
+    def __init__(self, recorder: Recorder, rng: random.Random) -> None:
+        super().__init__(recorder, rng)
+        self._path = rng.choice([CHAT_PATH, RESPONSES_PATH])
+        self._history: tuple[Exchange, ...] = ()
+        self._response_id = ""
+
+    def create_request(self, character_count: int = 0, max_tokens: int = 0) -> TurnRequest:
+        request = super().create_request(character_count, max_tokens)
+        if not self.requests:
+            return request
+        return replace(request, system=self.requests[0].system, history=self._history)
+
+    async def send_request(
+        self, request: TurnRequest, on_token: TokenCallback | None = None
     ) -> Operation:
-        """Retries ignore Retry-After, so that more of them overlap with the failed attempt."""
-        deadline, max_delay_s = time.monotonic() + RETRY_TIMEOUT_S, 0.05
-        operation = await send(node or self._recorder.choose_node(self._rng))
-        while operation.outcome in RETRYABLE_OUTCOMES:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"still failing after {RETRY_TIMEOUT_S:g} s: {operation}")
-            await asyncio.sleep(self._rng.uniform(0, max_delay_s))
-            max_delay_s = min(3 * max_delay_s, 2.0)
-            operation = await send(self._recorder.choose_node(self._rng))
+        return await self._recorder.post_turn(
+            self.entry_node, self._path, self._response_id, request, on_token
+        )
+
+    async def run_turn(self, *requests: TurnRequest) -> None:
+        """Send `requests` at once to any nodes, and continue one of the resulting branches."""
+        requests = requests or (replace(self.create_request(), stream=self._rng.random() < 0.8),)
+        operation = self._rng.choice(await asyncio.gather(*map(self._post_with_retries, requests)))
+        if operation.request and operation.event:
+            self.requests.append(operation.request)
+            self._history += (Exchange(operation.request.message, operation.event.reply),)
+            self._response_id, self.entry_node = operation.response_id, operation.node
+
+    async def run_duplicated_turn(self) -> None:
+        request = await self._send_and_disconnect()
+        await self.run_turn(request, request, replace(request, stream=False))
+
+    async def run_edited_retry(self) -> None:
+        original, edited = await self._send_and_disconnect(), self.create_request()
+        await self.run_turn(original, edited, original, replace(edited, stream=False))
+
+    async def _post_with_retries(self, request: TurnRequest) -> Operation:
+        def send(node: str) -> Awaitable[Operation]:
+            return self._recorder.post_turn(node, self._path, self._response_id, request)
+
+        operation = await self._send_with_retries(send)
+        if operation.outcome == "turn_conflict":  # Only once: the retry starts a branch.
+            return await self._send_with_retries(send)
         return operation
 
-
-BEHAVIOR_WEIGHTS: dict[Callable[[DialogueClient], Awaitable[object]], float] = {
-    DialogueClient.run_turn: 50,
-    DialogueClient.run_roaming_turn: 15,
-    DialogueClient.run_duplicated_turn: 7,
-    DialogueClient.run_competing_turns: 6,
-    DialogueClient.run_disconnected_turn: 6,
-    DialogueClient.run_edited_retry: 6,
-    DialogueClient.run_turn_with_reads: 6,
-    DialogueClient.run_turn_after_other_requests: 3,
-    DialogueClient.run_turn_with_stalled_reader: 1,
-}
-
-
-async def _run_dialogues(
-    recorder: Recorder, rng: random.Random, think_s: float, stop_event: asyncio.Event
-) -> None:
-    while True:
-        client = DialogueClient(recorder, rng)
-        turn_count = rng.randint(2, MAX_TURNS_PER_DIALOGUE)
-        behaviors, weights = list(BEHAVIOR_WEIGHTS), list(BEHAVIOR_WEIGHTS.values())
-        for behavior in rng.choices(behaviors, weights, k=turn_count):
-            await asyncio.sleep(rng.uniform(0, 2 * think_s))
-            if stop_event.is_set():
-                return
-            if client.requests or behavior is not DialogueClient.run_turn_after_other_requests:
-                await behavior(client)
-        if rng.random() < 0.2:
-            await client.delete_during_turn()
-
-
-@contextlib.asynccontextmanager
-async def generate_load(
-    recorder: Recorder, rng: random.Random, client_count: int, think_s: float
-) -> AsyncIterator[None]:
-    """Run the clients inside the context. Leaving it lets each finish its current turn."""
-    stop_event = asyncio.Event()
-    async with asyncio.TaskGroup() as tasks:
-        for _ in range(client_count):
-            client_rng = random.Random(rng.getrandbits(64))
-            tasks.create_task(_run_dialogues(recorder, client_rng, think_s, stop_event))
-        yield
-        stop_event.set()
+    BEHAVIOR_WEIGHTS: ClassVar = {run_turn: 80, run_duplicated_turn: 12, run_edited_retry: 8}

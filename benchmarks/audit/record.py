@@ -14,9 +14,10 @@ class Operation(msgspec.Struct, omit_defaults=True):
     """One HTTP request. Times come from one process's monotonic clock.
 
     `outcome` is "ok", an API error code, "no_response", "disconnected" or "invalid_response".
+    A POST goes to an OpenAI endpoint; its `dialogue_id` is empty until response headers arrive.
     """
 
-    method: Literal["PUT", "GET", "DELETE"]
+    method: Literal["PUT", "GET", "DELETE", "POST"]
     dialogue_id: str
     node: str
     index: int = 0
@@ -29,6 +30,7 @@ class Operation(msgspec.Struct, omit_defaults=True):
     streamed_token_count: int = 0
     event: CompleteEvent | None = None
     turns: list[Turn] | None = None
+    response_id: str = ""
 
 
 class Fault(msgspec.Struct):
@@ -65,7 +67,7 @@ def convert_violations(violations: Iterable[Violation]) -> list[Finding]:
 def create_turn(request: TurnRequest, index: int, event: CompleteEvent | None = None) -> Turn:
     """Return the turn that GET would show. Without `event`, its outputs are missing."""
     outputs = msgspec.structs.asdict(event) if event else {}
-    return msgspec.convert(msgspec.structs.asdict(request) | outputs | {"index": index}, Turn)
+    return msgspec.convert(msgspec.to_builtins(request) | outputs | {"index": index}, Turn)
 
 
 def write_json_lines(path: Path, items: Iterable[object]) -> None:

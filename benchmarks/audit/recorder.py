@@ -1,15 +1,17 @@
-"""The only module that speaks the dialogue API. It records every attempt and never retries."""
+"""Sends every request of an audit. It records each attempt and never retries."""
 
 import asyncio
 import contextlib
 import random
 import time
 from collections.abc import AsyncIterator, Iterator
+from functools import partial
 
 import aiohttp
 
+from benchmarks.audit.openai_api import AuditClient, build_body
 from benchmarks.audit.record import Operation
-from stickymoe.client import ConnectionFailedError, NodeClient, TokenCallback, create_session
+from stickymoe.client import ConnectionFailedError, TokenCallback, create_session
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import ServiceError
 from stickymoe.schema import TokenEvent, TurnRequest
@@ -50,39 +52,52 @@ class Recorder:
     ) -> Operation:
         """`on_token` gets the text and token count so far. `is_stalled` delays reading the body."""
         operation = Operation("PUT", dialogue_id, node, index, request)
-
-        def record_token(event: TokenEvent) -> None:
-            operation.streamed_text += event.text
-            operation.streamed_token_count += event.token_count
-            if on_token is not None:
-                on_token(TokenEvent(operation.streamed_text, operation.streamed_token_count))
-
-        with self._record(operation, is_stalled) as client:
+        record_token = partial(_record_token, operation, on_token)
+        with self._record_attempt(operation, is_stalled) as client:
             operation.event = await client.put_turn(dialogue_id, index, request, record_token)
-            self.completed_turns.add((dialogue_id, index))
+        return operation
+
+    async def post_turn(
+        self,
+        node: str,
+        path: str,
+        previous_response_id: str,
+        request: TurnRequest,
+        on_token: TokenCallback | None = None,
+    ) -> Operation:
+        operation = Operation("POST", "", node, request=request)
+        body = build_body(path, request, previous_response_id)
+        with self._record_attempt(operation) as client:
+            await client.post_turn(
+                path, body, operation, partial(_record_token, operation, on_token)
+            )
         return operation
 
     async def get_dialogue(self, node: str, dialogue_id: str) -> Operation:
         operation = Operation("GET", dialogue_id, node)
-        with self._record(operation) as client:
+        with self._record_attempt(operation) as client:
             operation.turns = (await client.get_dialogue(dialogue_id)).turns
         return operation
 
     async def delete_dialogue(self, node: str, dialogue_id: str) -> Operation:
         operation = Operation("DELETE", dialogue_id, node)
-        with self._record(operation) as client:
+        with self._record_attempt(operation) as client:
             await client.delete_dialogue(dialogue_id)
         return operation
 
     @contextlib.contextmanager
-    def _record(self, operation: Operation, is_stalled: bool = False) -> Iterator[NodeClient]:
+    def _record_attempt(
+        self, operation: Operation, is_stalled: bool = False
+    ) -> Iterator[AuditClient]:
         session = self._stalling_session if is_stalled else self._session
         url = self._urls[operation.node]
         self.operations.append(operation)
         operation.start_s = time.monotonic()
         try:
-            yield NodeClient(session, url, self.cluster.api_key, SILENCE_TIMEOUT_S)
+            yield AuditClient(session, url, self.cluster.api_key, SILENCE_TIMEOUT_S)
             operation.outcome = "ok"
+            if operation.event is not None:
+                self.completed_turns.add((operation.dialogue_id, operation.index))
         except ServiceError as error:
             operation.outcome, operation.error_message = error.code, error.message
         except ConnectionFailedError as error:
@@ -104,6 +119,13 @@ async def open_recorder(cluster: ClusterFile) -> AsyncIterator[Recorder]:
         aiohttp.ClientSession(trace_configs=[trace_config]) as stalling_session,
     ):
         yield Recorder(cluster, session, stalling_session)
+
+
+def _record_token(operation: Operation, on_token: TokenCallback | None, event: TokenEvent) -> None:
+    operation.streamed_text += event.text
+    operation.streamed_token_count += event.token_count
+    if on_token is not None:
+        on_token(TokenEvent(operation.streamed_text, operation.streamed_token_count))
 
 
 async def _stall_reader(

@@ -103,7 +103,7 @@ class RoundRunner:
     async def _find_expert_site(self, home: str) -> str:
         """Return the nearest site that holds an expert which `home` lacks."""
         local_experts = (await self._cluster.get_status(home))["experts"]
-        sites = self._cluster.sites
+        sites: list[str] = self._cluster.sites
         for site in sorted(sites, key=lambda site: self._topology.get_link(home, site).rtt_ms):
             experts = (await self._cluster.get_status(site))["experts"]
             if any(set(ids) - set(local_experts[layer]) for layer, ids in experts.items()):

@@ -12,10 +12,12 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.audit.checker import check_dialogue, group_by_dialogue
-from benchmarks.audit.clients import DialogueClient, generate_load
+from benchmarks.audit.clients import DialogueClient
 from benchmarks.audit.disks import check_all_disks, list_completions
 from benchmarks.audit.injector import FaultInjector
+from benchmarks.audit.load import generate_load
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
+from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
 from benchmarks.audit.record import Fault, Finding, write_json_lines
 from benchmarks.audit.recorder import Recorder, open_recorder
@@ -75,9 +77,10 @@ async def audit_local_cluster(
                 await cluster.wait_until_caught_up()
                 await read_all_dialogues(recorder, rng)
         cluster.kill(*cluster.sites)
-        completions = list_completions(recorder.operations)
+        operations, _ = convert_posts(recorder.operations)
+        completions = list_completions(operations)
         disks = {site: injector.read_disk(site, completions) for site in cluster.sites}
-        findings += check_all_disks(disks, recorder.operations, injector.corrupted_sites)
+        findings += check_all_disks(disks, operations, injector.corrupted_sites)
         findings += check_node_logs(cluster)
     return _create_report(recorder, injector.faults, findings, options)
 
@@ -135,13 +138,15 @@ async def read_all_dialogues(recorder: Recorder, rng: random.Random) -> None:
     async def read_dialogue(dialogue_id: str) -> None:
         await DialogueClient(recorder, rng, dialogue_id).read_dialogue()
 
-    await run_bounded(read_dialogue, list(group_by_dialogue(recorder.operations)), READ_CONCURRENCY)
+    dialogue_ids = {item.dialogue_id for item in recorder.operations if item.dialogue_id}
+    await run_bounded(read_dialogue, dialogue_ids, READ_CONCURRENCY)
 
 
 def check_record(recorder: Recorder) -> list[Finding]:
     """Call after `read_all_dialogues`."""
-    dialogues = group_by_dialogue(recorder.operations).values()
-    findings = [finding for operations in dialogues for finding in check_dialogue(operations)]
+    converted, findings = convert_posts(recorder.operations)
+    dialogues = group_by_dialogue(converted).values()
+    findings += [finding for operations in dialogues for finding in check_dialogue(operations)]
     return findings + check_replies(load_model(recorder.cluster.model), dialogues)
 
 
@@ -152,7 +157,7 @@ def _create_report(
     return Report(
         seed=options.seed,
         completed_turns=len(recorder.completed_turns),
-        dialogues=len(group_by_dialogue(recorder.operations)),
+        dialogues=len({dialogue_id for dialogue_id, _ in recorder.completed_turns}),
         outcomes=dict(sorted(outcomes.items())),
         faults=dict(Counter(fault.action for fault in faults)),
         faults_in_phase=sum(fault.phase == fault.observed_phase for fault in faults),

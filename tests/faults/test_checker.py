@@ -7,12 +7,13 @@ from msgspec.structs import replace
 
 from benchmarks.audit.checker import check_dialogue
 from benchmarks.audit.disks import SiteDisk, check_all_disks
+from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.record import Operation, create_turn
 from benchmarks.audit.replies import check_replies
 from stickymoe.kernels.backend import FastBackend
 from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
-from stickymoe.schema import CompleteEvent, TurnRequest, Usage
+from stickymoe.schema import CompleteEvent, Exchange, TurnRequest, Usage
 
 FIRST, SECOND, EDITED = (
     TurnRequest(message=message, max_tokens=8, ignore_eos=True)
@@ -60,7 +61,8 @@ def find_violation_kinds(*operations):
         replace(operation, start_s=index, end_s=operation.end_s or index + 0.5)
         for index, operation in enumerate([create_put(FIRST), *operations])
     ]
-    findings = check_dialogue(record) + check_replies(load_model("synthetic-small"), [record])
+    record, findings = convert_posts(record)
+    findings += check_dialogue(record) + check_replies(load_model("synthetic-small"), [record])
     return {finding.kind for finding in findings}
 
 
@@ -133,6 +135,19 @@ def test_turn_applied_despite_busy_is_reported():
 def test_refused_replay_is_reported(outcome):
     kinds = find_violation_kinds(create_refusal(0, FIRST, outcome), create_get(FIRST))
     assert kinds == {"rejected"}
+
+
+def test_openai_request_must_apply_once_on_the_history_that_it_sent():
+    def create_post(sent_reply, dialogue_id="d"):
+        request = replace(SECOND, history=(Exchange(FIRST.message, sent_reply),))
+        put = create_put(FIRST, SECOND)
+        return replace(put, method="POST", dialogue_id=dialogue_id, request=request)
+
+    reply, get = compute_history(FIRST)[0].reply, create_get(FIRST, SECOND)
+    assert not find_violation_kinds(create_post(reply), create_post(reply), get)
+    assert "lost" in find_violation_kinds(create_post(reply), create_get(FIRST))
+    assert find_violation_kinds(create_post(reply), create_post(reply, "e"), get) == {"doubled"}
+    assert find_violation_kinds(create_post("an edited reply"), get) == {"wrong"}
 
 
 def test_disks_must_hold_completed_turns_and_no_deleted_text():

@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from benchmarks.audit.clients import DialogueClient, generate_load
+from benchmarks.audit.clients import DialogueClient
+from benchmarks.audit.load import generate_load
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle, fetch_statuses
 from benchmarks.audit.recorder import DisconnectError, open_recorder
 from benchmarks.audit.runner import check_record, read_all_dialogues
