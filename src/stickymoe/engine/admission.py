@@ -1,6 +1,6 @@
 """Decides whether a node takes a turn, and the deadlines of the turn's prefill.
 
-A prefill that can meet the first-token SLO is *interactive*: its deadlines compete with decode.
+A prefill that can meet the first-token SLO is *interactive*: it precedes decode, shortest first.
 A longer one, such as a rebuild, runs in the *background*: it gets idle time, and a guaranteed share
 of the cores in arrival order. Each class has a backlog limit. Decode is limited by the measured
 token gap, and by a forecast that catches a burst before any measurement can.
@@ -17,9 +17,10 @@ from stickymoe.errors import BusyError
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.model.config import ModelConfig
 
-_FIRST_TOKEN_BUDGET_S = 0.2
-_NETWORK_BUDGET_S = 0.11
-_MAX_INTERACTIVE_PREFILL_S = 0.2
+_PREFILL_PASS_S = 0.12
+_MAX_DECODE_DELAY_S = 0.3
+"""How far interactive prefills may push decode back; the jitter buffer hides most of it."""
+_MAX_INTERACTIVE_PREFILL_S = 0.23
 _MAX_INTERACTIVE_BACKLOG_S = 0.4
 _MAX_BACKGROUND_BACKLOG_S = 4.0
 _BACKGROUND_CORE_SHARE = 0.25
@@ -68,14 +69,14 @@ class AdmissionController:
             and prefill_s <= _MAX_INTERACTIVE_PREFILL_S
             and prefill_s + self._get_backlog_s(True) <= _MAX_INTERACTIVE_BACKLOG_S
         )
-        delay_s, budget_s = 0.0, min(_NETWORK_BUDGET_S + 2 * prefill_s, _FIRST_TOKEN_BUDGET_S)
+        delay_s, budget_s = prefill_s / 2 - _MAX_DECODE_DELAY_S, _PREFILL_PASS_S
         if not is_interactive:
             backlog_s = self._get_backlog_s(False)
             # Without a waiting user, a rebuild starts only when no other is running.
             if backlog_s > (_MAX_BACKGROUND_BACKLOG_S if request.new_token_count else 0):
                 raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued", 2)
             delay_s = backlog_s / _BACKGROUND_CORE_SHARE
-            budget_s = _FIRST_TOKEN_BUDGET_S + prefill_s / _BACKGROUND_CORE_SHARE
+            budget_s = _PREFILL_PASS_S + prefill_s / _BACKGROUND_CORE_SHARE
         step_count = self._layer_count + (prompt_length - num_cached_tokens) // MAX_BATCH_ROWS
         schedule = PrefillSchedule(
             time.monotonic_ns() + int(delay_s * 1e9), int(budget_s / step_count * 1e9)
