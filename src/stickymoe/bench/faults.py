@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from stickymoe.bench.recorder import WindowClock
 from stickymoe.bench.results import FaultEvent
 from stickymoe.bench.schedule import RandomStream, create_rng
+from stickymoe.bench.throttle import throttle_processes
 from stickymoe.bench.workload import FaultAction, Workload
 from stickymoe.client import ConnectionFailedError, NodeClient
 from stickymoe.cluster.directory import ClusterDirectory
@@ -90,6 +91,9 @@ class FaultInjector:
             elif action == "pause":
                 undo.callback(_signal_nodes, nodes, signal.SIGCONT)
                 _signal_nodes(nodes, signal.SIGSTOP)
+            elif action == "slow":
+                pids = (find_lock_owner(Path(node.data_dir)) for node in nodes)
+                undo.enter_context(throttle_processes(filter(None, pids)))
             else:
                 undo.push_async_callback(self._restart_nodes, nodes, wipe=action == "wipe")
                 _signal_nodes(nodes, signal.SIGKILL)

@@ -19,7 +19,7 @@ Positive = Annotated[float, Meta(gt=0, le=1e7)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Exponent = Annotated[float, Meta(ge=0, le=20)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
-FaultAction = Literal["kill", "pause", "partition", "wipe"]
+FaultAction = Literal["kill", "pause", "partition", "slow", "wipe"]
 
 
 class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,0 +1,44 @@
+"""The figures that policy comparisons need beyond the line of `stickymoe bench`."""
+
+from collections import Counter
+
+from stickymoe.bench.report import StepReport
+from stickymoe.bench.results import FaultEvent, StepResult
+from stickymoe.bench.statistics import summarize_turns
+from stickymoe.bench.summary import format_number, format_percent, format_percentiles
+
+
+def format_costs(step: StepReport) -> str:
+    """Traffic covers expert frames of all nodes, prefill included, per generated token."""
+    counters = sum((Counter(node.statistics) for node in step.nodes), Counter())
+    token_count = max(1, counters["decode_tokens"])
+    return " | ".join(
+        [
+            f"  turn {format_percentiles(step.turn_ms)} ms",
+            f"slowest tenth of gaps {format_percentiles(step.slowest_tenth_gap_ms)} ms",
+            f"per token: {format_number(step.cpu_ms_per_token, '.2f')} CPU ms, "
+            f"{format_number(step.remote_waits_per_token, '.1f')} waits, "
+            f"{counters['sent_frames'] / token_count:.1f} frames, "
+            f"{counters['sent_bytes'] / token_count:.0f} bytes",
+            f"hedged {counters['hedged_requests']}, timed out {counters['timed_out_requests']}",
+            f"top-5 share {format_percent(step.top5_expert_share)}",
+        ]
+    )
+
+
+def format_fault(step: StepResult, fault: FaultEvent, duration_s: float) -> str:
+    """Group the turns that were due during `fault` by their relation to its site."""
+    groups = {"homed there": [], "homed elsewhere": [], "homed and entered elsewhere": []}
+    for turn in (turn for process in step.processes for turn in process.turns):
+        if not fault.start_s <= turn.due_s < min(fault.end_s, duration_s):
+            continue
+        if (turn.previous_home or turn.home or turn.entry_site) == fault.site:
+            groups["homed there"].append(turn)
+        else:
+            groups["homed elsewhere"].append(turn)
+            if turn.entry_site != fault.site:
+                groups["homed and entered elsewhere"].append(turn)
+    return f"  {fault.action} {fault.site}: " + " | ".join(
+        f"{label} {format_percent(summarize_turns(turns).good_fraction)} of {len(turns)}"
+        for label, turns in groups.items()
+    )

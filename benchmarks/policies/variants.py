@@ -1,0 +1,63 @@
+"""Named changes to a topology. Names combine with `+`, as in `eplb+immediate`."""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from stickymoe.config.topology import Topology
+from stickymoe.errors import UsageError
+
+
+def set_policies(topology: Topology, **policies: object) -> Topology:
+    return replace(topology, policies=replace(topology.policies, **policies))
+
+
+def set_loss(topology: Topology, loss_percent: float) -> Topology:
+    links = tuple(replace(link, loss_percent=loss_percent) for link in topology.links)
+    return replace(topology, links=links)
+
+
+def remove_layer_limits(topology: Topology) -> Topology:
+    sites = tuple(replace(site, max_experts_per_layer=None) for site in topology.sites)
+    return replace(topology, sites=sites)
+
+
+def split_nodes(topology: Topology) -> Topology:
+    """Give each core its own node, with an equal share of the KV budgets."""
+    sites = tuple(
+        replace(
+            site,
+            node_count=site.node_count * site.cores_per_node,
+            cores_per_node=1,
+            kv_memory_mib=site.kv_memory_mib // site.cores_per_node,
+            kv_disk_mib=site.kv_disk_mib // site.cores_per_node,
+        )
+        for site in topology.sites
+    )
+    return replace(topology, sites=sites)
+
+
+VARIANTS: dict[str, Callable[[Topology], Topology]] = {
+    "default": set_policies,
+    "naive": partial(
+        set_policies, placement="striped", dispatch="serial", gather="home", hedging=False
+    ),
+    "eplb": partial(set_policies, placement="eplb", gather="home"),
+    "striped": partial(set_policies, placement="striped"),
+    "per-turn": partial(set_policies, home_selection="per_turn"),
+    "immediate": partial(set_policies, batching="immediate"),
+    "gather-home": partial(set_policies, gather="home"),
+    "no-hedging": partial(set_policies, hedging=False),
+    "lossy": partial(set_loss, loss_percent=1.0),
+    "no-layer-limit": remove_layer_limits,
+    "single-core-nodes": split_nodes,
+}
+
+
+def apply_variants(topology: Topology, names: str) -> Topology:
+    for name in names.split("+"):
+        if name not in VARIANTS:
+            raise UsageError(f"unknown variant {name!r}; choose from {', '.join(VARIANTS)}")
+        topology = VARIANTS[name](topology)
+    return topology
