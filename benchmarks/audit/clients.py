@@ -139,7 +139,8 @@ class DialogueClient(Client):
     async def run_turn_after_other_requests(self) -> None:
         """First send a skipped index, an oversized turn, a replay and an edit of a saved turn."""
         index = len(self.requests)
-        await self._put_with_retries(index + 2 * MAX_TURNS_PER_DIALOGUE, self.create_request())
+        skipping_request = replace(self.create_request(), system=None)
+        await self._put_with_retries(index + 2 * MAX_TURNS_PER_DIALOGUE, skipping_request)
         await self._put_with_retries(index, self.create_request(max_tokens=MAX_CONTEXT_TOKENS))
         if index > 0:
             saved_index = self._rng.randrange(index)
