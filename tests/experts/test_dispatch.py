@@ -82,7 +82,7 @@ async def test_relay_gathers_calls_for_a_peer_that_the_home_cannot_reach(tmp_pat
 
 
 async def test_expert_frames_are_never_delivered_early(tmp_path):
-    topology = create_topology(link_fields={"rtt_ms": 4})
+    topology = create_topology(link_fields={"rtt_ms": 4}, policies=Policies(speculation="off"))
     async with start_engines(tmp_path, topology, replica_count=3) as (home, *_):
         home.engine.dispatcher.set_local_experts(NO_EXPERTS)
         await home.generate(create_request("key", 4, max_tokens=6))

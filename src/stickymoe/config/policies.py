@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 PlacementPolicy = Literal["latency", "striped", "eplb"]
+SpeculationPolicy = Literal["auto", "always", "off"]
 
 
 class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -21,6 +22,10 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     batching: Literal["cohorts", "immediate"] = "cohorts"
     hedging: bool = True
     pacing: bool = True
+    # "auto" verifies drafted tokens while the home has spare CPU. "always" keeps the most probable
+    # drafts on a busy home too, which shortens turns but is not shown to preserve capacity; select
+    # it where KV memory, not CPU, is the limit: journal/speculative-decoding.md.
+    speculation: SpeculationPolicy = "auto"
     # "striped" (static, no repair) and "eplb" (striped with hot replicas) skip the search but wait
     # longer per token. Select them as baselines only: journal/expert-placement.md.
     placement: PlacementPolicy = "latency"

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from stickymoe.engine.drafting import create_drafter
 from stickymoe.engine.state import Batch, CostModel, EngineStatistics, Scheduler, Sequence, Worker
 from stickymoe.experts.allocation import HOME_BATCH_COUNT, create_calls
 from stickymoe.experts.state import NEVER_NS, Exchange
@@ -32,11 +33,13 @@ def create_scheduler(
                 np.uint8, MAX_BATCH_ROWS * decoder.attention_row_bytes
             ),
         )
+        exchange.batches[index].sequence_indices = batches[index].sequence_indices
     exchange.call_cost_ns = int(costs.expert_call_ns)
     return Scheduler(
         exchange=exchange,
         decoder=decoder,
         costs=costs,
+        drafter=create_drafter(decoder),
         statistics=EngineStatistics(),
         kv_pool=kv_pool,
         kv_layer_bytes=kv_pool.strides[0],

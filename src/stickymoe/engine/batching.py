@@ -11,8 +11,9 @@ from stickymoe.engine.state import (
     Scheduler,
     Sequence,
 )
+from stickymoe.engine.verification import find_sequence_end
 from stickymoe.experts.state import NEVER_NS
-from stickymoe.kernels.structs import MAX_BATCH_ROWS, Row
+from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index, remove_index
 from stickymoe.native.libc import copy_elements
@@ -76,6 +77,20 @@ def _add_rows(batch: Batch, first_row: int, row_count: int, sequence: Sequence) 
 
 
 @kernel
+def _add_decode_rows(batch: Batch, sequence: Sequence, max_row_count: int) -> None:
+    """Append the last token, and as much of the draft as keeps `batch` within `max_row_count`."""
+    calls, draft = batch.experts.calls, sequence.draft
+    _add_rows(batch, calls.row_count, 1, sequence)
+    calls.row_count += 1
+    for index in range(min(draft.token_count, max_row_count - calls.row_count)):
+        copy_elements(batch.rows + calls.row_count, sequence.row_template, 1)
+        row, token = batch.rows[calls.row_count], draft.tokens[index]
+        row.token_id, row.position = token.token_id, token.position
+        batch.sequence_indices[calls.row_count] = sequence.index
+        calls.row_count += 1
+
+
+@kernel
 def create_prefill_chunks(scheduler: Scheduler) -> None:
     """Start the next chunk of each prompt whose pipeline has room."""
     position = 0
@@ -120,22 +135,25 @@ def create_cohorts(scheduler: Scheduler) -> None:
         return
     while waiting.count > 0 and scheduler.free_batches.count > 0:
         cohort_count = max(1, min(waiting.count // cohort_size, scheduler.free_batches.count))
-        row_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
-        batch = _create_batch(scheduler, row_count, True)
-        for row_index in range(row_count):
-            _add_rows(batch, row_index, 1, scheduler.sequences[pop_index(waiting)])
+        sequence_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
+        batch = _create_batch(scheduler, 0, True)
+        for remaining_count in range(sequence_count - 1, -1, -1):
+            sequence = scheduler.sequences[pop_index(waiting)]
+            _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - remaining_count)
         batch.layer_budget_ns = TOKEN_BUDGET_NS // scheduler.decoder.num_layers
         batch.deadline_ns = scheduler.cohort_deadline_ns - _MAX_COHORT_WAIT_NS
     scheduler.cohort_deadline_ns = NEVER_NS
 
 
 @kernel
-def _append_token(scheduler: Scheduler, sequence: Sequence, row: Row) -> None:
-    sequence.token_ids[sequence.length] = row.sampled_token_id
-    sequence.state_hashes[sequence.length - sequence.prompt_length] = row.state_hash
-    sequence.length += 1
-    scheduler.statistics.decode_tokens += 1
-    if row.sampled_token_id == scheduler.decoder.eos_token_id:
+def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
+    """Extend `sequence` over the tokens that `verify_drafts` wrote."""
+    accepted_count = sequence.draft.accepted_count
+    sequence.num_scheduled_tokens += accepted_count
+    sequence.length += accepted_count + 1
+    scheduler.statistics.accepted_tokens += accepted_count
+    scheduler.statistics.decode_tokens += accepted_count + 1
+    if sequence.token_ids[sequence.length - 1] == scheduler.decoder.eos_token_id:
         finish_sequence(scheduler, sequence, FINISHED_STOPPED)
     elif sequence.length == sequence.max_length:
         finish_sequence(scheduler, sequence, FINISHED_LENGTH)
@@ -147,16 +165,9 @@ def _append_token(scheduler: Scheduler, sequence: Sequence, row: Row) -> None:
 @kernel
 def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
     """Free a batch that has sampled, has written all of its KV, has failed or was aborted."""
-    sequence_count = 1
-    if batch.experts.is_decode:
-        sequence_count = batch.experts.calls.row_count
-        latency_ns = scheduler.exchange.now_ns - batch.start_ns
-        scheduler.statistics.decode_batches += 1
-        scheduler.statistics.decode_rows += sequence_count
-        scheduler.statistics.decode_latency_ns += sequence_count * latency_ns
-    else:
-        scheduler.prefill_batch_count -= 1
-    for row_index in range(sequence_count):
+    row_count = batch.experts.calls.row_count if batch.experts.is_decode else 1
+    row_index = sequence_count = 0
+    while row_index < row_count:
         sequence = scheduler.sequences[batch.sequence_indices[row_index]]
         sequence.batch_count -= 1
         if sequence.status != RUNNING:
@@ -164,5 +175,15 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
         elif batch.experts.has_failed:
             finish_sequence(scheduler, sequence, FINISHED_UNAVAILABLE)
         elif batch.stage == SAMPLE:
-            _append_token(scheduler, sequence, batch.rows[row_index])
+            _commit_tokens(scheduler, sequence)
+        row_index = find_sequence_end(batch, row_index)
+        sequence_count += 1
+    if batch.experts.is_decode:
+        latency_ns = scheduler.exchange.now_ns - batch.start_ns
+        scheduler.statistics.decode_batches += 1
+        scheduler.statistics.decode_rows += sequence_count
+        scheduler.statistics.drafted_tokens += row_count - sequence_count
+        scheduler.statistics.decode_latency_ns += sequence_count * latency_ns
+    else:
+        scheduler.prefill_batch_count -= 1
     append_index(scheduler.free_batches, batch.index)

@@ -22,7 +22,7 @@ class BatchingParameters(NamedTuple):
 
 
 def choose_batching(
-    config: ModelConfig, running_count: int, core_count: int, remote_waits_per_token: float
+    config: ModelConfig, running_count: int, core_count: int, remote_waits_per_row: float
 ) -> BatchingParameters:
     """Return the parameters for `running_count` sequences.
 
@@ -36,6 +36,6 @@ def choose_batching(
     cohort_count = _BASE_COHORT_COUNT + core_count
     if running_count <= cohort_count:
         return BatchingParameters(1, 0)
-    if remote_waits_per_token >= _MIN_COHORT_WAIT_FRACTION * config.num_layers:
+    if remote_waits_per_row >= _MIN_COHORT_WAIT_FRACTION * config.num_layers:
         return BatchingParameters(running_count // cohort_count, 0)
     return BatchingParameters(1, min(running_count * _INTERVAL_PER_SEQUENCE_NS, _MAX_INTERVAL_NS))

@@ -23,6 +23,13 @@ def estimate_costs(config: ModelConfig) -> CostModel:
     )
 
 
+def estimate_draft_row_s(config: ModelConfig) -> tuple[float, float]:
+    """Return the fixed and per-position time of a row that shares KV reads but no expert reads."""
+    costs, scale = estimate_costs(config), config.num_layers / 1e9
+    expert_ns = config.num_experts_per_tok * config.expert_bytes / _MEMORY_BYTES_PER_NS
+    return (2 * costs.dense_row_ns + expert_ns) * scale, costs.prefill_position_ns * scale
+
+
 class TurnCosts:
     """Core-seconds over all layers. A node serves about as many expert calls as it sends."""
 

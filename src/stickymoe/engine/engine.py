@@ -19,6 +19,7 @@ from stickymoe.engine.interface import (
 )
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 from stickymoe.engine.pacing import configure_pacing
+from stickymoe.engine.speculation_policy import choose_speculation
 from stickymoe.engine.warmup import prepare_engine
 from stickymoe.errors import UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
@@ -99,11 +100,15 @@ class Engine:
             self._monitor.record_sample()
             if self._policies.pacing:
                 configure_pacing(self._scheduler, self._monitor.token_gap_s)
+            speculation = choose_speculation(
+                self._policies.speculation, self._model_config, self._monitor
+            )
+            self._scheduler.drafter.set_fields(**speculation._asdict())
             if self._policies.batching == "cohorts":
                 parameters = choose_batching(
                     self._model_config,
                     self._admission.running_count,
                     self._core_count,
-                    self._monitor.remote_waits_per_token,
+                    self._monitor.remote_waits_per_row,
                 )
                 self._scheduler.set_fields(**parameters._asdict())

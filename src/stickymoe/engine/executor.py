@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from stickymoe.engine.admission import PrefillSchedule
 from stickymoe.engine.allocation import MAX_NUM_SEQS
 from stickymoe.engine.control import add_sequence
+from stickymoe.engine.drafting import create_draft
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
 from stickymoe.engine.pacing import UPDATE_FIELD_COUNT, collect_updates
 from stickymoe.engine.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
@@ -105,6 +106,7 @@ class Executor:
             length=prompt_length,
             released_length=prompt_length,
             release_ns=0,
+            draft=create_draft(self.scheduler.drafter, self.scheduler.decoder),
             num_scheduled_tokens=num_cached_tokens,
             kv_lengths=sequence.kv_lengths,
             deadline_ns=schedule.deadline_ns,

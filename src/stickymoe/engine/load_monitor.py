@@ -19,7 +19,10 @@ class LoadMonitor:
         self._previous = self._read_counters()
         self.utilization = 0.0
         self.token_gap_s = 0.0
-        self.remote_waits_per_token = 0.0
+        """The gap between a stream's passes, each of one or more tokens. Decays while idle."""
+        self.pass_s = 0.0
+        """The mean duration of a decode pass in the last sample that had one."""
+        self.remote_waits_per_row = 0.0
         self.slowdown = 1.0
         """Measured prefill time over the cost model's estimate."""
 
@@ -34,8 +37,9 @@ class LoadMonitor:
         self.utilization += _SMOOTHING * (utilization - self.utilization)
         self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
         if change["decode_rows"]:
-            waits = change["remote_waits"] / change["decode_rows"]
-            self.remote_waits_per_token += _SMOOTHING * (waits - self.remote_waits_per_token)
+            waits = change["remote_row_waits"] / (change["decode_rows"] + change["drafted_tokens"])
+            self.remote_waits_per_row += _SMOOTHING * (waits - self.remote_waits_per_row)
+            self.pass_s = token_gap_s
         estimated_ns = change["prefill_attention_positions"] * self._position_ns
         if estimated_ns > _MIN_CALIBRATION_NS:
             slowdown = change["prefill_attention_ns"] / estimated_ns

@@ -15,6 +15,7 @@ from stickymoe.engine.state import (
     Scheduler,
     Worker,
 )
+from stickymoe.engine.verification import find_sequence_end
 from stickymoe.experts.dispatch import start_batch
 from stickymoe.experts.state import NEVER_NS
 from stickymoe.native.compiler import kernel
@@ -71,11 +72,14 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
         tile_rows = _PREFILL_TILE_ROWS
     worker.first_row = batch.claimed_row_count
     worker.row_count = worker.position_count = 0
-    cost_ns = 0.0
-    while cost_ns < _SLICE_NS or worker.row_count % tile_rows != 0:
-        worker.position_count += batch.rows[batch.claimed_row_count].position + 1
-        worker.row_count += 1
-        batch.claimed_row_count += 1
+    cost_ns, row_count = 0.0, 1
+    while cost_ns < _SLICE_NS or worker.row_count % tile_rows >= row_count:
+        first_row = batch.claimed_row_count
+        if batch.experts.is_decode:
+            row_count = find_sequence_end(batch, first_row) - first_row
+        worker.position_count += row_count * (batch.rows[first_row].position + 1)
+        worker.row_count += row_count
+        batch.claimed_row_count += row_count
         cost_ns = worker.row_count * row_ns + worker.position_count * position_ns
         if batch.claimed_row_count == batch.experts.calls.row_count:
             remove_index(scheduler.ready_batches, batch.index)

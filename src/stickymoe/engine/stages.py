@@ -1,7 +1,7 @@
 """Runs the model's kernels for one slice of a batch. The lock is not held."""
 
 from stickymoe.engine.state import ATTEND, PROJECT, ROUTE, Batch, Scheduler, Worker
-from stickymoe.kernels.attention import attend_rows
+from stickymoe.engine.verification import attend_branches, verify_drafts
 from stickymoe.kernels.experts import add_expert_sums
 from stickymoe.kernels.projections import embed_tokens, project_qkv
 from stickymoe.kernels.routing import route_rows
@@ -20,7 +20,7 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
 
     if batch.stage == ATTEND:
-        attend_rows(decoder, workspace, rows, row_count, layer_kv, queries, attention_outputs)
+        attend_branches(scheduler, batch, worker)
         return
     if batch.stage == ROUTE:
         calls = batch.experts.calls
@@ -46,3 +46,4 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
         project_qkv(decoder, workspace, layer, rows, row_count, hidden_states, layer_kv, queries)
     else:
         sample_tokens(decoder, workspace, rows, row_count, hidden_states)
+        verify_drafts(scheduler, batch, worker)

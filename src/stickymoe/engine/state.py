@@ -1,13 +1,14 @@
 """The scheduler's shared state. The exchange's lock guards it too.
 
 A `Batch` is a set of rows that pass through the layers together: a chunk of one prompt, or a
-cohort with one decode row from each of several sequences. Batches are independent of each other,
+cohort with the last token and the draft of each of several sequences. Batches are independent,
 so a node has batches at many layers at once. At each layer a batch passes the stages `PROJECT`,
 `ATTEND` and `ROUTE`, then waits for its experts. Workers run a stage in slices of rows.
 """
 
 import numpy as np
 
+from stickymoe.engine.drafting import Draft, Drafter
 from stickymoe.experts.state import Calls, Exchange, ExpertBatch
 from stickymoe.kernels.structs import Decoder, Row, Workspace
 from stickymoe.native.index_list import IndexList
@@ -38,6 +39,7 @@ class Sequence(Struct):
     is_updated: bool
     released_length: int
     release_ns: int
+    draft: Draft
 
 
 class Batch(Struct):
@@ -72,6 +74,9 @@ class EngineStatistics(Struct):
     decode_tokens: int
     decode_batches: int
     decode_rows: int
+    """One per sequence and pass; excludes `drafted_tokens`."""
+    drafted_tokens: int
+    accepted_tokens: int
     decode_latency_ns: int
     """Time from the first layer to sampling, summed over `decode_rows`."""
     decode_attention_positions: int
@@ -90,6 +95,7 @@ class Scheduler(Struct):
     exchange: Exchange
     decoder: Decoder
     costs: CostModel
+    drafter: Drafter
     statistics: EngineStatistics
     kv_pool: Pointer[np.uint8]
     kv_layer_bytes: int

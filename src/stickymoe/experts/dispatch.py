@@ -181,7 +181,7 @@ def _count_calls(exchange: Exchange, batch: ExpertBatch, call_count: int) -> Non
         statistics.served_expert_calls += call_count
         return
     statistics.expert_calls += call_count
-    last_waiting_row = -1
+    last_waiting_row = last_waiting_sequence = -1
     for position in range(call_count):
         call = exchange.call_scratch[position]
         expert = batch.calls.topk_ids[call]
@@ -190,7 +190,10 @@ def _count_calls(exchange: Exchange, batch: ExpertBatch, call_count: int) -> Non
             statistics.remote_expert_calls += 1
             if batch.is_decode and call // exchange.top_k != last_waiting_row:
                 last_waiting_row = call // exchange.top_k
-                statistics.remote_waits += 1
+                sequence_index = batch.sequence_indices[last_waiting_row]
+                statistics.remote_row_waits += 1
+                statistics.remote_waits += sequence_index != last_waiting_sequence
+                last_waiting_sequence = sequence_index
 
 
 @kernel

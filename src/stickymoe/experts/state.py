@@ -44,6 +44,8 @@ class ExpertBatch(Struct):
     dispatched_rank_count: int
     allowed_peers: int
     is_decode: bool
+    sequence_indices: Pointer[np.int32]
+    """The sequence of each row of a decode batch. A sequence's rows are adjacent."""
     send_interval_ns: int
     """The batch's requests may wait until this long after their channel's previous write."""
     has_failed: bool
@@ -95,6 +97,8 @@ class ExpertStatistics(Struct):
     expert_calls: int
     remote_expert_calls: int
     remote_waits: int
+    """Dispatches in which a decoding sequence waited for a peer, whatever its row count."""
+    remote_row_waits: int
     served_expert_calls: int
     hedged_requests: int
     timed_out_requests: int

@@ -59,6 +59,21 @@ def _generate_noise(hash_inputs: Tile) -> Tile:
 
 
 @inline_kernel
+def _compute_hash_inputs(seed: np.uint64, position: int) -> Tile:
+    """Return the inputs of `_generate_noise` for the first `LANES` token ids."""
+    stream_keys = _hash_uint64(_hash_uint64(fill_tile(seed, 1, LANES)) + position)
+    return stream_keys + get_lane_indices(np.uint64, LANES)
+
+
+@kernel
+def write_noise(seed: np.uint64, position: int, size: int, noise: Pointer[np.float32]) -> None:
+    """Write the sampling noise of the row at `position`, for `size` ids rounded up to `LANES`."""
+    hash_inputs = _compute_hash_inputs(seed, position)
+    for start in range(0, size, LANES):
+        store_vector(noise + start, _generate_noise(hash_inputs + start))
+
+
+@inline_kernel
 def _sum_masses(masses: Pointer[np.int32], size: int, threshold: int) -> int:
     """Return the sum of the masses that are at least `threshold`."""
     sums = fill_tile(np.int64(0), 1, LANES)
@@ -90,8 +105,7 @@ def _perturb_logits(row: Row, logits: Pointer[np.float32], size: int) -> None:
         exponents = (load_vector(logits + start, LANES) - max_logit) / row.temperature
         store_vector(masses + start, compute_masses(exponents))
     threshold = _find_mass_threshold(masses, size, row.top_p) if row.top_p < 1 else 1
-    stream_keys = _hash_uint64(_hash_uint64(fill_tile(row.seed, 1, LANES)) + row.position)
-    hash_inputs = stream_keys + get_lane_indices(np.uint64, LANES)
+    hash_inputs = _compute_hash_inputs(row.seed, row.position)
     for start in range(0, size, LANES):
         values = load_vector(masses + start, LANES)
         retained = convert_lanes(select_lanes(values, values >= threshold, 0), np.float32)
@@ -110,6 +124,16 @@ def _sample_token(decoder: Decoder, row: Row, logits: Pointer[np.float32]) -> in
     return find_argmax(logits, decoder.vocab_size)
 
 
+@inline_kernel
+def compute_logits(
+    decoder: Decoder, workspace: Workspace, row_count: int, hidden_states: Pointer[np.float32]
+) -> int:
+    """Write logits, without `logit_bias`, to `workspace.float_rows`. Return its row stride."""
+    size, inputs = decoder.hidden_size, workspace.quantized_rows
+    normalize_rows(decoder, hidden_states, row_count, inputs)
+    return apply_linear(workspace, decoder.lm_head, size, decoder.vocab_size, inputs, row_count)
+
+
 @kernel
 def sample_tokens(
     decoder: Decoder,
@@ -119,11 +143,10 @@ def sample_tokens(
     hidden_states: Pointer[np.float32],
 ) -> None:
     """Set `sampled_token_id` and `state_hash` of each row from its final hidden state."""
-    size, inputs = decoder.hidden_size, workspace.quantized_rows
+    size = decoder.hidden_size
     for start in range(0, row_count, MAX_LOGIT_ROWS):
         count, states = min(MAX_LOGIT_ROWS, row_count - start), hidden_states + start * size
-        normalize_rows(decoder, states, count, inputs)
-        stride = apply_linear(workspace, decoder.lm_head, size, decoder.vocab_size, inputs, count)
+        stride = compute_logits(decoder, workspace, count, states)
         for index in range(count):
             row, logits = rows[start + index], workspace.float_rows + index * stride
             row.sampled_token_id = _sample_token(decoder, row, logits)

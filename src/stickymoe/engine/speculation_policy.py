@@ -1,0 +1,46 @@
+"""Chooses how probable a draft token must be to get a row (journal/speculative-decoding.md)."""
+
+from typing import NamedTuple
+
+from stickymoe.config.policies import SpeculationPolicy
+from stickymoe.engine.costs import estimate_draft_row_s
+from stickymoe.engine.load_monitor import LoadMonitor
+from stickymoe.model.config import ModelConfig
+
+_MIN_WAIT_FRACTION = 0.5
+_IDLE_UTILIZATION, _BUSY_UTILIZATION = 0.2, 0.6
+_IDLE_PROBABILITY = 0.02
+_BREAK_EVEN_PROBABILITY = 0.7
+"""A draft row costs about this fraction of the CPU time of a row in a pass of its own."""
+
+
+class SpeculationParameters(NamedTuple):
+    """Fields of the same names in `Drafter`."""
+
+    is_enabled: bool
+    min_probability: float = 1.0
+    min_probability_per_position: float = 0.0
+
+
+def choose_speculation(
+    policy: SpeculationPolicy, config: ModelConfig, monitor: LoadMonitor
+) -> SpeculationParameters:
+    """Return the parameters for the node's current load.
+
+    Where most layers are local, a draft row adds as many waits as it can save. Elsewhere a row must
+    save more time than it adds to the pass, and the threshold rises with utilization until drafts
+    save as much CPU time as they cost.
+    """
+    if (
+        policy == "off"
+        or (policy == "auto" and monitor.utilization >= _BUSY_UTILIZATION)
+        or monitor.remote_waits_per_row < _MIN_WAIT_FRACTION * config.num_layers
+        or monitor.pass_s == 0
+    ):
+        return SpeculationParameters(is_enabled=False)
+    load = (monitor.utilization - _IDLE_UTILIZATION) / (_BUSY_UTILIZATION - _IDLE_UTILIZATION)
+    growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 0), 1)
+    row_s, position_s = estimate_draft_row_s(config)
+    return SpeculationParameters(
+        True, _IDLE_PROBABILITY * growth + row_s / monitor.pass_s, position_s / monitor.pass_s
+    )

@@ -1,0 +1,135 @@
+"""Verifies draft trees in the pass that computes a sequence's next token. The lock is not held.
+
+A sequence's rows are adjacent and in one slice: its last token, then its draft in preorder. Sibling
+rows have the same position, so each branch rewrites its KV just before it attends, and the accepted
+path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequence's length.
+"""
+
+from stickymoe.engine.drafting import draft_from_prompt, draft_from_table, update_logit_table
+from stickymoe.engine.state import Batch, Scheduler, Sequence, Worker
+from stickymoe.kernels.attention import attend_rows
+from stickymoe.kernels.projections import project_qkv
+from stickymoe.kernels.structs import Row
+from stickymoe.native.compiler import kernel
+from stickymoe.native.libc import copy_elements
+
+
+@kernel
+def find_sequence_end(batch: Batch, first_row: int) -> int:
+    """Return the index after the last row of the sequence of `first_row`, in a cohort."""
+    end_row, indices = first_row + 1, batch.sequence_indices
+    while end_row < batch.experts.calls.row_count and indices[end_row] == indices[first_row]:
+        end_row += 1
+    return end_row
+
+
+@kernel
+def _find_branch_end(batch: Batch, first_row: int, end_row: int) -> int:
+    """Return the next row that repeats a position of its sequence, or `end_row`."""
+    rows, indices = batch.rows, batch.sequence_indices
+    for row in range(first_row + 1, end_row):
+        if rows[row].position <= rows[row - 1].position and indices[row] == indices[row - 1]:
+            return row
+    return end_row
+
+
+@kernel
+def _save_layer_inputs(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int) -> None:
+    size, layer_count = scheduler.decoder.hidden_size, scheduler.decoder.num_layers
+    while first_row < slice_end:
+        end_row = find_sequence_end(batch, first_row)
+        if _find_branch_end(batch, first_row, end_row) < end_row:
+            draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
+            for index, row in enumerate(range(first_row + 1, end_row)):
+                target = draft.layer_inputs + (index * layer_count + batch.experts.layer) * size
+                copy_elements(target, batch.hidden_states + row * size, size)
+        first_row = end_row
+
+
+@kernel
+def attend_branches(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    """Run attention for the worker's slice, so that each row sees the KV of its ancestors."""
+    decoder, workspace, layer = scheduler.decoder, worker.workspace, batch.experts.layer
+    layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
+    first_row, end_row = worker.first_row, worker.first_row + worker.row_count
+    has_branches = _find_branch_end(batch, first_row, end_row) < end_row
+    if has_branches:
+        _save_layer_inputs(scheduler, batch, first_row, end_row)
+    while first_row < end_row:
+        row_count = _find_branch_end(batch, first_row, end_row) - first_row
+        rows, queries = batch.rows + first_row, batch.queries + first_row * decoder.query_row_bytes
+        if has_branches:
+            states = batch.hidden_states + first_row * decoder.hidden_size
+            project_qkv(decoder, workspace, layer, rows, row_count, states, layer_kv, queries)
+        outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
+        attend_rows(decoder, workspace, rows, row_count, layer_kv, queries, outputs)
+        first_row += row_count
+
+
+@kernel
+def _restore_kv(
+    scheduler: Scheduler, batch: Batch, worker: Worker, first_row: int, row_index: int
+) -> None:
+    """Rewrite the KV of the draft row `row_index` of the sequence that starts at `first_row`."""
+    decoder, rows = scheduler.decoder, batch.rows + row_index
+    draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
+    queries = batch.queries + row_index * decoder.query_row_bytes
+    first_state = (row_index - first_row - 1) * decoder.num_layers
+    for layer in range(decoder.num_layers):
+        state = draft.layer_inputs + (first_state + layer) * decoder.hidden_size
+        layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
+        project_qkv(decoder, worker.workspace, layer, rows, 1, state, layer_kv, queries)
+
+
+@kernel
+def _accept_rows(
+    scheduler: Scheduler, batch: Batch, worker: Worker, first_row: int, end_row: int
+) -> Row:
+    """Store the samples of the path whose inputs equal the sampled tokens; return its last row."""
+    decoder, drafter = scheduler.decoder, scheduler.drafter
+    sequence = scheduler.sequences[batch.sequence_indices[first_row]]
+    draft = sequence.draft
+    parent: Row = batch.rows[first_row]
+    for row_index in range(first_row, end_row):
+        row = batch.rows[row_index]
+        if row_index > first_row:
+            if row.position <= parent.position or parent.sampled_token_id == decoder.eos_token_id:
+                break
+            if row.position > parent.position + 1 or row.token_id != parent.sampled_token_id:
+                continue
+            if _find_branch_end(batch, row_index, end_row) < end_row:
+                _restore_kv(scheduler, batch, worker, first_row, row_index)
+        parent = row
+        sequence.token_ids[row.position + 1] = row.sampled_token_id
+        sequence.state_hashes[row.position + 1 - sequence.prompt_length] = row.state_hash
+        if drafter.is_enabled and drafter.table_size:
+            state = batch.hidden_states + row_index * decoder.hidden_size
+            update_logit_table(drafter, decoder, worker.workspace, draft, row.token_id, state)
+    draft.accepted_count = parent.position - batch.rows[first_row].position
+    return parent
+
+
+@kernel
+def _replace_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: Row) -> None:
+    decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
+    draft.token_count = 0
+    threshold = drafter.min_probability + row.position * drafter.min_probability_per_position
+    max_position = sequence.max_length - 2  # The row at this position samples the last token.
+    if not drafter.is_enabled:
+        return
+    if drafter.table_size:
+        draft_from_table(drafter, decoder, worker.workspace, draft, row, max_position, threshold)
+    else:
+        draft_from_prompt(draft, sequence.token_ids, row.position + 1, max_position, threshold)
+
+
+@kernel
+def verify_drafts(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    """After sampling, write each sequence's new tokens beyond its `length`, and draft again."""
+    first_row = worker.first_row
+    while first_row < worker.first_row + worker.row_count:
+        end_row = find_sequence_end(batch, first_row)
+        sequence = scheduler.sequences[batch.sequence_indices[first_row]]
+        last_row = _accept_rows(scheduler, batch, worker, first_row, end_row)
+        _replace_draft(scheduler, worker, sequence, last_row)
+        first_row = end_row
