@@ -50,6 +50,27 @@ async def test_refused_calls_are_rerouted(tmp_path):
         assert home.engine.get_statistics()["refused_requests"] > 0
 
 
+async def test_result_names_only_the_sites_whose_outputs_were_used(tmp_path):
+    async with start_engines(tmp_path, replica_count=3) as (home, first, second):
+        dispatcher = home.engine.dispatcher
+        assert (await home.generate(REQUEST)).expert_sites == ("edge-1",)
+
+        dispatcher.set_local_experts(NO_EXPERTS)
+        dispatcher.set_peer_experts(second.name, None)
+
+        def replace_peer(_token_ids):
+            dispatcher.set_peer_experts(first.name, None)
+            dispatcher.set_peer_experts(second.name, ~NO_EXPERTS)
+
+        result = await home.engine.submit(REQUEST, replace_peer).wait()
+        assert result.expert_sites == ("edge-2", "edge-3")
+
+        first.engine.dispatcher.set_local_experts(NO_EXPERTS)  # Refuses every request.
+        dispatcher.set_peer_experts(first.name, ~NO_EXPERTS)
+        prefill_only = create_request("other", 600, max_tokens=1)
+        assert (await home.generate(prefill_only)).expert_sites == ("edge-3",)
+
+
 async def test_duplicate_responses_count_once(tmp_path):
     topology = create_topology(4, link_fields={"rtt_ms": 3, "loss_percent": 5})
     requests = [create_request(f"key-{seed}", 100, seed=seed) for seed in range(8)]

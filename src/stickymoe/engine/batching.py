@@ -16,7 +16,7 @@ from stickymoe.experts.state import NEVER_NS
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index, remove_index
-from stickymoe.native.libc import copy_elements
+from stickymoe.native.libc import copy_elements, zero_elements
 
 TOKEN_BUDGET_NS = 120_000_000
 """The token gap that decode deadlines aim for; the SLO allows 150 ms for the slowest tenth."""
@@ -61,6 +61,7 @@ def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batc
     batch.experts.has_failed = False
     batch.experts.is_decode = is_decode
     batch.experts.calls.row_count = row_count
+    zero_elements(batch.experts.row_peers, row_count)
     enqueue_stage(scheduler, batch, PROJECT)
     return batch
 
@@ -163,8 +164,16 @@ def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
 
 
 @kernel
+def record_used_peers(scheduler: Scheduler, batch: Batch) -> None:
+    for row_index in range(batch.experts.calls.row_count):
+        sequence_index = batch.sequence_indices[row_index if batch.experts.is_decode else 0]
+        scheduler.sequences[sequence_index].used_peers |= batch.experts.row_peers[row_index]
+
+
+@kernel
 def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
     """Free a batch that has sampled, has written all of its KV, has failed or was aborted."""
+    record_used_peers(scheduler, batch)
     row_count = batch.experts.calls.row_count if batch.experts.is_decode else 1
     row_index = sequence_count = 0
     while row_index < row_count:

@@ -68,7 +68,13 @@ class Engine:
             raise UnavailableError("an expert has no reachable replica")
         predecessor = self._last_tasks.get(request.cache_key)
         generation = EngineGeneration(
-            request, on_tokens, self._executor, self._admission, self._kv_cache, predecessor
+            request,
+            on_tokens,
+            self._executor,
+            self._admission,
+            self._kv_cache,
+            self.dispatcher.list_sites,
+            predecessor,
         )
         self._tasks.add(generation.task)
         self._last_tasks[request.cache_key] = generation.task
@@ -82,6 +88,10 @@ class Engine:
 
     def get_load(self) -> EngineLoad:
         return self._admission.get_load()
+
+    def count_waiting_sequences(self) -> int:
+        """Count the admitted sequences that have prompt tokens not yet scheduled."""
+        return self._scheduler.prefill_sequences.count
 
     def get_statistics(self) -> dict[str, int]:
         expert_statistics = self.dispatcher.exchange.statistics

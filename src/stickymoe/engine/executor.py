@@ -35,6 +35,7 @@ class RunningSequence:
     length: int
     on_tokens: TokenCallback
     status: asyncio.Future[int]
+    used_peers: int = 0
 
 
 class Executor:
@@ -98,6 +99,7 @@ class Executor:
         sequence.state.set_fields(
             index=index,
             status=RUNNING,
+            used_peers=0,
             row_template=row_template,
             token_ids=sequence.token_ids,
             state_hashes=sequence.state_hashes,
@@ -131,6 +133,7 @@ class Executor:
             token_ids = sequence.token_ids[sequence.length : length - (status == FINISHED_STOPPED)]
             sequence.length = length
             if status != RUNNING:
+                sequence.used_peers = sequence.state.used_peers
                 del self._running[index]
                 self._free_indices.append(index)
                 sequence.status.set_result(status)

@@ -1,6 +1,7 @@
 """One admitted turn in the engine: lease its cache, run its sequence, and release both."""
 
 import asyncio
+from collections.abc import Callable
 
 from stickymoe.engine.admission import AdmissionController
 from stickymoe.engine.control import abort_sequence, mark_layers_loaded
@@ -27,6 +28,7 @@ class EngineGeneration:
         executor: Executor,
         admission: AdmissionController,
         kv_cache: KvCacheManager,
+        list_sites: Callable[[int], tuple[str, ...]],
         predecessor: asyncio.Task[GenerationResult] | None,
     ) -> None:
         self._request = request
@@ -34,6 +36,7 @@ class EngineGeneration:
         self._executor = executor
         self._admission = admission
         self._kv_cache = kv_cache
+        self._list_sites = list_sites
         self._sequence: RunningSequence | None = None
         self._is_aborted = False
         self._stop_token_count: int | None = None
@@ -112,6 +115,7 @@ class EngineGeneration:
             finish_reason="stop" if status == FINISHED_STOPPED else "length",
             state_digest=compute_state_digest(sequence.state_hashes[:sampled_count]),
             num_cached_tokens=num_cached_tokens,
+            expert_sites=self._list_sites(sequence.used_peers),
         )
 
     def _start_sequence(self, lease: CacheLease, num_cached_tokens: int) -> RunningSequence:

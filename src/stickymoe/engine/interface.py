@@ -29,6 +29,8 @@ class GenerationResult:
     finish_reason: Literal["stop", "length"]
     state_digest: str
     num_cached_tokens: int
+    expert_sites: tuple[str, ...] = ()
+    """The sites whose expert outputs were used, in prefill or decode."""
 
 
 @dataclass(frozen=True)

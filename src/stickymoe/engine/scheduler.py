@@ -4,7 +4,7 @@ Each batch has a deadline for its current layer, derived from the token-gap or f
 of its sequences. A batch that is ahead of its budget yields to one that is behind.
 """
 
-from stickymoe.engine.batching import enqueue_stage, retire_batch
+from stickymoe.engine.batching import enqueue_stage, record_used_peers, retire_batch
 from stickymoe.engine.state import (
     ATTEND,
     PROJECT,
@@ -89,6 +89,7 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
 
 @kernel
 def _keep_last_row(scheduler: Scheduler, batch: Batch) -> None:
+    record_used_peers(scheduler, batch)
     last_row = batch.experts.calls.row_count - 1
     hidden_size, query_bytes = scheduler.decoder.hidden_size, scheduler.decoder.query_row_bytes
     copy_elements(batch.rows, batch.rows + last_row, 1)

@@ -37,6 +37,8 @@ class Sequence(Struct):
     """When the next prefill chunk should finish its first layer."""
     layer_budget_ns: int
     is_updated: bool
+    used_peers: int
+    """The mask of peers whose expert outputs were added to any row of the sequence."""
     released_length: int
     release_ns: int
     draft: Draft

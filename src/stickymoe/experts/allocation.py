@@ -55,6 +55,7 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
             calls=create_calls(decoder),
             sums=allocate_aligned(np.int32, MAX_BATCH_ROWS * decoder.hidden_size),
             is_call_done=np.empty(call_count, np.bool_),
+            row_peers=np.zeros(MAX_BATCH_ROWS, np.int64),
             allowed_peers=-1,
             is_served=index >= HOME_BATCH_COUNT,
         )

@@ -231,7 +231,7 @@ def start_batch(exchange: Exchange, batch: ExpertBatch) -> None:
 @kernel
 def combine_sums(exchange: Exchange, request: Request, partial_sums: Pointer[np.int32]) -> None:
     """Add the result of `request` to its batch unless it is stale, and free the request."""
-    batch = request.batch
+    batch, peer_mask = request.batch, 1 << request.peer_index
     is_stale = is_request_stale(request)
     free_request(exchange, request)
     if is_stale:
@@ -243,6 +243,7 @@ def combine_sums(exchange: Exchange, request: Request, partial_sums: Pointer[np.
         batch.is_call_done[call] = True
         if call // exchange.top_k != previous_row:
             previous_row = call // exchange.top_k
+            batch.row_peers[previous_row] |= peer_mask
             sums = batch.sums + previous_row * hidden_size
             for column in range(hidden_size):
                 sums[column] += partial_sums[column]

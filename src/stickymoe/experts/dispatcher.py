@@ -54,7 +54,9 @@ class ExpertDispatcher:
         register_reader(self.exchange.poller, self.exchange.wakeup_fd, WAKEUP_KEY)
         self._connector = Connector(config, fingerprint, self.exchange, transport)
         self._slots: dict[str, _PeerSlot] = {}
+        self._slot_sites = {LOCAL_PEER: config.address.site}
         self.has_full_coverage = False
+        self.expert_load_count = 0
 
     def start(self) -> None:
         self._connector.start()
@@ -69,6 +71,7 @@ class ExpertDispatcher:
         was_held = (self._holders >> LOCAL_PEER & 1).astype(np.bool_)
         for layer, expert in np.argwhere(mask & ~was_held).tolist():
             self._model.load_expert(layer, expert)
+            self.expert_load_count += 1
         self._set_holder(LOCAL_PEER, mask)
         for layer, expert in np.argwhere(was_held & ~mask).tolist():
             self._model.unload_expert(layer, expert)
@@ -101,6 +104,11 @@ class ExpertDispatcher:
         peer: Peer = self.exchange.peers[self._slots[node_name].index]
         return peer.latency_ns / 1e9 if peer.last_response_ns else None
 
+    def list_sites(self, peer_mask: int) -> tuple[str, ...]:
+        """Return the sites of the peers in `peer_mask`, also of peers that have been removed."""
+        sites = {site for index, site in self._slot_sites.items() if peer_mask >> index & 1}
+        return tuple(sorted(sites))
+
     def _set_holder(self, peer_index: int, mask: ExpertMask) -> None:
         self._holders[:] = self._holders & ~(1 << peer_index) | mask.astype(np.int64) << peer_index
         self.has_full_coverage = bool(self._holders.all())
@@ -109,8 +117,16 @@ class ExpertDispatcher:
         sites = [self._config.get_node(name).site for name in (source_node, target_node)]
         return int(self._config.topology.get_link(*sites).rtt_ms * 1e6) + _SERVICE_TIME_NS
 
+    def _allocate_slot(self, site: str) -> int:
+        """Reuse another site's slot only if no other is free: running sequences refer to it."""
+        free_indices = set(range(1, NO_PEER)) - {slot.index for slot in self._slots.values()}
+        own_indices = {index for index in free_indices if self._slot_sites.get(index) == site}
+        index = min(own_indices or free_indices - self._slot_sites.keys() or free_indices)
+        self._slot_sites[index] = site
+        return index
+
     def _add_peer(self, node_name: str) -> _PeerSlot:
-        index = min(set(range(1, NO_PEER)) - {slot.index for slot in self._slots.values()})
+        index = self._allocate_slot(self._config.get_node(node_name).site)
         peer: Peer = self.exchange.peers[index]
         peer.set_fields(deviation_ns=0, overdue_ns=0, last_response_ns=0, relay_index=LOCAL_PEER)
         peer.latency_ns = self._estimate_latency_ns(self._config.name, node_name)

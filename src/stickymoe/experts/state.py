@@ -40,6 +40,8 @@ class ExpertBatch(Struct):
     calls: Calls
     sums: Pointer[np.int32]
     is_call_done: Pointer[np.bool_]
+    row_peers: Pointer[np.int64]
+    """Per row, the mask of peers whose sums were added. The scheduler reads and clears it."""
     pending_call_count: int
     dispatched_rank_count: int
     allowed_peers: int
