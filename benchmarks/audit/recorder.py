@@ -38,6 +38,11 @@ class Recorder:
         self._session = session
         self._stalling_session = stalling_session
 
+    def set_cluster(self, cluster: ClusterFile) -> None:
+        """Choose among the new nodes. A client may still try its removed entry node."""
+        self.cluster = cluster
+        self._urls |= {node.name: node.url for node in cluster.nodes}
+
     def choose_node(self, rng: random.Random) -> str:
         return rng.choice(self.cluster.nodes).name
 
