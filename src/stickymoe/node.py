@@ -11,8 +11,12 @@ from pathlib import Path
 
 import numpy as np
 
+from stickymoe.api.cluster_routes import ClusterRoutes, NodeReport
+from stickymoe.api.metrics import MetricsRoutes
+from stickymoe.api.page_routes import list_page_routes
 from stickymoe.api.server import HttpServer
 from stickymoe.api.shard_routes import ShardRoutes
+from stickymoe.api.snapshot import NodeSnapshot
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.layer import DialogueLayer
@@ -64,8 +68,15 @@ class Node:
             self._placement.get_forecast,
             CacheTransfer(self._kv_cache, transport).send,
         )
-        shard_routes = ShardRoutes(self._key_store, config.topology, self._turn_log).list_routes()
-        self._server = HttpServer(transport, self._key_store, self._dialogues, self, shard_routes)
+        routes = [
+            *ShardRoutes(self._key_store, config.topology, self._turn_log).list_routes(),
+            *ClusterRoutes(self._key_store, transport, self._create_report).list_routes(),
+            *MetricsRoutes(
+                config.topology.model, self._create_snapshot, self._dialogues.service.statistics
+            ).list_routes(),
+            *list_page_routes(),
+        ]
+        self._server = HttpServer(transport, self._key_store, self._dialogues, self, routes)
         self._has_been_ready = False
 
     async def run(self, stop_event: asyncio.Event) -> None:
@@ -109,15 +120,14 @@ class Node:
             "site": config.site.name,
             "model": config.topology.model,
             "ready": self.is_ready(),
+            "state": self._get_state(),
             "max_context_tokens": config.topology.max_context_tokens,
             "experts": {
                 str(layer): np.flatnonzero(mask).tolist() for layer, mask in enumerate(experts)
             },
             "catching_up_shards": self._turn_log.catching_up_shards,
             "shard_map_version": self._turn_log.shard_map.version,
-            "unreachable_nodes": [
-                node.name for node in config.nodes if not self._membership.is_alive(node.name)
-            ],
+            "unreachable_nodes": self._list_unreachable_nodes(),
             "cores": config.site.cores_per_node,
             "load": self._engine.get_load(),
             "statistics": self._engine.get_statistics(),
@@ -129,6 +139,47 @@ class Node:
         if includes_routing_counts:
             status["routing_counts"] = self._engine.dispatcher.get_routing_counts().tolist()
         return status
+
+    def _get_state(self) -> str:
+        if not self.is_ready():
+            return "starting"
+        if self._turn_log.catching_up_shards:
+            return "catching up"
+        if self._dialogues.balancer.report.is_draining:
+            return "draining"
+        return "overloaded" if self._engine.get_load().is_overloaded else "ready"
+
+    def _list_unreachable_nodes(self) -> list[str]:
+        names = (node.name for node in self._config.nodes)
+        return [name for name in names if not self._membership.is_alive(name)]
+
+    def _create_snapshot(self) -> NodeSnapshot:
+        dialogues = self._dialogues
+        return NodeSnapshot(
+            state=self._get_state(),
+            unreachable_node_count=len(self._list_unreachable_nodes()),
+            load=self._engine.get_load(),
+            waiting_count=self._engine.count_waiting_sequences(),
+            statistics=self._engine.get_statistics(),
+            kv_cache=self._kv_cache.get_usage(),
+            turn_log=self._turn_log.get_statistics(),
+            expert_count=int(self._placement.get_local_experts().sum()),
+            expert_load_count=self._engine.dispatcher.expert_load_count,
+            forecast=self._placement.get_forecast(),
+            active_dialogues=dialogues.balancer.committed_load.dialogue_count,
+            expired_dialogues=dialogues.retention.expired_count,
+            prompt_tokens=dialogues.home.prompt_token_count,
+            cached_tokens=dialogues.home.cached_token_count,
+            turn_counts=dialogues.get_turn_counts(),
+            recent_turns=dialogues.service.statistics.summarize_recent_turns(),
+        )
+
+    def _create_report(self) -> NodeReport:
+        return NodeReport.from_arrays(
+            self._create_snapshot(),
+            self._engine.dispatcher.get_routing_counts(),
+            self._placement.get_local_experts(),
+        )
 
     async def _start_services(self, stack: contextlib.AsyncExitStack) -> None:
         stack.push_async_callback(self._turn_log.close)  # Serves peers until the transport closes.

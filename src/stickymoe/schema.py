@@ -107,7 +107,7 @@ class Usage(Struct, frozen=True):
 
 
 class CompleteEvent(Struct, frozen=True):
-    """A saved turn. `home` and `saved_on` are site names."""
+    """A saved turn. `home`, `saved_on` and `expert_sites` are site names."""
 
     index: int
     reply: str
@@ -116,6 +116,7 @@ class CompleteEvent(Struct, frozen=True):
     home: str
     saved_on: list[str]
     usage: Usage
+    expert_sites: tuple[str, ...] = ()
 
 
 class ShardAssignment(Struct, frozen=True):

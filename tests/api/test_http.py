@@ -54,7 +54,8 @@ async def test_stream_has_the_documented_format(cluster):
     assert re.fullmatch(r"(event: token\ndata: .*\n\n)+event: complete\ndata: .*\n\n", body)
     *tokens, complete = map(json.loads, re.findall(r"^data: (.*)", body, re.MULTILINE))
     assert set(tokens[0]) == {"text", "token_count"}
-    assert " ".join(complete) == "index reply finish_reason state_digest home saved_on usage"
+    expected_names = "index reply finish_reason state_digest home saved_on usage expert_sites"
+    assert " ".join(complete) == expected_names
     assert complete["usage"] == {"prompt_tokens": 7, "cached_tokens": 0, "completion_tokens": 256}
 
 
@@ -173,6 +174,19 @@ async def test_stalled_reader_has_a_bounded_buffer_and_later_gets_the_whole_repl
     (saved,) = await verify_history(node, "d", 1)
     assert "".join(token["text"] for token in tokens) == complete["reply"] == saved.reply
     assert sum(token["token_count"] for token in tokens) == 30_000
+
+
+async def test_stalled_reader_is_disconnected_and_its_turn_is_cancelled(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.api.server.STALLED_CLIENT_TIMEOUT_MS", 500)
+    async with run_dialogue_cluster(tmp_path) as cluster:
+        node = cluster.nodes[0]
+        cluster.configure_engines(token_limit=5000)
+        with await open_raw_turn(node, "1.1", 30_000):
+            await wait_until(cluster.count_generations)
+            await cluster.wait_until_idle()
+            assert node.dialogues.service.statistics.failure_counts["disconnected"] == 1
+        with pytest.raises(NotFoundError):
+            await node.client.get_dialogue("d")
 
 
 async def test_links_route_blocks_and_heals(cluster):

@@ -4,9 +4,9 @@ import pytest
 
 from stickymoe.bench import judge
 from stickymoe.bench.sender import Attempt, PlannedDisconnectError
-from stickymoe.bench.slo import Outcome, meets_slo
 from stickymoe.client import ConnectionFailedError
 from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.slo import Outcome, meets_slo
 
 
 def create_attempt(ttft_s=0.1, gaps=(), commit_s=0.0, error=None):

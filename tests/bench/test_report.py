@@ -21,10 +21,10 @@ from stickymoe.bench.results import (
 )
 from stickymoe.bench.sender import LiveDialogue
 from stickymoe.bench.server_usage import NodeCounters, UsageAccumulator
-from stickymoe.bench.slo import Outcome
 from stickymoe.bench.summary import format_conclusion, format_step
 from stickymoe.config.cluster_file import ClusterNode
 from stickymoe.errors import UsageError
+from stickymoe.slo import Outcome
 
 ZONES = {"a1": "a", "a2": "a", "b1": "b"}
 DESCRIPTION = RunDescription(

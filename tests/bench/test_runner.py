@@ -14,9 +14,9 @@ from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.report import build_report
 from stickymoe.bench.results import merge_shards
 from stickymoe.bench.runner import run_benchmark
-from stickymoe.bench.slo import Outcome
 from stickymoe.bench.workload import Fault, TraceDialogue, TraceWorkload, TurnShape
 from stickymoe.errors import BusyError, UnauthorizedError, UnavailableError, UsageError
+from stickymoe.slo import Outcome
 from tests.support.mock_cluster import REPLY_FRAMING_TOKENS, count_context_tokens, run_mock_cluster
 from tests.support.workloads import create_constant, create_short_workload
 

@@ -26,10 +26,13 @@ def test_tenant_key_rotation_and_limit(tmp_path, keys_file):
     *_, old_key_id, _ = run_keys_command(tmp_path, "list").stdout.split()
     run_keys_command(tmp_path, "revoke", old_key_id)
     run_keys_command(tmp_path, "limit", "acme", "--max-concurrent-turns", 5)
+    run_keys_command(tmp_path, "limit", "acme", "--max-turns-per-minute", 0)
     create_node_configs(tmp_path)
     store.reload()
     assert store.find_tenant(old_key) is None
     assert store.find_tenant(new_key).max_concurrent_turns == 5
+    assert store.find_tenant(new_key).max_turns_per_minute is None
+    assert store.find_tenant(new_key).max_concurrent_requests is not None
 
 
 def test_admin_key_is_revocable_only_after_it_has_a_successor(tmp_path, keys_file):
@@ -49,6 +52,7 @@ def test_admin_key_is_revocable_only_after_it_has_a_successor(tmp_path, keys_fil
     [
         (["add", "a/b"], "'a/b'"),
         (["add"], "--admin"),
+        (["limit", "default"], "at least one limit"),
         (["revoke", ""], "no key has the id"),
         (["limit", "acme", "--max-concurrent-turns", 1], "unknown tenant 'acme'"),
     ],

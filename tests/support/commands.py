@@ -23,6 +23,7 @@ def assert_usage_error(result, *expected_fragments):
 
 def write_topology_file(path, topology):
     fields = msgspec.to_builtins(topology)
+    fields = {key: value for key, value in fields.items() if value is not None}
     path.write_text("".join(f"{key} = {_format_toml(value)}\n" for key, value in fields.items()))
     return path
 

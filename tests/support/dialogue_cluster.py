@@ -33,6 +33,8 @@ API_KEYS = ApiKeys(
         Tenant(name="alice", key_hashes=(hash_key("alice"),)),
         Tenant(name="bob", key_hashes=(hash_key("bob"),)),
         Tenant(name="limited", key_hashes=(hash_key("limited"),), max_concurrent_turns=1),
+        Tenant(name="metered", key_hashes=(hash_key("metered"),), max_turns_per_minute=1),
+        Tenant(name="serial", key_hashes=(hash_key("serial"),), max_concurrent_requests=1),
     ),
 )
 

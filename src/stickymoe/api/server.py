@@ -12,6 +12,7 @@ from stickymoe.api.admin_routes import AdminRoutes
 from stickymoe.api.dialogue_routes import DialogueRoutes
 from stickymoe.api.openai.routes import OpenAiRoutes
 from stickymoe.api.protocol import convert_errors, create_json_response
+from stickymoe.api.request_limiter import create_request_limiter
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.dialogues.layer import DialogueLayer
@@ -50,7 +51,8 @@ class HttpServer:
             *extra_routes,
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
-        application = web.Application(middlewares=[convert_errors], client_max_size=MAX_BODY_BYTES)
+        middlewares = [convert_errors, create_request_limiter(key_store)]
+        application = web.Application(middlewares=middlewares, client_max_size=MAX_BODY_BYTES)
         application.add_routes([web.get("/health", self._get_health), *routes])
         self._runner = web.AppRunner(
             application,

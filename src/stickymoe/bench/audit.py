@@ -13,11 +13,11 @@ from stickymoe.bench.concurrency import run_bounded
 from stickymoe.bench.history import Violation, check_history
 from stickymoe.bench.results import Audit
 from stickymoe.bench.sender import LiveDialogue
-from stickymoe.bench.slo import LONG_CONTEXT_TOKENS
 from stickymoe.client import ClusterClient, ConnectionFailedError
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.schema import Dialogue
+from stickymoe.slo import LONG_CONTEXT_TOKENS
 
 READ_RETRY_TIMEOUT_S = 120.0
 

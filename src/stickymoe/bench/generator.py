@@ -15,12 +15,12 @@ from stickymoe.bench.recorder import StepRecorder, Window
 from stickymoe.bench.results import Audit, ProcessResult, Totals
 from stickymoe.bench.schedule import Schedule
 from stickymoe.bench.sender import TurnSender
-from stickymoe.bench.slo import Outcome
 from stickymoe.bench.slot import DialogueSlot, SlotContext
 from stickymoe.bench.workload import Workload
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import ServiceError, UsageError
 from stickymoe.model.registry import load_model
+from stickymoe.slo import Outcome
 
 
 class GeneratorConfig(Struct, frozen=True):

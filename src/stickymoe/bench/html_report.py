@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from html import escape
 from importlib import resources
 
-from stickymoe.bench import slo
+from stickymoe import slo
 from stickymoe.bench.charts import Series, Span, XAxis, render_chart
 from stickymoe.bench.fault_report import FaultReport
 from stickymoe.bench.report import Report, StepReport

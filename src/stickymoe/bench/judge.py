@@ -6,9 +6,9 @@ import numpy as np
 
 from stickymoe.bench.results import TurnRecord
 from stickymoe.bench.sender import Attempt, PlannedDisconnectError
-from stickymoe.bench.slo import SILENCE_TIMEOUT_S, Outcome, compute_slowest_tenth_gap, judge_stream
 from stickymoe.client import SilenceTimeoutError
 from stickymoe.errors import BusyError, RetryableError
+from stickymoe.slo import SILENCE_TIMEOUT_S, Outcome, compute_slowest_tenth_gap, judge_stream
 
 
 def judge_turn(

@@ -10,7 +10,7 @@ import numpy as np
 
 from stickymoe.bench.histogram import add_durations, create_histogram
 from stickymoe.bench.results import ProcessResult, TurnRecord
-from stickymoe.bench.slo import Outcome
+from stickymoe.slo import Outcome
 
 LOOP_PROBE_INTERVAL_S = 0.02
 

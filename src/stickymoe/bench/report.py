@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import Struct, structs
 
-from stickymoe.bench import slo, statistics
+from stickymoe import slo
+from stickymoe.bench import statistics
 from stickymoe.bench.fault_report import FaultReport, build_fault_report, find_displaced_turns
 from stickymoe.bench.history import Violation
 from stickymoe.bench.results import ProcessResult, RunDescription, RunResult, StepResult, TurnRecord

@@ -10,9 +10,9 @@ from typing import Literal, Self
 from msgspec import Struct, field, structs
 
 from stickymoe.bench.history import Violation
-from stickymoe.bench.slo import Outcome
 from stickymoe.bench.workload import Burst, FaultAction
 from stickymoe.errors import UsageError
+from stickymoe.slo import Outcome
 
 
 class TurnRecord(Struct, array_like=True, gc=False):

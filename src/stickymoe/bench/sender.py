@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 import aiohttp
 
 from stickymoe.bench.history import DialogueRecord
-from stickymoe.bench.slo import SILENCE_TIMEOUT_S
 from stickymoe.client import (
     RECONNECT_DELAY_S,
     ConnectionFailedError,
@@ -20,6 +19,7 @@ from stickymoe.client import (
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import BusyError, RetryableError, ServiceError
 from stickymoe.schema import CompleteEvent, TokenEvent, TurnRequest
+from stickymoe.slo import SILENCE_TIMEOUT_S
 
 
 class PlannedDisconnectError(Exception):

@@ -13,10 +13,10 @@ from stickymoe.bench.recorder import StepRecorder
 from stickymoe.bench.results import TurnRecord
 from stickymoe.bench.schedule import PlannedTurn, Schedule
 from stickymoe.bench.sender import LiveDialogue, TurnCall, TurnSender
-from stickymoe.bench.slo import Outcome
 from stickymoe.bench.workload import SCHEDULED_SECONDS_PER_TOKEN
 from stickymoe.errors import ServiceError, TurnConflictError
 from stickymoe.schema import TurnRequest
+from stickymoe.slo import Outcome
 
 HISTORY_SILENCE_TIMEOUT_S = 120.0
 

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from stickymoe.bench.histogram import compute_percentile
 from stickymoe.bench.results import TurnRecord
-from stickymoe.bench.slo import REFUSED_OUTCOMES, Outcome
+from stickymoe.slo import REFUSED_OUTCOMES, Outcome
 
 PERCENTS = (50, 95, 99)
 

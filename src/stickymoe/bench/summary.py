@@ -1,8 +1,8 @@
 """Plain-text summaries of a report."""
 
 from stickymoe.bench.report import Report, StepReport
-from stickymoe.bench.slo import Outcome
 from stickymoe.bench.statistics import Percentiles
+from stickymoe.slo import Outcome
 
 MAX_PRINTED_VIOLATIONS = 10
 

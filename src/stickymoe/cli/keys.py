@@ -11,6 +11,7 @@ from stickymoe.cli.options import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.keys import KeyEditor, get_key_id
 from stickymoe.cluster.locks import lock_directory
+from stickymoe.config.api_keys import LIMIT_NAMES
 from stickymoe.errors import UsageError
 
 app = typer.Typer(no_args_is_help=True, help="Manage tenants, API keys and per-tenant limits.")
@@ -41,16 +42,27 @@ def revoke_key(
 
 
 @app.command("limit")
-def set_limit(
+def set_limits(
     tenant: str,
     max_concurrent_turns: Annotated[
-        int, typer.Option(min=0, help="Turns in flight per entry node; 0 removes the limit.")
-    ],
+        int | None, typer.Option(min=0, help="Turns in flight, waiting and duplicate ones too.")
+    ] = None,
+    max_turns_per_minute: Annotated[
+        int | None, typer.Option(min=0, help="The sustained rate, and the largest burst.")
+    ] = None,
+    max_concurrent_requests: Annotated[
+        int | None, typer.Option(min=0, help="Requests of any kind in flight.")
+    ] = None,
     data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
 ) -> None:
-    """Set a tenant's limit."""
+    """Set a tenant's limits, which apply per entry node. 0 removes a limit."""
+    values = (max_concurrent_turns, max_turns_per_minute, max_concurrent_requests)
+    if all(value is None for value in values):
+        raise UsageError("give at least one limit: see `stickymoe keys limit --help`")
     with _edit_keys(data_directory) as editor:
-        editor.set_limit(tenant, max_concurrent_turns or None)
+        for limit_name, value in zip(LIMIT_NAMES, values, strict=True):
+            if value is not None:
+                editor.set_limit(tenant, limit_name, value or None)
 
 
 @app.command("list")
@@ -59,8 +71,8 @@ def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> N
     editor = KeyEditor(_open_directory(data_directory))
     print("admin keys:", *map(get_key_id, editor.admin_key_hashes))
     for tenant in editor.tenants.values():
-        limit = f"max_concurrent_turns={tenant.max_concurrent_turns or 'unlimited'}"
-        print(f"tenant {tenant.name} ({limit}) keys:", *map(get_key_id, tenant.key_hashes))
+        limits = ", ".join(f"{name}={getattr(tenant, name) or 'unlimited'}" for name in LIMIT_NAMES)
+        print(f"tenant {tenant.name} ({limits}) keys:", *map(get_key_id, tenant.key_hashes))
 
 
 def _open_directory(root: Path) -> ClusterDirectory:

@@ -26,9 +26,7 @@ def print_status(
         typer.echo(msgspec.json.encode(statuses))
     else:
         _print_table(statuses)
-    if any(
-        _get_state(status) in ("down", "starting", "catching up") for status in statuses.values()
-    ):
+    if any(status["state"] in ("down", "starting", "catching up") for status in statuses.values()):
         raise typer.Exit(1)
 
 
@@ -40,22 +38,10 @@ async def _fetch_statuses(cluster: ClusterFile) -> dict[str, NodeStatus]:
         try:
             return node.name, await client.get_status()
         except (ServiceError, ConnectionFailedError) as error:
-            return node.name, {"error": str(error)}
+            return node.name, {"state": "down", "error": str(error)}
 
     async with create_session() as session:
         return dict(await asyncio.gather(*map(fetch_status, cluster.nodes)))
-
-
-def _get_state(status: NodeStatus) -> str:
-    if "error" in status:
-        return "down"
-    if not status["ready"]:
-        return "starting"
-    if status["catching_up_shards"]:
-        return "catching up"
-    if status["drain"]["draining"]:
-        return "draining"
-    return "overloaded" if status["load"]["is_overloaded"] else "ready"
 
 
 def _format_measurements(status: NodeStatus) -> list[str]:
@@ -91,7 +77,7 @@ def _print_table(statuses: dict[str, NodeStatus]) -> None:
     columns = (Column(heading, justify="right", overflow="fold") for heading in headings)
     table = Table(Column("node", no_wrap=True), "state", *columns, box=None, pad_edge=False)
     for name, status in statuses.items():
-        table.add_row(name, _get_state(status), *_format_measurements(status))
+        table.add_row(name, status["state"], *_format_measurements(status))
     Console(markup=False).print(table)
     for name, status in statuses.items():
         for problem in _list_problems(status):

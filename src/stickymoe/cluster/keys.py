@@ -78,10 +78,10 @@ class KeyEditor:
         if self._build_api_keys() == previous_keys:
             raise UsageError(f"no key has the id {key_id!r}: see `stickymoe keys list`")
 
-    def set_limit(self, name: str, max_concurrent_turns: int | None) -> None:
+    def set_limit(self, name: str, limit_name: str, value: int | None) -> None:
         if name not in self.tenants:
             raise UsageError(f"unknown tenant {name!r}: see `stickymoe keys list`")
-        self.tenants[name] = replace(self.tenants[name], max_concurrent_turns=max_concurrent_turns)
+        self.tenants[name] = replace(self.tenants[name], **{limit_name: value})
 
     def save_keys(self) -> list[str]:
         """Write every copy of the keys and send SIGHUP to the nodes that run from this directory.

@@ -11,17 +11,22 @@ from stickymoe.config.files import load_file
 from stickymoe.config.topology import Name
 
 KeyHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+Limit = Annotated[int, msgspec.Meta(ge=1)]
+LIMIT_NAMES = ("max_concurrent_turns", "max_turns_per_minute", "max_concurrent_requests")
 
 
 class Tenant(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A tenant. Dialogues belong to `name`, so they survive key rotation.
 
-    `max_concurrent_turns` bounds the tenant's turns in flight at each entry node.
+    Each limit applies at each entry node, and None removes it. The defaults bound a node's memory
+    and are above what it can serve; lower them to share capacity between tenants.
     """
 
     name: Name
     key_hashes: tuple[KeyHash, ...] = ()
-    max_concurrent_turns: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    max_concurrent_turns: Limit | None = 4096
+    max_turns_per_minute: Limit | None = 30_000
+    max_concurrent_requests: Limit | None = 8192
 
 
 class ApiKeys(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

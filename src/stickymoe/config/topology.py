@@ -70,6 +70,9 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     sites: tuple[Site, ...]
     links: tuple[LinkRule, ...] = ()
     max_context_tokens: Annotated[int, Meta(ge=16, le=MAX_CONTEXT_TOKENS)] = MAX_CONTEXT_TOKENS
+    # Deletes dialogues that are idle this long, which bounds the log's size. Off because deletion
+    # is permanent; set it where a policy or the disk requires it: journal/retention.md.
+    retention_days: Annotated[float, Meta(gt=0, le=36_500)] | None = None
     policies: Policies = msgspec.field(default_factory=Policies)
 
     def __post_init__(self) -> None:

@@ -9,6 +9,7 @@ from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import decode_record
 from stickymoe.transport.rpc import Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.service import DialogueLog
 
 PURGE: Method[list[str], None] = Method("dialogues.purge", list[str], type(None))
 PURGE_TIMEOUT_S = 1.0
@@ -30,18 +31,29 @@ class DialogueDeleter:
     async def delete(self, key: str) -> None:
         view = self._home.open_view(key)
         await view.read()
-        nodes = {decode_record(payload).home_node for payload in view.payloads}
-        if view.home is not None:
-            nodes.add(view.home)
+        nodes = _list_homes(view)
         if not view.is_deleted:
             await view.delete()
-        await asyncio.gather(*(self._send_purge(node, [key]) for node in nodes))
+        await self._purge_caches(key, nodes)
+
+    async def delete_if_idle(self, key: str, view: DialogueLog, cutoff_s: float) -> bool:
+        """Delete the dialogue unless it has a turn, even a concurrent one, after `cutoff_s`."""
+        await view.read()
+        payloads, nodes = view.payloads, _list_homes(view)
+        if not payloads or decode_record(payloads[-1]).finished_at_s >= cutoff_s:
+            return False
+        if is_deleted := await view.delete_if_length(len(payloads)):
+            await self._purge_caches(key, nodes)
+        return is_deleted
 
     async def retry_purges_periodically(self) -> None:
         while True:
             await asyncio.sleep(PURGE_RETRY_INTERVAL_S)
             for node in list(filter(self._balancer.is_alive, self._pending_keys)):
                 await self._send_purge(node, list(self._pending_keys.pop(node)))
+
+    async def _purge_caches(self, key: str, nodes: set[str]) -> None:
+        await asyncio.gather(*(self._send_purge(node, [key]) for node in nodes))
 
     async def _send_purge(self, node: str, keys: list[str]) -> None:
         if self._balancer.is_alive(node):
@@ -53,3 +65,8 @@ class DialogueDeleter:
     async def _serve_purge(self, _peer: str, keys: list[str]) -> None:
         for key in keys:
             self._home.purge(key)
+
+
+def _list_homes(view: DialogueLog) -> set[str]:
+    nodes = {decode_record(payload).home_node for payload in view.payloads}
+    return nodes if view.home is None else nodes | {view.home}

@@ -81,3 +81,8 @@ def _build_history_key(tenant: Tenant, system: str | None, history: Iterable[Exc
 def _build_key(tenant: Tenant, *values: object) -> str:
     """No dialogue id contains `#`, so the dialogue API cannot address a record."""
     return f"{tenant.name}/#{compute_digest(tenant.name, *values)}"
+
+
+def is_record_key(key: str) -> bool:
+    """Return whether the log named `key` holds a record instead of a dialogue's turns."""
+    return "#" in key

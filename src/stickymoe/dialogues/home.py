@@ -10,6 +10,7 @@ time. The log's write-once slots decide between competing homes.
 """
 
 import asyncio
+import time
 
 import msgspec
 import numpy as np
@@ -60,6 +61,7 @@ class Home:
         balancer: HomeBalancer,
     ) -> None:
         self.codec = codec
+        self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address
         self._engine = engine
         self._turn_log = turn_log
@@ -92,7 +94,7 @@ class Home:
             if turn is not None and self._can_join(turn, call):
                 return await turn.join(sink)
             if turn is not None and (is_next_index or call.index - turn.call.index in (0, 1)):
-                await self.wait_for_turn(call.key)
+                await turn.wait_for_outcome()
                 view = self.open_view(call.key)
             elif self._is_stopping:
                 return Redirect(None)
@@ -232,6 +234,8 @@ class Home:
             return outcome
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
         reply, result = await turn.stream_reply()
+        self.prompt_token_count += len(turn.request.prompt_token_ids)
+        self.cached_token_count += result.num_cached_tokens
         await view.append(call.index, encode_record(self._create_record(turn, reply, result)))
         self._retain(call.key, view)
         # If a competing home decided the slot, its record is a duplicate or a conflict.
@@ -255,4 +259,6 @@ class Home:
             usage=Usage(len(context_ids), result.num_cached_tokens, len(result.output_token_ids)),
             home_node=self._address.name,
             home_site=self._address.site,
+            expert_sites=result.expert_sites,
+            finished_at_s=time.time(),
         )

@@ -10,6 +10,7 @@ from stickymoe.dialogues.drain import CacheSender, Drainer
 from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import HistoryCodec
+from stickymoe.dialogues.retention import RetentionSweeper
 from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.engine.interface import InferenceEngine
@@ -41,6 +42,7 @@ class DialogueLayer:
         self.home = Home(config, codec, engine, turn_log, self.balancer)
         self._router = TurnRouter(self.home, self.balancer, turn_log, transport)
         self._deleter = DialogueDeleter(self.home, self.balancer, transport)
+        self.retention = RetentionSweeper(turn_log, self._deleter, transport, membership)
         self.service = DialogueService(self.home, self._router, self._deleter)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
         self.drainer = Drainer(
@@ -51,13 +53,17 @@ class DialogueLayer:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.balancer.publish_periodically())
             tasks.create_task(self._deleter.retry_purges_periodically())
+            tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
+
+    def get_turn_counts(self) -> dict[str, int]:
+        return dict(self._router.counters)
 
     def get_status(self) -> dict[str, object]:
         return {
             "running_turns": self.home.running_turn_count,
             "active_dialogues": self.balancer.committed_load.dialogue_count,
             "active_context_tokens": self.balancer.committed_load.context_tokens,
-            "turn_counts": dict(self._router.counters),
+            "turn_counts": self.get_turn_counts(),
             "drain": self.drainer.get_status(),
         }

@@ -1,5 +1,6 @@
 """The payload that the turn log stores for one turn, and the context built from payloads."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -31,6 +32,9 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     usage: Usage
     home_node: str
     home_site: str
+    expert_sites: tuple[str, ...] = ()
+    finished_at_s: float = math.inf
+    """Unix time by the home's clock. A turn without it never expires."""
 
     def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
         return CompleteEvent(
@@ -41,6 +45,7 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
             home=self.home_site,
             saved_on=list(saved_on),
             usage=self.usage,
+            expert_sites=self.expert_sites,
         )
 
 

@@ -11,10 +11,12 @@ from stickymoe.engine.interface import (
     GenerationResult,
     InferenceEngine,
 )
-from stickymoe.errors import RetryableError, UnavailableError
+from stickymoe.errors import BusyError, RetryableError, UnavailableError
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import IncrementalDecoder
 from stickymoe.schema import TurnInput
+
+MAX_ATTACHED_REQUESTS = 256
 
 
 class RunningTurn:
@@ -39,6 +41,7 @@ class RunningTurn:
         self._text_parts: list[str] = []
         self._token_count = 0
         self._client_count = 0
+        self._waiter_count = 0
         self._sinks: list[TextSink] = []
         self._is_streaming = False
         self._admission: Generation | RetryableError
@@ -83,6 +86,7 @@ class RunningTurn:
 
     async def join(self, sink: TextSink | None) -> TurnOutcome:
         """Stream the reply from its start. Cancelling the last call cancels `outcome`."""
+        self._check_attached_requests()
         self._client_count += 1
         if sink is not None:
             self._sinks.append(sink)
@@ -95,6 +99,19 @@ class RunningTurn:
             self._client_count -= 1
             if self._client_count == 0:
                 self.outcome.cancel()
+
+    async def wait_for_outcome(self) -> None:
+        """Hold another request of the dialogue until `outcome` is done."""
+        self._check_attached_requests()
+        self._waiter_count += 1
+        try:
+            await asyncio.wait([self.outcome])
+        finally:
+            self._waiter_count -= 1
+
+    def _check_attached_requests(self) -> None:
+        if self._client_count + self._waiter_count >= MAX_ATTACHED_REQUESTS:
+            raise BusyError(f"{MAX_ATTACHED_REQUESTS} requests wait for the dialogue's turn")
 
     def _send_backlog(self, sink: TextSink) -> None:
         if self._is_streaming and self._token_count:

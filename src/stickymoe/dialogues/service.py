@@ -2,7 +2,8 @@
 
 import asyncio
 import itertools
-from collections import Counter
+import time
+from collections import defaultdict
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.deletion import DialogueDeleter
@@ -10,6 +11,8 @@ from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.records import decode_record
 from stickymoe.dialogues.router import TurnRouter
+from stickymoe.dialogues.turn_limiter import TurnLimiter
+from stickymoe.dialogues.turn_statistics import TurnStatistics
 from stickymoe.errors import BusyError, NotFoundError
 from stickymoe.schema import CompleteEvent, Turn, TurnInput
 
@@ -21,7 +24,8 @@ class DialogueService:
         self._home = home
         self._router = router
         self._deleter = deleter
-        self._turn_counts_by_tenant = Counter[str]()
+        self._limiters = defaultdict[str, TurnLimiter](TurnLimiter)
+        self.statistics = TurnStatistics()
 
     async def put_turn(
         self,
@@ -37,18 +41,24 @@ class DialogueService:
         """
         turn_input.check_index(index)
         call = TurnCall(_build_key(tenant, dialogue_id), index, turn_input, sink is not None)
-        sink = sink or (lambda _text, _token_count: None)
-        limit = tenant.max_concurrent_turns
-        if limit is not None and self._turn_counts_by_tenant[tenant.name] >= limit:
+        with self.statistics.measure_turn(sink) as timed_sink:
+            return await self._run_within_limits(tenant, call, timed_sink)
+
+    async def _run_within_limits(
+        self, tenant: Tenant, call: TurnCall, sink: TextSink
+    ) -> CompleteEvent:
+        limiter = self._limiters[tenant.name]
+        try:
+            limiter.acquire_turn(tenant, time.monotonic())
+        except BusyError:
             if (saved := await self._home.read_saved_turn(call)) is None:
-                raise BusyError(f"tenant {tenant.name!r} is at max_concurrent_turns={limit}")
+                raise
             sink(saved.reply, saved.usage.completion_tokens)
             return saved
-        self._turn_counts_by_tenant[tenant.name] += 1
         try:
             return await self._router.run_turn(call, sink)
         finally:
-            self._turn_counts_by_tenant[tenant.name] -= 1
+            limiter.release_turn()
 
     async def get_turns(
         self, tenant: Tenant, dialogue_id: str, limit: int | None = None

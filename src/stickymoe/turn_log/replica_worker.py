@@ -2,11 +2,13 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.records import Entry
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.log_file import LogFile
@@ -15,6 +17,7 @@ from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, transl
 MAX_QUEUED_JOBS = 4096
 MAX_BATCH_JOBS = 128
 SCRUB_KEY_COUNT = 8
+SCAN_KEY_COUNT = 32
 
 ResultT = TypeVar("ResultT")
 Job = Callable[[Replica], Any]
@@ -42,6 +45,8 @@ class ReplicaWorker:
     def __init__(self, name: str, log_file: LogFile) -> None:
         self.status = ReplicaStatus()
         self.on_status_change: Callable[[ReplicaStatus], None] = lambda previous: None
+        self.batch_count = 0
+        self.batch_time_s = 0.0
         self._name = name
         self._log_file = log_file
         self._executor = ThreadPoolExecutor(1, "turn-log")
@@ -68,6 +73,18 @@ class ReplicaWorker:
     async def scrub_entries(self) -> None:
         """Verify the next few dialogues, so that damage to idle ones is found and repaired."""
         await self.run_job(lambda _: self._verify_next_keys())
+
+    async def list_last_entries(self, after_id: int) -> list[tuple[int, str, list[Entry]]]:
+        """Return the row id, the key and the last entry, if any, of the next few keys."""
+
+        def read_page(_replica: Replica) -> list[tuple[int, str, list[Entry]]]:
+            store = self._store
+            return [
+                (row_id, key, store.get_entries(key, store.get_head(key).decided_length))
+                for row_id, key in store.list_keys(after_id, SCAN_KEY_COUNT)
+            ]
+
+        return await self.run_job(read_page)
 
     async def delete_quarantined_file(self) -> None:
         def delete_if_caught_up(replica: Replica) -> None:
@@ -105,7 +122,10 @@ class ReplicaWorker:
         self._drain_task = None
 
     def _run_batch(self, jobs: list[Job]) -> tuple[list[Any], ReplicaStatus]:
+        start_s = time.monotonic()
         outcomes = self._collect_outcomes(jobs)
+        self.batch_count += 1
+        self.batch_time_s += time.monotonic() - start_s
         if (replica := self._replica) is None:
             return outcomes, self.status
         return outcomes, ReplicaStatus(

@@ -5,6 +5,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 
+import msgspec
+
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership import Membership
@@ -16,6 +18,7 @@ from stickymoe.turn_log.core.reconfiguration import (
     RebalanceStatus,
     advance_shard_map,
 )
+from stickymoe.turn_log.core.records import TOMBSTONE
 from stickymoe.turn_log.core.shard_map import SHARD_COUNT, UNKNOWN_SHARD_MAP, Location, ShardMap
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LogFile
@@ -29,6 +32,17 @@ OPERATION_TIMEOUT_S = 5.0
 REBALANCE_STEP_TIMEOUT_S = 15.0
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
+SCAN_PAGE_INTERVAL_S = 0.02
+
+
+class LogStatistics(msgspec.Struct, frozen=True):
+    """The state of this node's replica. A batch is one transaction, with at most one fsync."""
+
+    catching_up_shards: int
+    shard_map_version: int
+    file_bytes: int
+    batch_count: int
+    batch_time_s: float
 
 
 class DialogueLog:
@@ -92,6 +106,12 @@ class DialogueLog:
         """Decide a tombstone and purge the payloads, also if the log is empty."""
         async with self._run_operation():
             await self._proposer.delete()
+
+    async def delete_if_length(self, length: int) -> bool:
+        """Delete the log unless slot `length` gets a payload first. Returns `is_deleted`."""
+        async with self._run_operation():
+            await self._proposer.append(length, TOMBSTONE)
+        return self.is_deleted
 
     async def _update_view(self, operation: Callable[[], Awaitable[None]]) -> bool:
         previous = len(self._proposer.entries), self.is_deleted
@@ -159,11 +179,33 @@ class TurnLog:
         await self._worker.close()
         await self._environment.cancel_tasks()
 
+    def get_statistics(self) -> LogStatistics:
+        file_bytes = 0
+        with suppress(OSError):  # The file is absent while a corrupt one is replaced.
+            file_bytes = self._log_file.path.stat().st_size
+        return LogStatistics(
+            self.catching_up_shards,
+            self.shard_map.version,
+            file_bytes,
+            self._worker.batch_count,
+            self._worker.batch_time_s,
+        )
+
     def open_dialogue(self, key: str) -> DialogueLog:
         """Return an empty view of the log named `key`, without any I/O."""
         if key in ("", SHARD_MAP_KEY):
             raise ValueError(f"key={key!r} is reserved")
         return DialogueLog(Proposer(self._environment, key))
+
+    async def scan_last_payloads(self) -> AsyncIterator[tuple[str, bytes]]:
+        """Yield each local key with its last payload, which may be stale or undecided."""
+        after_id = 0
+        while page := await self._worker.list_last_entries(after_id):
+            after_id = page[-1][0]
+            for _, key, entries in page:
+                if key != SHARD_MAP_KEY and entries and entries[-1].payload != TOMBSTONE:
+                    yield key, entries[-1].payload
+            await asyncio.sleep(SCAN_PAGE_INTERVAL_S)
 
     async def find_home(self, key: str) -> str | None:
         """Return the nearest replica's home hint, which may be stale. Never raises."""

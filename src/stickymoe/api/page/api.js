@@ -1,0 +1,50 @@
+// Requests to the node that served the page.
+
+export class ApiError extends Error {
+  constructor({ code, message }, retryAfterS) {
+    super(message);
+    this.code = code;
+    this.retryAfterS = Number(retryAfterS) || 1;
+  }
+}
+
+/** A failed connection is retryable too, because every request of the API is idempotent. */
+export function isRetryable(error) {
+  return !(error instanceof ApiError) || ["busy", "unavailable"].includes(error.code);
+}
+
+export async function sendRequest(method, path, key, signal, body) {
+  const headers = { Authorization: `Bearer ${key}`, "Content-Type": "application/json" };
+  const response = await fetch(path, { method, headers, signal, body: JSON.stringify(body) });
+  if (response.ok) return response;
+  throw new ApiError((await response.json()).error, response.headers.get("Retry-After"));
+}
+
+/** Pass each token's text to `onText`, and return the `complete` event. */
+export async function readTurnEvents(response, onText) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let partialEvent = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    const events = (partialEvent + chunk.value).split("\n\n");
+    partialEvent = events.pop();
+    for (const event of events) {
+      const [, name, data] = event.match(/^event: (\w+)\ndata: (.*)$/s) ?? [];
+      if (name === "token") onText(JSON.parse(data).text);
+      if (name === "complete") return JSON.parse(data);
+      if (name === "error") throw new ApiError(JSON.parse(data).error);
+    }
+  }
+  throw new Error("the stream ended before its complete event");
+}
+
+/** Resolve after `seconds`, or as soon as `signal` aborts. */
+export function waitSeconds(seconds, signal) {
+  return new Promise((resolve) => {
+    const finishWait = () => {
+      signal.removeEventListener("abort", finishWait);
+      resolve();
+    };
+    signal.addEventListener("abort", finishWait);
+    setTimeout(finishWait, 1000 * seconds);
+  });
+}
