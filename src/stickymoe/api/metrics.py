@@ -101,6 +101,8 @@ def _define_node_metrics(node: NodeSnapshot) -> Iterator[Definition]:
     yield "vllm:num_requests_waiting", node.waiting_count, "Other admitted turns"
     yield "vllm:prompt_tokens_total", node.prompt_tokens, "Context tokens, cached ones included"
     yield "vllm:generation_tokens_total", statistics["decode_tokens"], "Sampled tokens"
+    yield "vllm:spec_decode_num_draft_tokens_total", statistics["drafted_tokens"], "Drafted tokens"
+    yield "vllm:spec_decode_num_accepted_tokens_total", statistics["accepted_tokens"], "Accepted"
     yield "stickymoe_prefill_tokens_total", statistics["prefill_tokens"], "Computed prompt tokens"
     yield "stickymoe_worker_busy_seconds_total", statistics["busy_ns"] / 1e9, "Worker time awake"
     yield "stickymoe_utilization_ratio", load.utilization, "Recent busy fraction of the cores"

@@ -61,7 +61,7 @@ def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batc
     batch.experts.has_failed = False
     batch.experts.is_decode = is_decode
     batch.experts.calls.row_count = row_count
-    zero_elements(batch.experts.row_peers, row_count)
+    zero_elements(batch.experts.row_peers, MAX_BATCH_ROWS)
     enqueue_stage(scheduler, batch, PROJECT)
     return batch
 
