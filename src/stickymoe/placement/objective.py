@@ -22,7 +22,7 @@ _DECODE_WEIGHT, _COHORT_WEIGHT, _PREFILL_WEIGHT = 0.15, 0.6, 0.25
 # The cost of each site that a cohort calls in a layer: a frame's CPU time and exposure to jitter.
 _FRAME_COST_S = 0.0003
 # Fractions of the latency cost: per unit of load variance, and per expert loaded or not replicated.
-_IMBALANCE_PENALTY = 1.0
+_IMBALANCE_PENALTY = 0.1
 _LOAD_PENALTY = 4e-5
 _SINGLE_COPY_PENALTY = 0.05
 
