@@ -109,7 +109,9 @@ class Engine:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._monitor.record_sample()
             if self._policies.pacing:
-                configure_pacing(self._scheduler, self._monitor.token_gap_s)
+                configure_pacing(
+                    self._scheduler, self._monitor.token_gap_s, self._admission.running_count
+                )
             speculation = choose_speculation(
                 self._policies.speculation, self._model_config, self._monitor
             )
