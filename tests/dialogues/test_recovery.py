@@ -67,6 +67,21 @@ async def test_isolated_home_answers_nothing_without_a_quorum(cluster):
     assert not any(turn.events for turn in turns)
 
 
+async def test_home_without_a_quorum_is_replaced_if_the_entry_node_has_one(tmp_path):
+    async with run_dialogue_cluster(tmp_path, create_topology(4)) as cluster:
+        home, entry, *others = cluster.nodes
+        dialogue_id = next(
+            f"d{number}"
+            for number in range(100)
+            if entry.config.name not in home.log.shard_map.get_members(f"alice/d{number}")
+        )
+        assert (await home.put_turn(dialogue_id, 0)).home == home.site
+        await home.admin.set_blocked_sites(node.site for node in others)
+        await wait_until(lambda: not any(home.membership.is_alive(n.config.name) for n in others))
+        assert (await entry.put_turn(dialogue_id, 1)).home != home.site
+        await verify_history(entry, dialogue_id, 2)
+
+
 async def test_refused_rebuild_keeps_its_new_home_after_the_old_one_restarts(cluster):
     old_home, *others = cluster.nodes
     await old_home.put_turn("d", 0)

@@ -24,6 +24,8 @@ class RelayResponse(msgspec.Struct, array_like=True):
 
     event: CompleteEvent | None = None
     redirect_home: str | None = None
+    quorum_error: str | None = None
+    """Replaces the outcome if the turn failed at a home that is cut off from the log replicas."""
 
 
 RUN_TURN = Method("dialogues.run_turn", TurnCall, RelayResponse, tuple[str, int])
@@ -146,6 +148,9 @@ class TurnRouter:
         response = await self._transport.call_stream(
             node, RUN_TURN, call, lambda item: stream.write(*item)
         )
+        if response.quorum_error is not None:
+            has_quorum = self._turn_log.can_reach_quorum(call.key)
+            raise (PeerUnavailableError if has_quorum else UnavailableError)(response.quorum_error)
         return response.event or Redirect(response.redirect_home)
 
     async def _serve_relayed_turn(
@@ -154,7 +159,12 @@ class TurnRouter:
         def relay_text(text: str, token_count: int) -> None:
             send_item((text, token_count))
 
-        outcome = await self._home.run_turn(call, relay_text if call.is_streamed else None)
+        try:
+            outcome = await self._home.run_turn(call, relay_text if call.is_streamed else None)
+        except UnavailableError as error:
+            if self._turn_log.can_reach_quorum(call.key):
+                raise
+            return RelayResponse(quorum_error=error.message)
         if isinstance(outcome, Redirect):
             return RelayResponse(redirect_home=outcome.home)
         return RelayResponse(event=outcome)

@@ -207,6 +207,11 @@ class TurnLog:
                     yield key, entries[-1].payload
             await asyncio.sleep(SCAN_PAGE_INTERVAL_S)
 
+    def can_reach_quorum(self, key: str) -> bool:
+        """Return whether this node considers a majority of the replicas of `key` alive."""
+        members = self.shard_map.get_members(key)
+        return 2 * sum(map(self._membership.is_alive, members)) > len(members)
+
     async def find_home(self, key: str) -> str | None:
         """Return the nearest replica's home hint, which may be stale. Never raises."""
         members = sorted(self.shard_map.get_members(key), key=self._get_distance)
