@@ -31,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--topology", type=Path, default=Path(__file__).with_name("topology.toml"))
     add_argument("--turns", type=int, default=20_000, help="minimum number of completed turns")
     add_argument("--rounds", type=int, help="run only the first ROUNDS rounds of faults")
-    add_argument("--clients", type=int, default=160, help="number of concurrent dialogues")
+    add_argument("--clients", type=int, default=128, help="number of concurrent dialogues")
     add_argument("--think", type=float, default=1.5, help="mean seconds between a client's turns")
     add_argument("--seed", type=int, default=int(time.time()), help="default: the current time")
     add_argument("--output", type=Path, help="a new directory; default: build/audit-SEED")

@@ -1,6 +1,7 @@
 """Applies faults to the sites of a local cluster, and reverts them."""
 
 import asyncio
+import contextlib
 import random
 import resource
 import shutil
@@ -17,7 +18,14 @@ from tests.support.cluster import RunningCluster
 DATA_LOSS_ACTIONS = ("wipe", "old_disk", "corrupt_log")
 KILL_ACTIONS = ("kill", "cluster_restart", *DATA_LOSS_ACTIONS)
 PARTITION_ACTIONS = ("partition", "block_inbound", "block_outbound")
-SITE_ACTIONS = ("kill", "pause", "full_disk", *PARTITION_ACTIONS, *DATA_LOSS_ACTIONS)
+SITE_ACTIONS = (
+    "kill",
+    "pause",
+    "full_disk",
+    "corrupt_cache",
+    *PARTITION_ACTIONS,
+    *DATA_LOSS_ACTIONS,
+)
 
 
 class FaultInjector:
@@ -61,6 +69,9 @@ class FaultInjector:
                 self.cluster.pause(site)
             if fault.action == "full_disk":
                 self._set_file_size_limit(site, 0)
+            if fault.action == "corrupt_cache":
+                for directory in self._list_data_directories(site):
+                    _corrupt_files(directory / "kv-cache", self._rng)
             if fault.action in ("partition", "block_inbound"):
                 self._proxy.block_directions([(other, site) for other in other_sites])
             if fault.action in ("partition", "block_outbound"):
@@ -77,7 +88,7 @@ class FaultInjector:
             self._proxy.heal_partitions()
         elif fault.action == "pause":
             self.cluster.resume(*fault.sites)
-        else:
+        elif fault.action == "full_disk":
             for site in fault.sites:
                 self._set_file_size_limit(site, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
         fault.end_s = time.monotonic()
@@ -100,9 +111,7 @@ class FaultInjector:
                 directory.with_name("snapshot").rename(directory)
             if action == "corrupt_log":
                 self.corrupted_sites.add(site)
-                for path in sorted(directory.rglob("*")):
-                    if path.is_file() and path.stat().st_size:
-                        _corrupt_file(path, self._rng)
+                _corrupt_files(directory, self._rng)
 
     def _set_file_size_limit(self, site: str, byte_count: int) -> None:
         """With a limit of 0, every write to a file fails. Unlike a mount, this needs no root."""
@@ -115,9 +124,15 @@ class FaultInjector:
         return [Path(node.data_dir) for node in self.cluster.nodes if node.site == site]
 
 
-def _corrupt_file(path: Path, rng: random.Random) -> None:
+def _corrupt_files(directory: Path, rng: random.Random) -> None:
+    for path in sorted(directory.rglob("*")):
+        with contextlib.suppress(FileNotFoundError):  # A running node deletes spill files.
+            if path.is_file() and (size := path.stat().st_size):
+                _corrupt_file(path, size, rng)
+
+
+def _corrupt_file(path: Path, size: int, rng: random.Random) -> None:
     """Truncate the file, or overwrite its header, one 4 KiB range or 16 single bytes."""
-    size = path.stat().st_size
     ranges = rng.choice(
         [
             [],

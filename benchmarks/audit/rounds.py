@@ -6,7 +6,7 @@ import random
 from collections.abc import Collection, Sequence
 
 from benchmarks.audit.clients import DialogueClient
-from benchmarks.audit.injector import DATA_LOSS_ACTIONS, SITE_ACTIONS, FaultInjector
+from benchmarks.audit.injector import DATA_LOSS_ACTIONS, KILL_ACTIONS, SITE_ACTIONS, FaultInjector
 from benchmarks.audit.record import Fault, Finding
 from benchmarks.audit.recorder import Recorder
 from stickymoe.config.topology import Topology
@@ -21,8 +21,10 @@ MAX_PROBE_ATTEMPTS = 20
 PROBE_RETRY_DELAY_S = 0.1
 PREFILL_TRIGGER_DELAY_S = 0.04
 TRIGGER_TOKEN_COUNTS = {"prefill": 0, "decode": 5, "commit": PROBE_REPLY_TOKENS}
-# Spans the failure detector's 1.2-1.6 s and the transport's 3 s of silence.
-FAULT_DURATION_RANGE_S = (0.2, 4.0)
+# Exceeds the failure detector's 1.2-1.6 s and the transport's 3 s of silence.
+MAX_FAULT_DURATION_S = 4.0
+# A node's start adds several seconds to its outage.
+MAX_RESTART_DELAY_S = 1.0
 PAUSED_ENTRY_TIMEOUT_S = 2.0
 
 
@@ -145,7 +147,8 @@ class RoundRunner:
         self, fault: Fault, injected: asyncio.Event, probe: asyncio.Task[None] | None
     ) -> None:
         await injected.wait()
-        await asyncio.sleep(self._rng.uniform(*FAULT_DURATION_RANGE_S))
+        limit_s = MAX_RESTART_DELAY_S if fault.action in KILL_ACTIONS else MAX_FAULT_DURATION_S
+        await asyncio.sleep(self._rng.uniform(0, limit_s))
         if probe is not None:
             await probe
         await self._injector.revert_fault(fault)

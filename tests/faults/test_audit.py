@@ -18,6 +18,7 @@ FAULTS = [
     ("block_inbound", "home", "commit"),
     ("block_outbound", "entry", "decode"),
     ("full_disk", "replica", "decode"),
+    ("corrupt_cache", "home", "prefill"),
     ("wipe", "replica", "commit"),
     ("old_disk", "home", "prefill"),
     ("corrupt_log", "entry", "prefill"),

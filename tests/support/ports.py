@@ -3,10 +3,12 @@
 import contextlib
 import random
 import socket
+from pathlib import Path
 
-# Below Linux's ephemeral range, so an outgoing connection never takes a stopped node's port.
 FIRST_PORT = 12_000
-LAST_PORT = 32_000
+# Below the ephemeral range if possible, so no outgoing connection takes a stopped node's port.
+_FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+LAST_PORT = max(16_000, min(32_000, _FIRST_EPHEMERAL_PORT))
 BLOCK_SIZE = 8
 
 _reservations = contextlib.ExitStack()
