@@ -12,7 +12,7 @@ from benchmarks.audit.record import Finding, Operation
 from stickymoe.bench.history import MIN_SAVED_SITES
 from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.dialogues.records import decode_record
-from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
 MESSAGE_MARKER_PATTERN = re.compile(rb"<([0-9a-f]{12})>")
@@ -43,11 +43,24 @@ def read_site_disk(
                 shutil.copy(path, copy_directory)
                 markers = MESSAGE_MARKER_PATTERN.findall(path.read_bytes())
                 disk.ids_with_text.update(map(bytes.decode, markers))
-            with contextlib.closing(SqliteStore(Path(copy_directory, LOG_FILE_NAME))) as store:
-                store.load_metadata(fingerprint)
-                for dialogue_id in dialogue_ids:
-                    _read_dialogue(store, dialogue_id, disk)
+            # Damage can be found at any time. Until it is repaired, the node keeps both files.
+            for name in (LOG_FILE_NAME, QUARANTINE_FILE_NAME):
+                if (path := Path(copy_directory, name)).exists():
+                    _read_log_file(path, fingerprint, dialogue_ids, disk)
     return disk
+
+
+def _read_log_file(
+    path: Path, fingerprint: str, dialogue_ids: Collection[str], disk: SiteDisk
+) -> None:
+    with (
+        contextlib.suppress(CorruptLogError),
+        translate_errors(),
+        contextlib.closing(SqliteStore(path)) as store,
+    ):
+        store.load_metadata(fingerprint)
+        for dialogue_id in dialogue_ids:
+            _read_dialogue(store, dialogue_id, disk)
 
 
 def _read_dialogue(store: SqliteStore, dialogue_id: str, disk: SiteDisk) -> None:
