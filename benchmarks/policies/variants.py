@@ -40,16 +40,19 @@ def split_nodes(topology: Topology) -> Topology:
 
 VARIANTS: dict[str, Callable[[Topology], Topology]] = {
     "default": set_policies,
-    "naive": partial(
-        set_policies, placement="striped", dispatch="serial", gather="home", hedging=False
-    ),
+    "naive": partial(set_policies, placement="striped", dispatch="serial"),
     "eplb": partial(set_policies, placement="eplb", gather="home"),
     "striped": partial(set_policies, placement="striped"),
     "per-turn": partial(set_policies, home_selection="per_turn"),
     "immediate": partial(set_policies, batching="immediate"),
     "gather-home": partial(set_policies, gather="home"),
     "no-hedging": partial(set_policies, hedging=False),
+    "no-speculation": partial(set_policies, speculation="off"),
     "lossy": partial(set_loss, loss_percent=1.0),
+    **{
+        f"connections-{count}": partial(set_policies, lossy_link_connections=count)
+        for count in (1, 4, 16)
+    },
     "no-layer-limit": remove_layer_limits,
     "single-core-nodes": split_nodes,
 }

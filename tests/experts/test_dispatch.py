@@ -5,6 +5,7 @@ import pytest
 
 from stickymoe.config.policies import Policies
 from stickymoe.errors import UnavailableError
+from stickymoe.experts.allocation import OUTBOUND_CHANNEL_COUNT
 from tests.support.configs import create_topology
 from tests.support.engines import (
     EXPERT_SHAPE,
@@ -79,6 +80,20 @@ async def test_duplicate_responses_count_once(tmp_path):
         assert nodes[0].engine.get_statistics()["hedged_requests"] > 0
     for request, result in zip(requests, results, strict=True):
         assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize(("loss_percent", "expected_count"), [(0.05, 1), (1, 8)])
+async def test_requests_rotate_over_connections_on_lossy_links(
+    tmp_path, loss_percent, expected_count
+):
+    topology = create_topology(link_fields={"rtt_ms": 1, "loss_percent": loss_percent})
+    async with start_engines(tmp_path, topology) as (home, *peers):
+        assert_matches_reference(REQUEST, await home.generate(REQUEST))
+        channels = home.engine.dispatcher.exchange.channels
+        used_count = sum(
+            channels[index].last_flush_ns > 0 for index in range(OUTBOUND_CHANNEL_COUNT)
+        )
+    assert used_count == expected_count * len(peers)
 
 
 async def test_losing_the_last_replica_is_an_explicit_error(tmp_path):

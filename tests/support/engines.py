@@ -52,8 +52,9 @@ async def apply_placement(nodes, masks):
         for other in nodes:
             if other is not node:
                 other.engine.dispatcher.set_peer_experts(node.name, mask)
-    channel_lists = [node.engine.dispatcher.exchange.open_channels for node in nodes]
-    await wait_until(lambda: all(item.count == 2 * (len(nodes) - 1) for item in channel_lists))
+    exchanges = [node.engine.dispatcher.exchange for node in nodes]
+    channel_count = 2 * (len(nodes) - 1) * exchanges[0].peers[1].connection_count
+    await wait_until(lambda: all(item.open_channels.count == channel_count for item in exchanges))
 
 
 def create_engine_node(transport):

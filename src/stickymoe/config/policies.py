@@ -1,11 +1,12 @@
 """The optional `[policies]` table of a topology file."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
 PlacementPolicy = Literal["latency", "striped", "eplb"]
 SpeculationPolicy = Literal["auto", "always", "off"]
+MAX_CONNECTIONS_PER_PEER = 16
 
 
 class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -21,6 +22,9 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # frames exhaust the CPU far sooner. Select it where load stays low: journal/batching.md.
     batching: Literal["cohorts", "immediate"] = "cohorts"
     hedging: bool = True
+    # Expert connections per peer where a link's `loss_percent` is 0.25 or more. A loss blocks only
+    # its own connection: journal/hot-experts.md.
+    lossy_link_connections: Annotated[int, msgspec.Meta(ge=1, le=MAX_CONNECTIONS_PER_PEER)] = 8
     pacing: bool = True
     # "auto" verifies drafted tokens while the home has spare CPU. "always" keeps the most probable
     # drafts on a busy home too, which shortens turns but is not shown to preserve capacity; select

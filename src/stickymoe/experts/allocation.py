@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.config.policies import Policies
+from stickymoe.config.policies import MAX_CONNECTIONS_PER_PEER, Policies
 from stickymoe.experts.channel import Channel
 from stickymoe.experts.state import (
     NEVER_NS,
@@ -25,7 +25,8 @@ HOME_BATCH_COUNT = 384
 """Batches 0 to this count belong to the scheduler; the others serve peers."""
 SERVED_BATCH_COUNT = 512
 REQUEST_COUNT = 4096
-CHANNEL_COUNT = PEER_SLOT_COUNT + 448
+OUTBOUND_CHANNEL_COUNT = PEER_SLOT_COUNT * MAX_CONNECTIONS_PER_PEER
+CHANNEL_COUNT = OUTBOUND_CHANNEL_COUNT + 448 * MAX_CONNECTIONS_PER_PEER
 _HEDGE_FRACTION = 0.05
 LARGE_EXPERT_BYTES = 256 * 1024
 """Reading an expert of this size costs more than a frame or a thread's wakeup."""
@@ -64,9 +65,9 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
         requests[index].set_fields(index=index, request_id=index, call_indices=call_indices)
     channels = allocate_array(Channel, CHANNEL_COUNT)
     for index in range(CHANNEL_COUNT):
-        channels[index].index = index
+        channels[index].set_fields(index=index, is_inbound=index >= OUTBOUND_CHANNEL_COUNT)
     peers = allocate_array(Peer, PEER_SLOT_COUNT)
-    peers[NO_PEER].next_hop_index = NO_PEER
+    peers[NO_PEER].set_fields(next_hop_index=NO_PEER, channel_index=NO_PEER, connection_count=1)
 
     return Exchange(
         lock=create_lock(),

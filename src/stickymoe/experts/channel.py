@@ -64,6 +64,8 @@ class ByteQueue(Struct):
 
 class Channel(Struct):
     index: int
+    is_inbound: bool
+    """Whether the peer dialled. Requests arrive on inbound channels, responses on the others."""
     generation: int
     """Counts the connections that have used this struct."""
     is_open: bool

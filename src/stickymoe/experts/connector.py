@@ -11,7 +11,7 @@ import numpy as np
 from OpenSSL import SSL
 
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.experts.allocation import CHANNEL_COUNT
+from stickymoe.experts.allocation import CHANNEL_COUNT, OUTBOUND_CHANNEL_COUNT
 from stickymoe.experts.channel import ByteQueue, Channel, get_session_address
 from stickymoe.experts.handshake import Handshaker
 from stickymoe.experts.sockets import attach_channel, detach_channel
@@ -44,7 +44,7 @@ class Connector:
         self._exchange = exchange
         self._transport = transport
         self._handshaker = Handshaker(config, fingerprint)
-        self._free_inbound_indices = list(range(PEER_SLOT_COUNT, CHANNEL_COUNT))
+        self._free_inbound_indices = list(range(OUTBOUND_CHANNEL_COUNT, CHANNEL_COUNT))
         self._attachments: dict[int, _Attachment] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -61,9 +61,12 @@ class Connector:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def connect(self, node_name: str, channel_index: int) -> asyncio.Task[None]:
-        """Keep the channel connected to `node_name` until the returned task is cancelled."""
-        return self._start_task(self._redial(node_name, channel_index))
+    def connect(self, node_name: str, peer_index: int) -> list[asyncio.Task[None]]:
+        """Keep the peer's channels connected to `node_name` until the tasks are cancelled."""
+        return [
+            self._start_task(self._redial(node_name, peer_index + connection * PEER_SLOT_COUNT))
+            for connection in range(self._exchange.peers[peer_index].connection_count)
+        ]
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)

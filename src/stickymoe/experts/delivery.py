@@ -16,7 +16,7 @@ from stickymoe.experts.frames import (
     unpack_request,
 )
 from stickymoe.experts.sockets import close_channel
-from stickymoe.experts.state import LOCAL_PEER, NEVER_NS, NO_PEER, Exchange
+from stickymoe.experts.state import LOCAL_PEER, NEVER_NS, PEER_SLOT_COUNT, Exchange
 from stickymoe.experts.timers import record_latency, reissue_request
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index
@@ -47,7 +47,8 @@ def _serve_request(exchange: Exchange, channel: Channel, frame: FrameHeader) -> 
 @kernel
 def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -> bool:
     request = exchange.requests[frame.request_id % exchange.request_capacity]
-    if request.request_id != frame.request_id or request.peer_index != channel.index:
+    peer_index = channel.index % PEER_SLOT_COUNT
+    if request.request_id != frame.request_id or request.peer_index != peer_index:
         return True
     if frame.kind == REFUSAL:
         exchange.statistics.refused_requests += 1
@@ -58,7 +59,7 @@ def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -
         return False
     if not request.is_relayed:
         sample_ns = max(0, exchange.now_ns - request.sent_ns)
-        record_latency(exchange, exchange.peers[channel.index], sample_ns, _RESPONSE_SMOOTHING)
+        record_latency(exchange, exchange.peers[peer_index], sample_ns, _RESPONSE_SMOOTHING)
     payload = cast_pointer(frame, np.uint8) + HEADER_BYTES
     combine_sums(exchange, request, cast_pointer(payload, np.int32))
     return True
@@ -67,7 +68,7 @@ def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -
 @kernel
 def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> bool:
     """Return False if the frame violates the protocol."""
-    is_outbound = channel.index < NO_PEER
+    is_outbound = not channel.is_inbound
     if not is_outbound and frame.kind in (REQUEST, RELAY_REQUEST):
         return _serve_request(exchange, channel, frame)
     if is_outbound and frame.kind in (RESPONSE, REFUSAL):
@@ -76,8 +77,8 @@ def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> b
         queue_empty_frame(exchange, channel, PROBE_RESPONSE, frame.request_id)
         return True
     if is_outbound and frame.kind == PROBE_RESPONSE and 0 <= frame.request_id <= exchange.now_ns:
-        sample_ns = exchange.now_ns - frame.request_id
-        record_latency(exchange, exchange.peers[channel.index], sample_ns, _PROBE_SMOOTHING)
+        peer = exchange.peers[channel.index % PEER_SLOT_COUNT]
+        record_latency(exchange, peer, exchange.now_ns - frame.request_id, _PROBE_SMOOTHING)
         return True
     return False
 

@@ -12,7 +12,7 @@ from stickymoe.experts.frames import (
     queue_empty_frame,
     queue_frame,
 )
-from stickymoe.experts.replica_choice import choose_replicas
+from stickymoe.experts.replica_choice import choose_channel, choose_replicas
 from stickymoe.experts.state import (
     LOCAL_PEER,
     NO_PEER,
@@ -87,7 +87,8 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
         append_index(exchange.local_requests, request.index)
         return
     append_index(exchange.remote_requests, request.index)
-    channel, peer = exchange.channels[request.peer_index], exchange.peers[request.peer_index]
+    channel, peer = choose_channel(exchange, request.peer_index), exchange.peers[request.peer_index]
+    request.channel = channel
     request.channel_generation = channel.generation
     flush_ns = min(channel.flush_ns, channel.last_flush_ns + request.batch.send_interval_ns)
     request.sent_ns = max(exchange.now_ns, flush_ns)

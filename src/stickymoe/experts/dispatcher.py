@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.config.node_config import NodeConfig
+from stickymoe.config.topology import Link
 from stickymoe.experts.allocation import create_exchange
 from stickymoe.experts.connector import Connector
 from stickymoe.experts.state import LOCAL_PEER, NO_PEER, WAKEUP_KEY, Peer
@@ -22,12 +23,13 @@ from stickymoe.placement.dispatcher import ExpertMask
 from stickymoe.transport.transport import Transport
 
 _SERVICE_TIME_NS = 200_000
+_LOSSY_LINK_PERCENT = 0.25
 
 
 @dataclass
 class _PeerSlot:
     index: int
-    connection_task: asyncio.Task[None]
+    connection_tasks: list[asyncio.Task[None]]
 
 
 class ExpertDispatcher:
@@ -82,7 +84,8 @@ class ExpertDispatcher:
             self._set_holder(slot.index, mask)
         elif removed_slot := self._slots.pop(node_name, None):
             self._set_holder(removed_slot.index, np.zeros(self._holders.shape, np.bool_))
-            removed_slot.connection_task.cancel()
+            for task in removed_slot.connection_tasks:
+                task.cancel()
             for slot in self._slots.values():
                 if self.exchange.peers[slot.index].relay_index == removed_slot.index:
                     self.exchange.peers[slot.index].relay_index = LOCAL_PEER
@@ -113,9 +116,16 @@ class ExpertDispatcher:
         self._holders[:] = self._holders & ~(1 << peer_index) | mask.astype(np.int64) << peer_index
         self.has_full_coverage = bool(self._holders.all())
 
-    def _estimate_latency_ns(self, source_node: str, target_node: str) -> int:
+    def _get_link(self, source_node: str, target_node: str) -> Link:
         sites = [self._config.get_node(name).site for name in (source_node, target_node)]
-        return int(self._config.topology.get_link(*sites).rtt_ms * 1e6) + _SERVICE_TIME_NS
+        return self._config.topology.get_link(*sites)
+
+    def _estimate_latency_ns(self, source_node: str, target_node: str) -> int:
+        return int(self._get_link(source_node, target_node).rtt_ms * 1e6) + _SERVICE_TIME_NS
+
+    def _choose_connection_count(self, node_name: str) -> int:
+        is_lossy = self._get_link(self._config.name, node_name).loss_percent >= _LOSSY_LINK_PERCENT
+        return self._config.topology.policies.lossy_link_connections if is_lossy else 1
 
     def _allocate_slot(self, site: str) -> int:
         """Reuse another site's slot only if no other is free: running sequences refer to it."""
@@ -130,6 +140,7 @@ class ExpertDispatcher:
         peer: Peer = self.exchange.peers[index]
         peer.set_fields(deviation_ns=0, overdue_ns=0, last_response_ns=0, relay_index=LOCAL_PEER)
         peer.latency_ns = self._estimate_latency_ns(self._config.name, node_name)
+        peer.channel_index, peer.connection_count = index, self._choose_connection_count(node_name)
         self.exchange.peer_count = max(self.exchange.peer_count, index + 1)
         self._slots[node_name] = _PeerSlot(index, self._connector.connect(node_name, index))
         return self._slots[node_name]

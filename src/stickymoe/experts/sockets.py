@@ -4,7 +4,7 @@ Callers hold `exchange.lock`. Reading and writing release it around their system
 """
 
 from stickymoe.experts.channel import Channel, compact_queue, transfer_bytes
-from stickymoe.experts.state import NEVER_NS, NO_PEER, WAKEUP_KEY, Exchange
+from stickymoe.experts.state import NEVER_NS, WAKEUP_KEY, Exchange
 from stickymoe.native.atomic import acquire_lock, release_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, remove_index
@@ -94,7 +94,7 @@ def flush_channels(exchange: Exchange) -> None:
         channel = exchange.channels[exchange.open_channels.values[position]]
         if channel.flush_ns == NEVER_NS or channel.is_sending or not channel.is_open:
             continue
-        if channel.flush_ns <= exchange.now_ns or (flushes_responses and channel.index > NO_PEER):
+        if channel.flush_ns <= exchange.now_ns or (flushes_responses and channel.is_inbound):
             _send_output(exchange, channel)
         exchange.next_flush_ns = min(exchange.next_flush_ns, channel.flush_ns)
 

@@ -16,8 +16,9 @@ from stickymoe.native.struct import Struct
 
 LOCAL_PEER = 0
 NO_PEER = 63
-"""Peers are bits of an int64 mask. Channel `i` is the connection to peer `i`."""
+"""Peers are bits of an int64 mask."""
 PEER_SLOT_COUNT = 64
+"""Connection `c` to peer `p` is channel `p + c * PEER_SLOT_COUNT`."""
 NEVER_NS = 2**62
 WAKEUP_KEY = -1
 """The poller key of `Exchange.wakeup_fd`; other keys are channel indices."""
@@ -69,6 +70,7 @@ class Request(Struct):
     call_count: int
     row_count: int
     peer_index: int
+    channel: Channel
     channel_generation: int
     excluded_peers: int
     """Peers that refused these calls or were late with them."""
@@ -81,6 +83,9 @@ class Request(Struct):
 
 
 class Peer(Struct):
+    connection_count: int
+    channel_index: int
+    """The channel of the latest request."""
     latency_ns: int
     deviation_ns: int
     overdue_ns: int

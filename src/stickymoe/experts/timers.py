@@ -53,7 +53,7 @@ def _check_request(exchange: Exchange, request: Request) -> int:
     now_ns = exchange.now_ns
     if request.is_reissued:
         return now_ns + RETRY_DELAY_NS
-    is_lost = exchange.channels[request.peer_index].generation != request.channel_generation
+    is_lost = request.channel.generation != request.channel_generation
     if now_ns < request.hedge_ns and not is_lost:
         return request.hedge_ns
     if request.peer_index != NO_PEER:
