@@ -1,7 +1,7 @@
 """Compare the exact int8 arithmetic with float32 transformers, teacher-forced on its replies.
 
-python benchmarks/record_float32_replies.py MODEL float32.json
-python benchmarks/model_accuracy.py MODEL float32.json
+python -m benchmarks.record_float32_replies MODEL float32.json
+python -m benchmarks.model_accuracy MODEL float32.json
 """
 
 import argparse

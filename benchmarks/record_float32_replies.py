@@ -2,7 +2,7 @@
 
 Needs `torch` and `transformers`, which stickymoe does not depend on:
 
-    python benchmarks/record_float32_replies.py MODEL float32.json
+    python -m benchmarks.record_float32_replies MODEL float32.json
 """
 
 import argparse
