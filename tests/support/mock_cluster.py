@@ -56,7 +56,7 @@ class MockCluster:
         body, index = received.body, received.index
         reply = chr(ord("a") + body.seed % 26) * body.max_tokens
         outputs = {"index": index, "reply": reply, "finish_reason": "length", "state_digest": "0"}
-        turn = msgspec.convert(msgspec.structs.asdict(body) | outputs, Turn)
+        turn = msgspec.convert(msgspec.to_builtins(body) | outputs, Turn)
         turns = self.dialogues.setdefault(received.dialogue_id, [])
         if index > len(turns):
             raise TurnOutOfOrderError(f"index={index}")
