@@ -22,6 +22,7 @@ from stickymoe.bench.results import (
 from stickymoe.bench.sender import LiveDialogue
 from stickymoe.bench.server_usage import NodeCounters, UsageAccumulator
 from stickymoe.bench.summary import format_conclusion, format_step
+from stickymoe.bench.workload import Burst
 from stickymoe.config.cluster_file import ClusterNode
 from stickymoe.errors import UsageError
 from stickymoe.slo import Outcome
@@ -153,3 +154,20 @@ def test_the_verification_sample_includes_long_and_recovered_dialogues():
     sample = draw_verification_sample(dialogues, 0.05)
     assert len(sample) == 52 and {"0", "1"} <= sample
     assert draw_verification_sample(dialogues, 0) == set()
+
+
+def test_burst_report_covers_the_burst_and_the_second_half_minute_after_it():
+    turns = [
+        create_turn(due_s=9.9),
+        create_turn(due_s=10.0, prompt_tokens=20_000),
+        create_turn(Outcome.BUSY, due_s=19.0, refusal_s=0.02),
+        create_turn(Outcome.TTFT, due_s=49.9),
+        create_turn(due_s=50.0),
+    ]
+    description = replace(DESCRIPTION, bursts=(Burst(10, 10, 3, 1), Burst(200, 10, 3, 1)))
+    report = build_report(replace(create_run(create_step(turns)), description=description))
+    burst, burst_after_window = report.bursts
+    assert (burst.good_turns_per_s, burst.turns.good_fraction) == (0.1, 0.5)
+    assert burst.long_context.good_fraction == burst.after_30_s.good_fraction == 1
+    assert report.refusal_ms.p99 == 20
+    assert burst_after_window.good_turns_per_s is None

@@ -132,6 +132,24 @@ async def test_a_client_whose_entry_site_fails_retries_at_another(cluster):
     assert (report.refused_fraction, report.busy_fraction, report.saved_turns) == (0.5, 0, 2)
 
 
+async def test_a_turn_past_its_busy_timeout_is_offered_again_and_saved_once(cluster):
+    timed_requests = []
+
+    async def refuse_first_two_requests(request):
+        if request.index > 0:  # Turn 0 is the untimed history load.
+            timed_requests.append(request)
+        if request.index > 0 and len(timed_requests) <= 2:
+            raise BusyError("at capacity", retry_after_s=60)
+
+    cluster.before_turn = refuse_first_two_requests
+    workload = replace(
+        create_short_workload(), duration_s=4, think_time_s=create_constant(0.1), busy_timeout_s=0
+    )
+    report = await measure_load(cluster, workload, 1)
+    assert report.outcomes[Outcome.BUSY] == 2 and report.refusal_ms.p50 > 0
+    assert count_timed_turns(report) >= 1 and report.violations == 0
+
+
 async def test_turns_that_never_end_are_still_offered(cluster, monkeypatch):
     monkeypatch.setattr("stickymoe.bench.coordinator.DRAIN_TIMEOUT_S", 0.5)
     cluster.before_turn = lambda request: asyncio.Event().wait()

@@ -50,6 +50,8 @@ def collect_first_deliveries(attempts: Sequence[Attempt]) -> list[float]:
 
 
 def set_latencies(record: TurnRecord, attempts: Sequence[Attempt], start_s: float) -> None:
+    if isinstance(error := attempts[0].error, RetryableError):
+        record.refusal_s, record.refusal_message = attempts[0].end_s - start_s, error.message
     token_times = attempts[0].token_times
     if token_times:
         record.ttft_s = token_times[0] - start_s

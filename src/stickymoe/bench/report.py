@@ -8,6 +8,7 @@ from msgspec import Struct, structs
 
 from stickymoe import slo
 from stickymoe.bench import statistics
+from stickymoe.bench.burst_report import BurstReport, build_burst_report
 from stickymoe.bench.fault_report import FaultReport, build_fault_report, find_displaced_turns
 from stickymoe.bench.history import Violation
 from stickymoe.bench.results import ProcessResult, RunDescription, RunResult, StepResult, TurnRecord
@@ -36,6 +37,7 @@ class NodeReport(Struct):
     name: str
     site: str
     cpu_utilization: float | None
+    max_resident_bytes: int
     statistics: dict[str, int]
 
 
@@ -79,6 +81,7 @@ class StepReport(Struct, kw_only=True):
     itl_ms: Percentiles
     slowest_tenth_gap_ms: Percentiles
     turn_ms: Percentiles
+    refusal_ms: Percentiles
     short_message_ttft_ms: Percentiles
     tokens_per_core_s: float | None
     cpu_ms_per_token: float | None
@@ -90,6 +93,7 @@ class StepReport(Struct, kw_only=True):
     breakdowns: Breakdowns
     homes: dict[str, int]
     nodes: list[NodeReport]
+    bursts: list[BurstReport]
     faults: list[FaultReport]
     timeline: list[TimelineBin]
 
@@ -160,6 +164,7 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
         itl_ms=statistics.summarize_histogram(gap_histogram),
         slowest_tenth_gap_ms=summarize_durations(turn.slowest_tenth_gap_s for turn in turns),
         turn_ms=summarize_durations(turn.duration_s for turn in turns),
+        refusal_ms=summarize_durations(turn.refusal_s for turn in turns),
         short_message_ttft_ms=summarize_durations(
             turn.ttft_s for turn in turns if turn.message_tokens <= SHORT_MESSAGE_TOKENS
         ),
@@ -175,6 +180,7 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
         breakdowns=breakdowns,
         homes=dict(sorted(_sum_counts([item.home_counts for item in step.processes]).items())),
         nodes=_summarize_nodes(step, duration_s),
+        bursts=[build_burst_report(turns, burst, duration_s) for burst in description.bursts],
         faults=[build_fault_report(description, all_turns, fault) for fault in step.faults],
         timeline=statistics.build_timeline(
             all_turns, -description.lead_in_s, duration_s, TIMELINE_BIN_COUNT
@@ -225,6 +231,7 @@ def _summarize_nodes(step: StepResult, duration_s: float) -> list[NodeReport]:
             node.name,
             node.site,
             compute_ratio(node.cpu_seconds, node.core_count * duration_s),
+            node.max_resident_bytes,
             node.statistics,
         )
         for node in step.server.nodes

@@ -36,6 +36,9 @@ class TurnRecord(Struct, array_like=True, gc=False):
     """From the turn's start, or its first stream's break, to the last attempt's first token."""
     duration_s: float | None = None
     end_s: float | None = None
+    refusal_s: float | None = None
+    """From the turn's start to its first attempt's refusal, if it was refused."""
+    refusal_message: str | None = None
 
 
 class ProcessResult(Struct):
@@ -57,6 +60,7 @@ class NodeUsage(Struct):
     core_count: int
     cpu_seconds: float = 0.0
     statistics: dict[str, int] = field(default_factory=dict)
+    max_resident_bytes: int = 0
 
 
 class ServerUsage(Struct):

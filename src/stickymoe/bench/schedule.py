@@ -25,6 +25,7 @@ class RandomStream(IntEnum):
     TOPIC_ORDER = 3
     SLOT = 4
     FAULT_TARGET = 5
+    RESEND_TIME = 6
 
 
 def create_rng(seed: int, stream: RandomStream, index: int = 0) -> np.random.Generator:
@@ -109,6 +110,18 @@ class Schedule:
             interval_s -= (boundary_s - start_s) * rate
             start_s = boundary_s
         return start_s + interval_s
+
+    def get_busy_timeout_s(self) -> float:
+        if isinstance(self.workload, TraceWorkload) or self.workload.busy_timeout_s is None:
+            return math.inf
+        return self.workload.busy_timeout_s
+
+    def draw_resend_time(self, turn: PlannedTurn, postponed_count: int, now_s: float) -> float:
+        """Return when a turn whose `busy_timeout_s` has expired is due again."""
+        assert isinstance(self.workload, SyntheticWorkload)
+        rng = create_rng(turn.seed, RandomStream.RESEND_TIME, postponed_count)
+        think_s = float(self.workload.think_time_s.sample(rng, 1)[0])
+        return self.advance_time(now_s, think_s, turn.dialogue.entry_site)
 
     def get_topic_index(self, topic_rank: int, time_s: float) -> int:
         """Return the topic that has popularity rank `topic_rank` at `time_s`."""

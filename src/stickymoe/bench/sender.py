@@ -58,6 +58,7 @@ class TurnCall:
     roaming_site: str | None = None
     disconnect_after_tokens: int | None = None
     silence_timeout_s: float = SILENCE_TIMEOUT_S
+    busy_deadline_s: float = math.inf
     attempts: list[Attempt] = field(default_factory=list)
 
 
@@ -75,7 +76,7 @@ class TurnSender:
         }
 
     async def complete_turn(self, call: TurnCall) -> CompleteEvent:
-        """Retry until the turn is saved. Raises any ServiceError that is not retryable."""
+        """Retry until the turn is saved. Raises permanent errors, and `busy` past its deadline."""
         dialogue = call.dialogue
         dialogue.undecided_request = call.request
         while True:
@@ -84,6 +85,8 @@ class TurnSender:
                 event = await self._send_attempt(call, attempt)
                 break
             except (RetryableError, ConnectionFailedError, PlannedDisconnectError) as error:
+                if isinstance(error, BusyError) and call.get_time() >= call.busy_deadline_s:
+                    raise
                 await self._prepare_retry(call, error)
         dialogue.is_recovered |= dialogue.home not in (None, event.home)
         dialogue.home, dialogue.undecided_request = event.home, None

@@ -26,6 +26,7 @@ class NodeCounters(msgspec.Struct):
     cpu_seconds: float
     statistics: dict[str, int]
     routing_counts: list[list[int]]
+    resident_bytes: int = 0
 
 
 async def fetch_counters(
@@ -52,6 +53,7 @@ class UsageAccumulator:
         self._previous: NodeCounters | None = None
 
     def add_sample(self, sample: NodeCounters) -> None:
+        self.usage.max_resident_bytes = max(self.usage.max_resident_bytes, sample.resident_bytes)
         previous, self._previous = self._previous, sample
         if previous is None:
             return

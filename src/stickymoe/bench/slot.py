@@ -14,7 +14,7 @@ from stickymoe.bench.results import TurnRecord
 from stickymoe.bench.schedule import PlannedTurn, Schedule
 from stickymoe.bench.sender import LiveDialogue, TurnCall, TurnSender
 from stickymoe.bench.workload import SCHEDULED_SECONDS_PER_TOKEN
-from stickymoe.errors import ServiceError, TurnConflictError
+from stickymoe.errors import BusyError, ServiceError, TurnConflictError
 from stickymoe.schema import TurnRequest
 from stickymoe.slo import Outcome
 
@@ -43,6 +43,7 @@ class DialogueSlot:
         self._start_delay_s = plan.first_delay_s
         self._due_s = 0.0
         self._is_held_up = False
+        self._postponed_count = 0
         self._call: TurnCall | None = None
 
     def get_home(self) -> str | None:
@@ -110,19 +111,25 @@ class DialogueSlot:
             task_group.create_task(self._context.sender.send_duplicate(call, delay_s))
         record = self._create_record(turn, call.roaming_site)
         history_tokens = call.dialogue.context_tokens
-        is_unfinished = False
+        is_unfinished = is_postponed = False
         try:
             event = await self._context.sender.complete_turn(call)
             record.home, record.end_s = event.home, call.attempts[-1].end_s
             record.prompt_tokens = event.usage.prompt_tokens
             record.is_rebuilt = event.usage.cached_tokens < history_tokens / 2
+        except BusyError:
+            is_postponed = True
         except ServiceError as error:
             call.dialogue.record.add_rejection(call.index, f"{error.code}: {error}")
         except asyncio.CancelledError:
             is_unfinished = not self._context.judge_partial_turns
             raise
         finally:
-            self._finish_turn(turn, call, record, start_s, recorder, is_unfinished)
+            self._record_turn(call, record, start_s, recorder, is_unfinished)
+            if is_postponed:
+                self._postpone_turn(turn, recorder.clock.get_time())
+            else:
+                self._finish_turn(turn, call, start_s, recorder.clock.get_time())
 
     def _create_call(
         self, turn: PlannedTurn, recorder: StepRecorder, rng: np.random.Generator
@@ -132,16 +139,18 @@ class DialogueSlot:
         request = self._context.requests.create_request(
             topic_index, shape.message_tokens, shape.reply_tokens, rng
         )
+        if dialogue.undecided_request is not None and not dialogue.record.rejections:
+            request = dialogue.undecided_request
         call = TurnCall(dialogue, dialogue.next_index, request, recorder.clock.get_time)
+        call.busy_deadline_s = self._due_s + schedule.get_busy_timeout_s()
         if rng.random() < schedule.workload.roam_fraction:
             call.roaming_site = schedule.draw_other_site(dialogue.entry_site, rng)
         if rng.random() < schedule.workload.disconnect_fraction:
             call.disconnect_after_tokens = int(rng.integers(1, max(2, shape.reply_tokens)))
         return call
 
-    def _finish_turn(
+    def _record_turn(
         self,
-        turn: PlannedTurn,
         call: TurnCall,
         record: TurnRecord,
         start_s: float,
@@ -152,14 +161,22 @@ class DialogueSlot:
         judge.set_latencies(record, call.attempts, start_s)
         recorder.add_turn(record, call.attempts[0].token_times)
         recorder.add_tokens(judge.collect_first_deliveries(call.attempts))
+        self._call = None
+
+    def _postpone_turn(self, turn: PlannedTurn, now_s: float) -> None:
+        """Make `turn` due again, as a new offer of the same request."""
+        self._postponed_count += 1
+        self._due_s = self._context.schedule.draw_resend_time(turn, self._postponed_count, now_s)
+        self._is_held_up = False
+
+    def _finish_turn(self, turn: PlannedTurn, call: TurnCall, start_s: float, now_s: float) -> None:
         spoils_successor = (
             self._is_held_up
             or judge.was_refused(call.attempts)
             or judge.was_silent(call.attempts, start_s)
         )
-        self._call = None
         self._advance_schedule(turn)
-        self._is_held_up = spoils_successor and recorder.clock.get_time() > self._due_s
+        self._is_held_up = spoils_successor and now_s > self._due_s
 
     def _skip_overdue_turns(self, recorder: StepRecorder) -> None:
         """Record the turns that were due but never sent, and leave them to `load_history`."""

@@ -101,6 +101,8 @@ class SyntheticWorkload(_WorkloadBase, frozen=True, kw_only=True):
     message_tokens: LogNormal
     reply_tokens: LogNormal
     think_time_s: LogNormal
+    busy_timeout_s: NonNegative | None = None
+    """A turn that is still refused this long after it was due is due again after a think time."""
 
 
 class TraceWorkload(_WorkloadBase, frozen=True, kw_only=True):
