@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from stickymoe.bench.slo import MAX_SLOWEST_TENTH_GAP_S, compute_slowest_tenth_gap
 from stickymoe.bench.topics import Topic
 from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
@@ -43,14 +44,20 @@ async def measure_streams(session, cluster, stream_count, arguments):
     async def run_turn(index, turn_index, message_tokens, max_tokens):
         rng = np.random.default_rng([arguments.seed, stream_count, index, turn_index])
         message = Topic(arguments.seed, index % 16).generate_text(message_tokens, rng)
+        if arguments.messages:
+            message = arguments.messages[turn_index]
         request = TurnRequest(
             message=message, max_tokens=max_tokens, seed=int(rng.integers(2**32)), ignore_eos=True
         )
         client = ClusterClient(session, [urls[index % len(urls)]], cluster.api_key)
         await asyncio.sleep(rng.uniform(0, 1))
-        start_time = time.perf_counter()
-        await client.put_turn(dialogue_ids[index], turn_index, request)
-        return time.perf_counter() - start_time
+        times_ms = []
+
+        def record_tokens(event):
+            times_ms.extend([1000 * time.perf_counter()] * event.token_count)
+
+        await client.put_turn(dialogue_ids[index], turn_index, request, record_tokens)
+        return np.diff(times_ms).mean(), compute_slowest_tenth_gap(times_ms)
 
     def run_turns(*options):
         turns = asyncio.gather(*(run_turn(index, *options) for index in range(stream_count)))
@@ -58,14 +65,16 @@ async def measure_streams(session, cluster, stream_count, arguments):
 
     await run_turns(0, arguments.history_tokens, 60)
     previous = await read_counters(session, cluster)
-    durations_s = await run_turns(1, 10, arguments.reply_tokens)
+    mean_gaps_ms, tail_gaps_ms = np.transpose(await run_turns(1, 10, arguments.reply_tokens))
     change = await read_counters(session, cluster) - previous
     figures = {
         "drafts/pass": change["drafted_tokens"] / change["decode_rows"],
         "acceptance": change["accepted_tokens"] / max(1, change["drafted_tokens"]),
         "tokens/pass": 1 + change["accepted_tokens"] / change["decode_rows"],
         "waits/token": change["remote_waits"] / change["decode_tokens"],
-        "ms/token": 1000 * np.mean(durations_s) / arguments.reply_tokens,
+        "ms/token": mean_gaps_ms.mean(),
+        "slowest_tenth_ms": tail_gaps_ms.mean(),
+        "within_gap_slo": np.mean(tail_gaps_ms <= 1000 * MAX_SLOWEST_TENTH_GAP_S),
         "ms/pass": change["decode_latency_ns"] / change["decode_rows"] / 1e6,
         "cpu_ms/token": 1000 * change["cpu_seconds"] / change["decode_tokens"],
     }
@@ -91,11 +100,12 @@ async def measure_policy(cluster, policy, arguments, expected_dialogues):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--topology", type=Path, default=Path("scenarios/one-metro.toml"))
-    parser.add_argument("--policies", nargs="+", default=["auto", "off", "always"])
-    parser.add_argument("--streams", nargs="+", type=int, default=[5, 40, 250])
+    parser.add_argument("--policies", nargs="+", default=["auto", "off"])
+    parser.add_argument("--streams", nargs="+", type=int, default=[5, 40])
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--history-tokens", type=int, default=4000)
     parser.add_argument("--reply-tokens", type=int, default=120)
+    parser.add_argument("--messages", nargs=2, help="the text of both turns, for a real model")
     parser.add_argument("--seed", type=int, default=7)
     parser.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT)
     arguments = parser.parse_args()
