@@ -17,7 +17,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from stickymoe.bench.slo import MAX_SLOWEST_TENTH_GAP_S, compute_slowest_tenth_gap
 from stickymoe.bench.topics import Topic
 from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
@@ -26,6 +25,7 @@ from stickymoe.cluster.process import build_command, interrupt_on_stop_signals
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.topology import load_topology
 from stickymoe.schema import TurnRequest
+from stickymoe.slo import MAX_SLOWEST_TENTH_GAP_S, compute_slowest_tenth_gap
 
 
 async def read_counters(session, cluster):

@@ -111,12 +111,19 @@ async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypa
 
 
 def choose_parameters(policy="auto", **fields):
-    fields = {"utilization": 0.1, "remote_waits_per_row": 20, "pass_s": 0.08} | fields
-    return choose_speculation(policy, MODEL.config, SimpleNamespace(**fields))
+    defaults = {"utilization": 0.1, "remote_waits_per_row": 20, "pass_s": 0.08, "token_gap_s": 0.08}
+    return choose_speculation(policy, MODEL.config, SimpleNamespace(**defaults | fields))
 
 
 @pytest.mark.parametrize(
-    "fields", [{"policy": "off"}, {"utilization": 0.7}, {"remote_waits_per_row": 5}, {"pass_s": 0}]
+    "fields",
+    [
+        {"policy": "off"},
+        {"utilization": 0.7},
+        {"token_gap_s": 0.14},
+        {"remote_waits_per_row": 5},
+        {"pass_s": 0},
+    ],
 )
 def test_speculation_is_disabled_without_a_benefit(fields):
     assert choose_parameters().is_enabled

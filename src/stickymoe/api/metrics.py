@@ -119,7 +119,7 @@ def _define_expert_metrics(statistics: dict[str, int]) -> Iterator[Definition]:
         ("calls", "expert_calls", "Expert calls of the turns homed here"),
         ("remote_calls", "remote_expert_calls", "Expert calls sent to another site"),
         ("served_calls", "served_expert_calls", "Expert calls received from other sites"),
-        ("remote_waits", "remote_waits", "Layers in which a decode row waited for another site"),
+        ("remote_waits", "remote_waits", "Layers in which a decode pass waited for another site"),
         ("hedged_requests", "hedged_requests", "Late requests repeated at another replica"),
         ("timed_out_requests", "timed_out_requests", "Requests without a response in time"),
         ("refused_requests", "refused_requests", "Requests that a peer refused"),

@@ -9,6 +9,8 @@ from stickymoe.model.config import ModelConfig
 
 _MIN_WAIT_FRACTION = 0.5
 _IDLE_UTILIZATION, _BUSY_UTILIZATION = 0.2, 0.6
+_SHORT_GAP_S, _LONG_GAP_S = 0.1, 0.13
+"""Drafts lengthen a pass, and the SLO allows 150 ms for the slowest tenth of the gaps."""
 _IDLE_PROBABILITY = 0.02
 _BREAK_EVEN_PROBABILITY = 0.7
 """A draft row costs about this fraction of the CPU time of a row in a pass of its own."""
@@ -29,16 +31,18 @@ def choose_speculation(
 
     Where most layers are local, a draft row adds as many waits as it can save. Elsewhere a row must
     save more time than it adds to the pass, and the threshold rises with utilization until drafts
-    save as much CPU time as they cost.
+    save as much CPU time as they cost. Under "auto" it also rises with the gap between passes.
     """
+    load = (monitor.utilization - _IDLE_UTILIZATION) / (_BUSY_UTILIZATION - _IDLE_UTILIZATION)
+    if policy == "auto":
+        load = max(load, (monitor.token_gap_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
     if (
         policy == "off"
-        or (policy == "auto" and monitor.utilization >= _BUSY_UTILIZATION)
+        or (policy == "auto" and load >= 1)
         or monitor.remote_waits_per_row < _MIN_WAIT_FRACTION * config.num_layers
         or monitor.pass_s == 0
     ):
         return SpeculationParameters(is_enabled=False)
-    load = (monitor.utilization - _IDLE_UTILIZATION) / (_BUSY_UTILIZATION - _IDLE_UTILIZATION)
     growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 0), 1)
     row_s, position_s = estimate_draft_row_s(config)
     return SpeculationParameters(
