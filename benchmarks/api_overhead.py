@@ -21,6 +21,7 @@ from stickymoe.config.cluster_file import load_cluster_file
 
 APIS = ("dialogue", "chat", "responses")
 TURN_TIMEOUT_S = 300
+START_INTERVAL_S = 0.1
 
 
 @dataclass
@@ -93,6 +94,7 @@ async def measure_api(session, cluster, options, api, messages):
     dialogues = [Dialogue(api) for _ in range(options.streams)]
 
     async def run_turns(index, turn_indices, max_tokens):
+        await asyncio.sleep(index * START_INTERVAL_S)
         latencies_ms = []
         for turn_index in turn_indices:
             url = urls[(index + turn_index * options.roam) % len(urls)]

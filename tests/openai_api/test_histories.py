@@ -96,6 +96,17 @@ async def test_branch_is_continued_with_its_cache(cluster, streaming_sender):
     assert second.cached_tokens > first.prompt_tokens
 
 
+async def test_branch_starts_at_its_parents_home_if_that_has_headroom(cluster, monkeypatch):
+    (home, entry_node, _), sender = cluster.nodes, TurnSender("chat", is_streamed=True)
+    first = await sender.send(home, HELLO)
+    for message in ("next", "branch"):
+        await sender.send(entry_node, build_messages("hello", first.text, message))
+    assert home.engine.requests[-1].parent_cache_key == f"alice/{first.dialogue_id}"
+    monkeypatch.setattr(home.dialogues.balancer, "select_home", lambda *_: entry_node.config.name)
+    await sender.send(entry_node, build_messages("hello", first.text, "another branch"))
+    assert len(entry_node.engine.requests) == 1
+
+
 async def test_concurrent_requests_apply_once_each(cluster, streaming_sender):
     first = await streaming_sender.send(cluster.nodes[0], HELLO)
     replies = await asyncio.gather(

@@ -18,7 +18,7 @@ async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
 
         async def send_turn(node, texts, **fields):
             sender = TurnSender(*next(modes), cluster.api_key)
-            messages = build_messages(*texts, system="Be brief.")
+            messages = build_messages(*texts, system="Be brief. " * 60)
             replies.append(
                 await sender.send(node, messages, 24, max_retries=20, ignore_eos=True, **fields)
             )
@@ -38,7 +38,10 @@ async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
             assert (reply.dialogue_id, reply.index) == (previous.dialogue_id, previous.index + 1)
             assert reply.cached_tokens >= previous.prompt_tokens + len(previous.text) - 1
             previous = reply
-        assert (await send_turn(node, texts, seed=1)).index == 0
+        regenerated = await send_turn(node, texts, seed=1)
+        assert (regenerated.index, regenerated.cached_tokens) == (0, previous.prompt_tokens - 1)
+        shortened = await send_turn(node, [*texts, previous.text[:-1], "next"])
+        assert (shortened.index, shortened.cached_tokens) == (0, previous.prompt_tokens + 23)
         assert (await send_turn(node, ["edited", *texts[1:]])).index == 0
 
         async with cluster.connect() as client:

@@ -69,16 +69,14 @@ class ChatService:
     async def continue_history(self, call: ChatCall) -> CompleteEvent:
         """Run a turn whose `system` and `history` are its whole context."""
         tenant, turn_input = call.tenant, call.turn_input
+        history = turn_input.history or ()
         last_turn, _ = await asyncio.gather(
-            self._find_last_turn(call), self._claim_idempotency_key(call, None)
+            self._find_last_turn(call, history), self._claim_idempotency_key(call, None)
         )
         event = None if last_turn is None else await self._try_append(call, last_turn)
         if event is None:
-            saved_turns = [] if last_turn is None else await self._read_turns(tenant, last_turn)
-            # Saved turns have the token ids that were sampled, which text may not determine.
-            history = _list_exchanges(saved_turns) or turn_input.history
-            event = await self._start_dialogue(call, replace(turn_input, history=history))
-        exchanges = (*(turn_input.history or ()), Exchange(turn_input.message, event.reply))
+            event = await self._start_branch(call, last_turn)
+        exchanges = (*history, Exchange(turn_input.message, event.reply))
         await self._index.add_history(tenant, turn_input.system, exchanges, call.position)
         return event
 
@@ -97,10 +95,24 @@ class ChatService:
             remainder = (system or "")[previous.replaced_length :]
             system = join_paragraphs(turn_input.system, remainder or None)
         history = (*_list_exchanges(saved_turns), *(turn_input.history or ()))
-        return await self._start_dialogue(call, replace(turn_input, system=system, history=history))
+        turn_input = replace(turn_input, system=system, history=history)
+        return await self._start_dialogue(call, turn_input, previous.position.dialogue_id)
 
-    async def _find_last_turn(self, call: ChatCall) -> Position | None:
-        system, history = call.turn_input.system, call.turn_input.history
+    async def _start_branch(self, call: ChatCall, last_turn: Position | None) -> CompleteEvent:
+        """Import the sent history, with the sampled token ids of the replies that are saved."""
+        turn_input, history = call.turn_input, call.turn_input.history or ()
+        # Clients alter the last reply by stripping it, or by resending a part of it.
+        last_turn = last_turn or await self._find_last_turn(call, history[:-1])
+        if last_turn is None:
+            return await self._start_dialogue(call, turn_input, None)
+        saved_exchanges = _list_exchanges(await self._read_turns(call.tenant, last_turn))
+        turn_input = replace(turn_input, history=saved_exchanges + history[len(saved_exchanges) :])
+        return await self._start_dialogue(call, turn_input, last_turn.dialogue_id)
+
+    async def _find_last_turn(
+        self, call: ChatCall, history: tuple[Exchange, ...]
+    ) -> Position | None:
+        system = call.turn_input.system
         return await self._index.find_last_turn(call.tenant, system, history) if history else None
 
     async def _claim_idempotency_key(self, call: ChatCall, previous: PreviousTurn | None) -> None:
@@ -123,28 +135,31 @@ class ChatService:
     async def _try_append(self, call: ChatCall, last_turn: Position) -> CompleteEvent | None:
         position = Position(last_turn.dialogue_id, last_turn.index + 1)
         turn_input = replace(call.turn_input, system=None, history=UNSET)
-        return await self._try_position(call, position, turn_input)
+        return await self._try_position(call, position, turn_input, None)
 
-    async def _start_dialogue(self, call: ChatCall, turn_input: TurnInput) -> CompleteEvent:
+    async def _start_dialogue(
+        self, call: ChatCall, turn_input: TurnInput, parent_id: str | None
+    ) -> CompleteEvent:
         dialogue_id = compute_digest(
             call.tenant.name, call.idempotency_key, _apply_default_max_tokens(turn_input)
         )
         for attempt_count in range(1, MAX_DERIVED_IDS + 2):
-            if event := await self._try_position(call, Position(dialogue_id, 0), turn_input):
+            position = Position(dialogue_id, 0)
+            if event := await self._try_position(call, position, turn_input, parent_id):
                 return event
             is_derived = attempt_count < MAX_DERIVED_IDS
             dialogue_id = compute_digest(dialogue_id) if is_derived else uuid.uuid4().hex
         raise UnavailableError("no unused dialogue id was found")
 
     async def _try_position(
-        self, call: ChatCall, position: Position, turn_input: TurnInput
+        self, call: ChatCall, position: Position, turn_input: TurnInput, parent_id: str | None
     ) -> CompleteEvent | None:
         """Run, join or replay the turn at `position`. Returns None if it cannot be saved there."""
         call.position = position
         sink = None if call.stream is None else call.stream.write_text
         try:
             return await self._dialogues.put_turn(
-                call.tenant, position.dialogue_id, position.index, turn_input, sink
+                call.tenant, position.dialogue_id, position.index, turn_input, sink, parent_id
             )
         except (NotFoundError, TurnConflictError, TurnOutOfOrderError):
             if call.stream is not None and call.stream.is_started:

@@ -96,7 +96,7 @@ class Home:
             if turn is not None and (is_next_index or call.index - turn.call.index in (0, 1)):
                 await turn.wait_for_outcome()
                 view = self.open_view(call.key)
-            elif self._is_stopping:
+            elif self._is_stopping or self._declines_branch(call):
                 return Redirect(None)
             elif is_next_index and self._is_presumed_home(call, view):
                 return await self._start_turn(call, view, prompt_ids, sink)
@@ -158,6 +158,12 @@ class Home:
             and self.codec.is_duplicate(call.turn_input, turn.resolved_input, prompt_tokens)
         )
 
+    def _declines_branch(self, call: TurnCall) -> bool:
+        """A popular history must not attract more dialogues than this node has headroom for."""
+        if call.parent_key is None or not call.is_new_dialogue:
+            return False
+        return self._balancer.select_home(call.key, 0, call.excluded_nodes) != self._address.name
+
     def _is_presumed_home(self, call: TurnCall, view: DialogueLog) -> bool:
         return view.home == self._address.name or call.is_new_dialogue
 
@@ -214,7 +220,9 @@ class Home:
             await self.read_saved_turn(call)  # A conflict or a deletion takes precedence.
             raise
         sampling = msgspec.convert(resolved_input, SamplingParams, from_attributes=True)
-        request = GenerationRequest(call.key, context_ids, len(prompt_ids), sampling)
+        request = GenerationRequest(
+            call.key, context_ids, len(prompt_ids), sampling, call.parent_key
+        )
         decoder = self.codec.tokenizer.create_decoder()
         turn = RunningTurn(call, resolved_input, request, self._engine, decoder)
         task = asyncio.create_task(turn.resolve_with(lambda: self._complete_turn(turn, view)))

@@ -21,6 +21,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """The entry node found no home for this turn 0, so prefill can start before the log read."""
     excluded_nodes: frozenset[str] = frozenset()
     """Nodes that failed or declined this request. The callee takes over from any of them."""
+    parent_key: str | None = None
+    """The dialogue from which this turn 0 branches. Its home is asked first, to reuse its cache."""
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})

@@ -89,8 +89,7 @@ class TurnRouter:
     async def _try_homes(
         self, call: TurnCall, stream: ResumableSink, failed_nodes: list[str]
     ) -> CompleteEvent:
-        is_local = self._home.is_home_of(call.key)
-        hint = self._node_name if is_local else self._home_hints.get(call.key)
+        hint = self._get_cached_hint(call.key)
         for _ in range(MAX_ROUTING_ATTEMPTS):
             node, call = await self._resolve_home(call, hint)
             try:
@@ -115,6 +114,15 @@ class TurnRouter:
                 call = call.exclude_node(node)
         raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
 
+    def _get_cached_hint(self, key: str) -> str | None:
+        return self._node_name if self._home.is_home_of(key) else self._home_hints.get(key)
+
+    async def _find_parent_home(self, call: TurnCall) -> str | None:
+        if (key := call.parent_key) is None or call.excluded_nodes:
+            return None
+        node = self._get_cached_hint(key) or await self._turn_log.find_home(key)
+        return node if node is not None and self._balancer.is_alive(node) else None
+
     def _has_home_failed(self, node: str, error: UnavailableError) -> bool:
         """Other errors, such as a shard without a quorum, would recur at any home."""
         return isinstance(error, PeerUnavailableError) or (
@@ -135,7 +143,9 @@ class TurnRouter:
             call = self._exclude_if_dead(call, hint)
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
-        node = self._balancer.select_home(call.key, call.index, call.excluded_nodes)
+        if (node := await self._find_parent_home(call)) is None:
+            call = replace(call, parent_key=None)
+            node = self._balancer.select_home(call.key, call.index, call.excluded_nodes)
         return node, replace(call, is_new_dialogue=call.index == 0 and hint is None)
 
     def _exclude_if_dead(self, call: TurnCall, node: str | None) -> TurnCall:

@@ -34,13 +34,22 @@ class DialogueService:
         index: int,
         turn_input: TurnInput,
         sink: TextSink | None = None,
+        parent_id: str | None = None,
     ) -> CompleteEvent:
         """Run, join or replay a turn, and pass its whole reply to `sink` exactly once.
 
-        Cancelling the call counts as the client's disconnect.
+        Cancelling the call counts as the client's disconnect. `parent_id` names a dialogue whose
+        cache may cover a prefix of `turn_input.history`.
         """
         turn_input.check_index(index)
-        call = TurnCall(_build_key(tenant, dialogue_id), index, turn_input, sink is not None)
+        parent_key = None if parent_id is None else _build_key(tenant, parent_id)
+        call = TurnCall(
+            _build_key(tenant, dialogue_id),
+            index,
+            turn_input,
+            sink is not None,
+            parent_key=parent_key,
+        )
         with self.statistics.measure_turn(sink) as timed_sink:
             return await self._run_within_limits(tenant, call, timed_sink)
 

@@ -7,6 +7,7 @@ from stickymoe.engine.admission import AdmissionController
 from stickymoe.engine.control import abort_sequence, mark_layers_loaded
 from stickymoe.engine.executor import Executor, RunningSequence
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, TokenCallback
+from stickymoe.engine.prefix_copy import copy_prefix
 from stickymoe.engine.state import FINISHED_ABORTED, FINISHED_STOPPED, FINISHED_UNAVAILABLE
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.kv_cache.manager import CacheLease, KvCacheManager
@@ -41,6 +42,8 @@ class EngineGeneration:
         self._is_aborted = False
         self._stop_token_count: int | None = None
         cached_count = kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
+        if not cached_count and (parent_key := request.parent_cache_key):
+            cached_count = kv_cache.count_cached_tokens(parent_key, request.prompt_token_ids)
         if predecessor is not None:
             cached_count = len(request.prompt_token_ids) - request.new_token_count
         self._reservation = admission.reserve(request, cached_count)
@@ -88,6 +91,11 @@ class EngineGeneration:
             self._admission.release(self._reservation)
 
     async def _generate(self, lease: CacheLease) -> GenerationResult:
+        if not lease.num_cached_tokens and (parent_key := self._request.parent_cache_key):
+            prompt_ids = self._request.prompt_token_ids
+            lease.num_cached_tokens = await copy_prefix(
+                self._kv_cache, parent_key, lease, prompt_ids
+            )
         num_cached_tokens = lease.num_cached_tokens
         sequence = self._start_sequence(lease, num_cached_tokens)
         if not await self._load_cache(lease, sequence):

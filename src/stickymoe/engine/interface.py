@@ -20,6 +20,8 @@ class GenerationRequest:
     new_token_count: int
     """The tokens of this turn's own message. Uncached tokens before them are a rebuild."""
     sampling: SamplingParams
+    parent_cache_key: str | None = None
+    """A cache whose common prefix is copied if `cache_key` has no reusable tokens."""
 
 
 @dataclass(frozen=True)
