@@ -9,7 +9,8 @@ that `bench` uses, which per-token histogram updates could not give.
 
 Three runs of 1,000 turns of 400 tokens through `TurnStatistics.measure_turn`, against a bare sink,
 cost 0.81, 0.83 and 0.51 us of thread CPU time per token, end-of-turn work included, on a contended
-machine. Summarising 2,048 recent turns for a scrape took 1.0 ms.
+machine. Summarising 2,048 recent turns for a scrape took 1.0 ms. The fastest of 50 whole scrapes
+took 4 ms, and the endpoint has no key, so concurrent scrapes share one rendering per 100 ms.
 
 **The sites behind a reply.** Placement says only which sites could have served it, and a mask set
 at dispatch would include peers that refused or lost a hedge. One mask per batch would give every

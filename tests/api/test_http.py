@@ -189,6 +189,21 @@ async def test_stalled_reader_is_disconnected_and_its_turn_is_cancelled(tmp_path
             await node.client.get_dialogue("d")
 
 
+@pytest.mark.parametrize("ending", ["", "\r\n{"], ids=["headers", "body"])
+async def test_incomplete_request_times_out_and_frees_its_slot(tmp_path, monkeypatch, ending):
+    monkeypatch.setattr("stickymoe.api.server.IDLE_CONNECTION_TIMEOUT_S", 3)
+    monkeypatch.setattr("stickymoe.api.protocol.BODY_TIMEOUT_S", 3)
+    async with run_dialogue_cluster(tmp_path) as cluster, asyncio.timeout(60):
+        node = cluster.nodes[0]
+        address = node.config.address
+        reader, writer = await asyncio.open_connection(address.host, address.http_port)
+        headers = "Host: test\r\nAuthorization: Bearer serial\r\nContent-Length: 9\r\n"
+        writer.write(f"PUT {TURN_PATH} HTTP/1.1\r\n{headers}{ending}".encode())
+        assert await reader.readline() == (b"HTTP/1.1 400 Bad Request\r\n" if ending else b"")
+        await node.put_turn("d", 0, key="serial")
+        writer.close()
+
+
 async def test_links_route_blocks_and_heals(cluster):
     node, peer, third = cluster.nodes
     for body, fragment in [({"blocked_sites": ["mars"]}, "mars"), ({"blocked_sites": 3}, "=3")]:

@@ -15,11 +15,12 @@ from stickymoe.cluster.keys import get_key_id
 from stickymoe.cluster.process import build_command
 from stickymoe.config.api_keys import hash_key
 from stickymoe.errors import NotFoundError, ServiceError, UnauthorizedError
-from stickymoe.schema import TokenEvent
+from stickymoe.schema import TokenEvent, TurnRequest
 from tests.support.cluster import TIMEOUT_S, run_cluster
 from tests.support.commands import assert_usage_error, run_command
 from tests.support.configs import create_topology
 from tests.support.ports import reserve_ports
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -118,8 +119,21 @@ async def test_running_nodes_apply_added_and_revoked_keys(cluster):
     data_option = f"--data-dir={cluster.cluster_file.parent}"
     key = run_command("keys", "add", "acme", data_option).stdout.strip()
     await wait_for_error(key, NotFoundError)
+    request = TurnRequest(message="hello", max_tokens=4)
+    async with cluster.connect(key=key) as client:
+        await client.put_turn("rotated", 0, request)
+    new_key = run_command("keys", "add", "acme", data_option).stdout.strip()
     run_command("keys", "revoke", get_key_id(hash_key(key)), data_option)
     await wait_for_error(key, UnauthorizedError)
+
+    keys_file = cluster.local.directory.get_config_file("edge-1-0").with_name("api-keys.json")
+    valid_content = keys_file.read_bytes()
+    keys_file.write_text("{")
+    cluster.local.signal_nodes(["edge-1-0"], signal.SIGHUP)
+    await wait_until(lambda: "API keys not reloaded" in cluster.read_log("edge-1"))
+    keys_file.write_bytes(valid_content)
+    async with cluster.connect("edge-1", key=new_key) as client:
+        assert (await client.put_turn("rotated", 1, request)).index == 1
 
 
 def test_demo_verifies_its_replies_and_removes_its_files(tmp_path):

@@ -8,12 +8,13 @@ import ssl
 from datetime import UTC, datetime, timedelta
 
 import aiohttp
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
-from stickymoe.client import ClusterClient
+from stickymoe.client import ClusterClient, ConnectionFailedError, NodeClient
 from stickymoe.cluster.credentials import Credential, save_credential
 from stickymoe.cluster.process import build_command, start_child
 from stickymoe.config.cluster_file import load_cluster_file
@@ -58,6 +59,9 @@ async def test_copied_node_directories_serve_https_and_log_no_text(tmp_path):
             urls = [node.url for node in cluster.nodes]
             client = ClusterClient(session, urls, cluster.api_key, TIMEOUT_S)
             turn = await client.put_turn("secure", 0, TurnRequest(message=MESSAGE, max_tokens=4))
+            plaintext_client = NodeClient(session, urls[0].replace("https", "http"), "unused")
+            with pytest.raises(ConnectionFailedError):
+                await plaintext_client.get_dialogue("secure")
 
     assert all(url.startswith("https://") for url in urls) and len(turn.saved_on) >= 2
     log_text = (tmp_path / "log").read_text()

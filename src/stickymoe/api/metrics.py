@@ -4,6 +4,7 @@ A metric that vLLM also has keeps vLLM's name and labels, so that its dashboards
 names a tenant, a dialogue or a peer, because the endpoint needs no key.
 """
 
+import asyncio
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -16,6 +17,8 @@ from stickymoe.api.snapshot import NodeSnapshot
 from stickymoe.dialogues.turn_statistics import BUCKET_BOUNDS_S, Histogram, TurnStatistics
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+# Scrapes that arrive within this delay share one response, which bounds their CPU time.
+SCRAPE_DELAY_S = 0.1
 
 
 class LabeledValues(NamedTuple):
@@ -34,6 +37,7 @@ class MetricsRoutes(Collector):
         self._vllm_labels = {"model_name": model_name, "engine": "0"}
         self._create_snapshot = create_snapshot
         self._turns = turns
+        self._scrape_task: asyncio.Task[bytes] | None = None
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
@@ -54,8 +58,14 @@ class MetricsRoutes(Collector):
             yield self._create_family(definition)
 
     async def _get_metrics(self, _request: web.Request) -> web.Response:
-        body = generate_latest(self._registry)
+        if self._scrape_task is None or self._scrape_task.done():
+            self._scrape_task = asyncio.create_task(self._encode_metrics())
+        body = await asyncio.shield(self._scrape_task)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
+
+    async def _encode_metrics(self) -> bytes:
+        await asyncio.sleep(SCRAPE_DELAY_S)
+        return generate_latest(self._registry)
 
     def _create_family(self, definition: Definition) -> Metric:
         name, value, help_text = definition

@@ -24,6 +24,8 @@ SHUTDOWN_TIMEOUT_S = 20.0
 LISTEN_BACKLOG = 4096
 # The kernel closes a connection whose client accepts no data for this long.
 STALLED_CLIENT_TIMEOUT_MS = 60_000
+# Also bounds incomplete request headers. A load balancer's idle timeout must be shorter.
+IDLE_CONNECTION_TIMEOUT_S = 620.0
 
 
 class NodeState(Protocol):
@@ -58,6 +60,7 @@ class HttpServer:
             application,
             access_log=None,
             handler_cancellation=True,
+            keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
             # aiohttp waits this long twice: before and after it fails a request's body reader.
             shutdown_timeout=(SHUTDOWN_TIMEOUT_S + 1) / 2,
         )
