@@ -147,7 +147,7 @@ def test_topic_shift_never_leaves_an_expert_only_on_a_distant_site():
     network = create_network(load_scenario("two-metros"), [5, 6, 7, 8, 9, 11])
     current = plan_placement(network.create_problem(POPULARITY, has_backup=True), "latency")
     problem = network.create_problem(create_skewed_popularity(seed=1), has_backup=True)
-    target = replan_placement(problem, "latency", current, QUICK_MOVE_COUNT)
+    target = plan_placement(problem, "latency")
     placements = run_transition(problem, current, target)
     assert len(placements) > 1
     assert not (target & ~placements[-1]).any()

@@ -54,7 +54,9 @@ class Engine:
     async def start(self) -> None:
         self.dispatcher.start()
         self._executor.start()
-        self._tasks.add(asyncio.create_task(self._monitor_load()))
+        task = asyncio.create_task(self._monitor_load())
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)  # asyncio then logs a failure.
 
     async def close(self) -> None:
         self._executor.close()

@@ -18,7 +18,7 @@ from stickymoe.placement.problem import COHORT_ROW_COUNT, PREFILL_ROW_COUNT
 
 SHARE_SCALE = 2**30
 
-_DECODE_WEIGHT, _COHORT_WEIGHT, _PREFILL_WEIGHT = 0.15, 0.6, 0.25
+_DECODE_WEIGHT, _LOADED_DECODE_WEIGHT, _PREFILL_WEIGHT = 0.15, 0.6, 0.25
 # The cost of each site that a cohort calls in a layer: a frame's CPU time and exposure to jitter.
 _FRAME_COST_S = 0.0003
 # Fractions of the latency cost: per unit of load variance, and per expert loaded or not replicated.
@@ -37,6 +37,7 @@ class Objective(Struct):
     needs_second_copy: bool
     popularity: Pointer[np.int64]  # [layer, expert], in units of 1 / SHARE_SCALE
     home_weights: Pointer[np.float64]  # [home]
+    cohort_sizes: Pointer[np.int64]  # [home]
     core_shares: Pointer[np.float64]  # [site]
     ranks: Pointer[np.int64]  # [home, site]
     ranked_delays_s: Pointer[np.float64]  # [home, rank]
@@ -133,7 +134,7 @@ def _compute_layer_cost(objective: Objective, layer: int, home: int) -> float:
                 row_skips_site *= 1.0 - share
             probability = 1.0 - (
                 _DECODE_WEIGHT * row_is_nearer
-                + _COHORT_WEIGHT * row_is_nearer**COHORT_ROW_COUNT
+                + _LOADED_DECODE_WEIGHT * row_is_nearer ** objective.cohort_sizes[home]
                 + _PREFILL_WEIGHT * row_is_nearer**PREFILL_ROW_COUNT
             )
             cost_s += delays_s[rank] * (probability - farther_probability)

@@ -20,6 +20,7 @@ PREFILL_ROW_COUNT = 256
 FIRST_TOKEN_SLO_S = 0.3
 _INELIGIBLE_HOME_WEIGHT = 1e-4
 _CENTRAL_DELAY_RATIO = 1.2
+_MOSTLY_LOCAL_FRACTION = 0.6
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,12 @@ class PlacementProblem:
         is_eligible = (layer_count - local_layers) * nearest_s < FIRST_TOKEN_SLO_S
         weights = self.core_counts * np.where(is_eligible, 1.0, _INELIGIBLE_HOME_WEIGHT)
         return np.asarray(weights / weights.sum())
+
+    @property
+    def cohort_sizes(self) -> IntArray:
+        """Decode rows per batch under load. They travel alone at a home with most experts."""
+        holds_most = self.slot_limits >= _MOSTLY_LOCAL_FRACTION * self.popularity.size
+        return np.where(holds_most, 1, COHORT_ROW_COUNT)
 
     def _get_nearest_delays_s(self, axis: int) -> FloatArray:
         is_local = np.eye(len(self.slot_limits), dtype=bool)

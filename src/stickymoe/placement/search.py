@@ -81,6 +81,7 @@ def _create_objective(problem: PlacementProblem) -> Objective:
         needs_second_copy=problem.needs_second_copy,
         popularity=(np.sort(-problem.popularity) * -SHARE_SCALE).astype(np.int64, "C"),
         home_weights=problem.home_weights,
+        cohort_sizes=problem.cohort_sizes,
         core_shares=problem.core_counts / problem.core_counts.sum(),
         ranks=np.argsort(site_order),
         ranked_delays_s=np.take_along_axis(problem.delays_s, site_order, 1),
