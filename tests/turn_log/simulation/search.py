@@ -12,5 +12,5 @@ def find_violation(seed, mutation=None):
     with MUTATIONS[mutation] if mutation else nullcontext():
         try:
             return None, run_schedule(seed)
-        except AssertionError as error:
+        except (AssertionError, ValueError) as error:  # ValueError: the log lost a map version.
             return str(error), Counter()
