@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import numpy as np
 
 from stickymoe.engine.batching import mark_updated
@@ -54,6 +56,10 @@ def test_only_a_busy_and_slow_home_holds_tokens():
 
 
 def test_frame_rate_is_bounded_by_cohorts_or_by_a_send_interval():
-    assert choose_batching(MODEL.config, 4, 2, 20.0) == (1, 0)
-    assert choose_batching(MODEL.config, 160, 2, 20.0) == (20, 0)
-    assert choose_batching(MODEL.config, 160, 2, 4.0) == (1, 6_000_000)
+    far_home = SimpleNamespace(remote_waits_per_row=20.0, expert_wait_s=0.12)
+    near_home = SimpleNamespace(remote_waits_per_row=20.0, expert_wait_s=0.07)
+    cloud_home = SimpleNamespace(remote_waits_per_row=4.0, expert_wait_s=0.03)
+    assert choose_batching(MODEL.config, 4, 2, far_home) == (1, 0)
+    assert choose_batching(MODEL.config, 160, 2, far_home) == (20, 0)
+    assert choose_batching(MODEL.config, 160, 2, near_home) == (40, 0)
+    assert choose_batching(MODEL.config, 160, 2, cloud_home) == (1, 6_000_000)

@@ -17,8 +17,8 @@ LOAD_TOPIC = Topic("dialogues.load", LoadReport)
 POLL_INTERVAL_S = 0.2
 POLLS_PER_REPORT = 5
 _REFERENCE_TOKEN_GAP_S = 0.07
-_LOAD_FACTOR_PER_S = 8.0
-_MIN_LOAD_FACTOR = 0.88
+_LOAD_FACTOR_PER_S = 5.0
+_MIN_LOAD_FACTOR = 0.98
 
 
 def _get_load_factor(forecast: Forecast | None) -> float:

@@ -5,10 +5,15 @@ A frame costs more CPU time than a row's attention, so the frame rate must not g
 
 from typing import NamedTuple
 
+import numpy as np
+
+from stickymoe.engine.load_monitor import LoadMonitor
 from stickymoe.experts.allocation import LARGE_EXPERT_BYTES
 from stickymoe.model.config import ModelConfig
 
-_BASE_COHORT_COUNT = 6
+_MAX_UNBATCHED_SEQUENCES = 8
+# Larger cohorts cost less CPU per row but take longer, which a home near its experts can afford.
+_EXPERT_WAITS_S, _EXTRA_COHORT_COUNTS = (0.08, 0.115), (2, 6)
 _MIN_COHORT_WAIT_FRACTION = 0.5
 _INTERVAL_PER_SEQUENCE_NS = 300_000
 _MAX_INTERVAL_NS = 6_000_000
@@ -22,7 +27,7 @@ class BatchingParameters(NamedTuple):
 
 
 def choose_batching(
-    config: ModelConfig, running_count: int, core_count: int, remote_waits_per_row: float
+    config: ModelConfig, running_count: int, core_count: int, monitor: LoadMonitor
 ) -> BatchingParameters:
     """Return the parameters for `running_count` sequences.
 
@@ -33,9 +38,9 @@ def choose_batching(
     """
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
         return BatchingParameters(max(1, running_count // 2), 0)
-    cohort_count = _BASE_COHORT_COUNT + core_count
-    if running_count <= cohort_count:
+    if running_count <= _MAX_UNBATCHED_SEQUENCES:
         return BatchingParameters(1, 0)
-    if remote_waits_per_row >= _MIN_COHORT_WAIT_FRACTION * config.num_layers:
-        return BatchingParameters(running_count // cohort_count, 0)
+    if monitor.remote_waits_per_row >= _MIN_COHORT_WAIT_FRACTION * config.num_layers:
+        extra_count = np.interp(monitor.expert_wait_s, _EXPERT_WAITS_S, _EXTRA_COHORT_COUNTS)
+        return BatchingParameters(max(1, int(running_count / (core_count + extra_count))), 0)
     return BatchingParameters(1, min(running_count * _INTERVAL_PER_SEQUENCE_NS, _MAX_INTERVAL_NS))

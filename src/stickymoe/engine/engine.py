@@ -123,6 +123,6 @@ class Engine:
                     self._model_config,
                     self._admission.running_count,
                     self._core_count,
-                    self._monitor.remote_waits_per_row,
+                    self._monitor,
                 )
                 self._scheduler.set_fields(**parameters._asdict())

@@ -23,6 +23,8 @@ class LoadMonitor:
         self.pass_s = 0.0
         """The mean duration of a decode pass in the last sample that had one."""
         self.remote_waits_per_row = 0.0
+        self.expert_wait_s = 0.0
+        """The part of a decode pass that is spent waiting for experts."""
         self.slowdown = 1.0
         """Measured prefill time over the cost model's estimate."""
 
@@ -37,7 +39,10 @@ class LoadMonitor:
         self.utilization += _SMOOTHING * (utilization - self.utilization)
         self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
         if change["decode_rows"]:
-            waits = change["remote_row_waits"] / (change["decode_rows"] + change["drafted_tokens"])
+            row_count = change["decode_rows"] + change["drafted_tokens"]
+            wait_s = change["decode_expert_wait_ns"] / row_count / 1e9
+            self.expert_wait_s += _SMOOTHING * (wait_s - self.expert_wait_s)
+            waits = change["remote_row_waits"] / row_count
             self.remote_waits_per_row += _SMOOTHING * (waits - self.remote_waits_per_row)
             self.pass_s = token_gap_s
         estimated_ns = change["prefill_attention_positions"] * self._position_ns

@@ -13,6 +13,8 @@ from stickymoe.native.compiler import kernel
 
 BATCH_TIMEOUT_NS = 8_000_000_000
 """A batch whose calls have no answer for this long fails, and its turns end as `unavailable`."""
+_MAX_OVERDUE_NS = 200_000_000
+"""Limits the backoff, so that a batch has many attempts within its timeout."""
 _TIMER_RESOLUTION_NS = 1_000_000
 _PROBE_INTERVAL_NS = 200_000_000
 
@@ -59,7 +61,7 @@ def _check_request(exchange: Exchange, request: Request) -> int:
     if request.peer_index != NO_PEER:
         peer = exchange.peers[request.peer_index]
         if peer.last_response_ns < request.sent_ns + peer.latency_ns:
-            peer.overdue_ns = max(peer.overdue_ns, now_ns - request.sent_ns)
+            peer.overdue_ns = min(max(peer.overdue_ns, now_ns - request.sent_ns), _MAX_OVERDUE_NS)
         if now_ns >= request.timeout_ns or is_lost:
             exchange.statistics.timed_out_requests += 1
         elif exchange.hedge_credit >= 1:
