@@ -9,7 +9,7 @@ from stickymoe.model.config import ModelConfig
 
 _MIN_WAIT_FRACTION = 0.5
 _IDLE_UTILIZATION, _BUSY_UTILIZATION = 0.2, 0.6
-_SHORT_GAP_S, _LONG_GAP_S = 0.1, 0.13
+_SHORT_GAP_S, _LONG_GAP_S = 0.06, 0.12
 """Drafts lengthen a pass, and the SLO allows 150 ms for the slowest tenth of the gaps."""
 _IDLE_PROBABILITY = 0.02
 _BREAK_EVEN_PROBABILITY = 0.7
