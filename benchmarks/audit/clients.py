@@ -4,6 +4,7 @@ import abc
 import asyncio
 import contextlib
 import random
+import string
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any, ClassVar
@@ -49,14 +50,18 @@ class Client(abc.ABC):
         """The message starts with `<dialogue_id>`, by which disks.py finds deleted text."""
         rng = self._rng
         text = "".join(rng.choices(ALPHABET, k=character_count or rng.randint(1, 24)))
+        ignore_eos = bool(max_tokens) or rng.random() < 0.5
+        stop_count = 0 if ignore_eos else rng.choice([0, 0, 0, 16])
+        stop = (rng.choices(string.ascii_letters, k=rng.randint(1, 2)) for _ in range(stop_count))
         return TurnRequest(
             message=f"<{self.dialogue_id}>{text}",
             system=rng.choice([None, "Be brief."]) if not self.requests else None,
-            max_tokens=max_tokens or rng.randint(1, 8),
+            max_tokens=max_tokens or rng.randint(1, 8 if rng.random() < 0.95 else 48),
             temperature=rng.choice([0.0, 0.7, 1.0]),
             top_p=rng.choice([0.9, 1.0]),
             seed=rng.getrandbits(63),
-            ignore_eos=bool(max_tokens) or rng.random() < 0.5,
+            ignore_eos=ignore_eos,
+            stop=tuple(map("".join, stop)),
         )
 
     async def _send_and_disconnect(self) -> TurnRequest:

@@ -17,7 +17,7 @@ SHARED_FIELDS = ("stream", "temperature", "top_p", "seed", "ignore_eos")
 
 def build_body(path: str, request: TurnRequest, previous_response_id: str) -> dict[str, object]:
     """`request.system` and `request.history` are the whole context."""
-    body = {name: getattr(request, name) for name in SHARED_FIELDS}
+    body = {name: getattr(request, name) for name in SHARED_FIELDS} | {"stop": request.stop or None}
     if path == RESPONSES_PATH:
         return body | {
             "input": request.message,

@@ -27,7 +27,6 @@ from stickymoe.bench.concurrency import run_bounded
 from stickymoe.cluster.local import open_local_cluster
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.config.topology import Topology
-from stickymoe.model.registry import load_model
 from tests.support.cluster import RunningCluster
 from tests.support.configs import count_ports
 from tests.support.ports import lease_ports
@@ -147,7 +146,7 @@ def check_record(recorder: Recorder) -> list[Finding]:
     converted, findings = convert_posts(recorder.operations)
     dialogues = group_by_dialogue(converted).values()
     findings += [finding for operations in dialogues for finding in check_dialogue(operations)]
-    return findings + check_replies(load_model(recorder.cluster.model), dialogues)
+    return findings + check_replies(recorder.cluster.model, list(dialogues))
 
 
 def _create_report(

@@ -62,7 +62,7 @@ def find_violation_kinds(*operations):
         for index, operation in enumerate([create_put(FIRST), *operations])
     ]
     record, findings = convert_posts(record)
-    findings += check_dialogue(record) + check_replies(load_model("synthetic-small"), [record])
+    findings += check_dialogue(record) + check_replies("synthetic-small", [record])
     return {finding.kind for finding in findings}
 
 
