@@ -96,7 +96,7 @@ async def test_cluster_serves_and_settles_around_three_restarts_of_a_home(tmp_pa
     topology = create_nearest_home_topology(4)
     async with run_audited_cluster(tmp_path, topology) as (cluster, recorder):
         clients = create_clients(recorder, cluster.get_node("edge-1"), 200)
-        await run_bounded(DialogueClient.run_turn, clients, 1)
+        await run_bounded(lambda client: client.run_turn(client.create_request(20, 1)), clients, 1)
         assert (await cluster.get_status("edge-1"))["active_dialogues"] == 200
         async with generate_load(recorder, rng, client_count=8, think_s=0.5):
             for restart_index in range(3):
