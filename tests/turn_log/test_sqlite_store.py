@@ -3,6 +3,7 @@
 import random
 import re
 import resource
+import sys
 from contextlib import closing, contextmanager, suppress
 
 import pytest
@@ -145,3 +146,25 @@ def test_bit_flip_is_harmless_or_detected(log_file, seed):
                 assert log == expected[key] or (is_quarantined and log == (EMPTY_HEAD, [])), offset
             write_payload(store, "new key", b"payload")
             store.commit()
+
+
+def test_interrupted_salvage_resumes_and_keeps_later_writes(log_file, monkeypatch):
+    keys = [f"key-{index}" for index in range(3)]
+    with closing(log_file.open_store()) as store:
+        for key in keys:
+            write_payload(store, key, b"payload")
+        store.commit()
+        expected = dump_logs(store, keys)
+    log_file.quarantine_file(CorruptLogError("injected"))
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(sqlite_store.SqliteStore, "put_head", lambda *_: sys.exit())
+        log_file.open_store()
+
+    with closing(log_file.open_store()) as store:
+        assert dump_logs(store, keys) == expected
+        write_payload(store, keys[0], b"later payload")
+        store.put_head(keys[1], PURGED_HEAD)
+        store.commit_shard_map(ShardMap(cluster_id=1, version=1, locations={}, shards={}))
+        expected = dump_logs(store, keys)
+    with closing(log_file.open_store()) as store:
+        assert (dump_logs(store, keys), store.shard_map.version) == (expected, 1)

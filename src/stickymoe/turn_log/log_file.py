@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.records import EMPTY_HEAD
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
@@ -58,16 +59,20 @@ class LogFile:
             store.load_digests()
             if store.shard_map == UNKNOWN_SHARD_MAP:
                 store.commit_shard_map(self._create_initial_map())
-                if self._quarantine_path.exists():
-                    self._salvage_dialogues(store)
+            if self._quarantine_path.exists():
+                self._salvage_dialogues(store)
             cleanup.pop_all()
         return store
 
     def _salvage_dialogues(self, store: SqliteStore) -> None:
-        """Copy what still verifies. To the protocol the result is an old disk, which is safe."""
+        """Copy what still verifies. To the protocol the result is an old disk, which is safe.
+
+        Every start repeats this while the file exists, because a crash may have interrupted it.
+        """
         with _ignore_damage(), closing(SqliteStore(self._quarantine_path)) as damaged:
             damaged.load_metadata(self._fingerprint)
-            store.commit_shard_map(damaged.shard_map)
+            if damaged.shard_map.version >= store.shard_map.version:
+                store.commit_shard_map(damaged.shard_map)
             last_id = 0
             while (rows := damaged.list_keys(last_id, _SALVAGE_KEYS_PER_COMMIT)) and (
                 rows[-1][0] > last_id
@@ -80,12 +85,14 @@ class LogFile:
 
 
 def _copy_dialogue(source: SqliteStore, destination: SqliteStore, key: str) -> None:
+    if destination.get_head(key) != EMPTY_HEAD:
+        return
     try:
         with translate_errors():
             head, entries = source.get_head(key), source.get_entries(key, 0)
     except CorruptLogError:
         return
-    if head != destination.get_head(key):
+    if head != EMPTY_HEAD:
         destination.put_head(key, head, entries)
 
 
