@@ -1,0 +1,87 @@
+# The independent audit
+
+## Problem
+
+The five promises must hold on real processes while nodes fail under load. The audit was written by
+a model that wrote none of the server. [docs/guarantees.md](../docs/guarantees.md) lists the promises
+and the check for each.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Linearizability | A dialogue's state only grows, so each response bounds it. One sort per dialogue. | A general search over orders: exponential, and unnecessary. |
+| Durability | Read a copy of a site's files after each kill. | Only at the end: background repair has hidden every early acknowledgement by then. |
+| Partitions | A TCP proxy that stops reading one direction. Old bytes arrive after healing. | `/admin/links`: two-way only, and the node knows about it. Firewall rules need root. |
+| Full disk | `RLIMIT_FSIZE` 0. Real `ENOSPC` was used on the separate machines. | A small mount needs root. |
+| Hitting a commit | Inject from the client's callback on the last token; commits cross a 10-14 ms link. | Random times: no evidence of which phase was hit. |
+| Load | Replies of 1-8 tokens, 8 MiB of KV memory: many commits, spills and refusals. | The standard workload: far fewer turns per fault. |
+| Verification | One process per core. | Threads: 39,145 short turns took about 5 minutes on an oversubscribed machine. |
+
+## Bugs found
+
+| Bug | How it was found | Fix |
+| --- | --- | --- |
+| A home cut off from two log replicas, but not from the entry node, answered 503 until the partition healed. 3 of 8 dialogues were stuck. | Reading the router. The first reproduction passed, because that home also lost its experts and was replaced for that reason. | The home reports that it has no quorum, and an entry node that has one replaces it. |
+| A node killed while salvaging a corrupt log never resumed, so one damaged record became the loss of its whole replica. Its peers repaired it. | Tracing the false alarm below. | Every start salvages the keys that are still missing. |
+
+Not fixed: damage inside an idle dialogue's entries is found by a scan of four dialogues a second,
+which is 69 hours for a million. The replica counts as healthy until then.
+
+## Mistakes in the audit
+
+- The disk check read only `turn-log.sqlite`. A node killed while repairing injected damage still has
+  those turns in `turn-log.corrupt`, so three runs reported `not_durable` (28, 32 and 150 times). It
+  now reads both files. The disks of the first two runs were kept, and pass. The third's findings
+  came from mid-run states; they match two kills within a second of the node's "turn log is corrupt"
+  message, and its final disks pass either check.
+- Two runs ended with "Address already in use": on those VMs the ephemeral range began at 16,384, so
+  an outgoing connection took a killed node's port. Test ports now stay below the actual range.
+- One client sent `system` with a skipped index, and rightly got 400.
+
+## Does it catch a broken server?
+
+Each mutation ran for 10 rounds (19 faults, 3,600-5,000 turns).
+
+| Mutation | Result |
+| --- | --- |
+| Acknowledge 90% of log batches without committing | 35 `not_durable`. No client saw anything wrong. |
+| GET from the home's memory | 4 `stale` |
+| Repeat text after a change of home | 12 `wrong` |
+| Count a hedged expert response twice | Turns hang; the retry timeout ends the run. |
+| Ignore a spilled cache's checksum | **Missed:** a restarted site's dialogues have moved. After adding `corrupt_cache` on running nodes, 5 `wrong`. |
+| Vote before catching up | **Missed:** the third replica is rarely behind. `tests/faults/test_quorum.py` scripts that state, and fails. |
+
+## Runs
+
+`python -m benchmarks.audit`, with the options shown. The VMs were AMD EPYC.
+
+| Commit | Setup | Turns | Faults (in the planned phase) | Violations |
+| --- | --- | --- | --- | --- |
+| a7a03d5 | All rounds, seed 2, 160 clients, dialogue API only | 39,145 | 111 (106) | The 150 false alarms above |
+| 89204d8 | Five 4-core VMs, each `--rounds 24 --clients 64 --think 1`, seeds 21-25 | 46,504 | 232 (225) | 0 |
+| 1d443b9 | One 8-core VM, `--rounds 28 --seed 26`; 253 s | 11,842 | 53 (52) | 0 |
+| 5173684 | **The default audit**, `--seed 7`; 560 s on 16 shared cores, 4.2 of them used on average | **24,096** | **123** (118) | **0** |
+
+All four precede the salvage fix, and the first also precedes the router fix.
+
+## Separate machines
+
+Commit a7a03d5, dialogue API, emulator off: six 4-core VMs with one site each, and 160 clients on a
+seventh for 400 s. The 37 faults were 9 power losses (3 of all six machines), 10 partitions (4 one-way,
+2 partial), 11 periods of packet loss (2% everywhere, or 20% with reordering and duplication at one
+site) and 7 full disks. **29,703 turns had no violation.** After one more power loss of all machines,
+each of the 24,148 undeleted turns was in the files of its `saved_on` sites. No mutation was run to
+show that this setup detects a missing `fsync`.
+
+The same VMs, idle, with round trips of 4 ms inside a metro and 10-14 ms between metros
+(`python benchmarks/idle_latency.py --rounds 1 --seed 1`; one run of six turns each):
+
+| Links | First token, median (range) | Token gap, median (range) |
+| --- | --- | --- |
+| Emulator, on the undelayed network | 124 ms (121-130) | 42.2 ms (38.7-46.5) |
+| Delay applied by the network | 138 ms (125-174) | 48.3 ms (42.6-54.4) |
+
+The forecast floor was 42.3 ms. The delayed network overshot its setting: an HTTP round trip inside a
+metro took 4.6-5.8 ms, against 0.2-0.6 ms locally. That is about the size of the 14% difference in
+token gap. These links are tunnels between VMs, not a wide-area network, and their speed varies.
