@@ -1,0 +1,1 @@
+"""Tools for runs of many nodes on several machines (journal/scaling.md)."""
