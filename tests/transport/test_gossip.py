@@ -94,3 +94,15 @@ def test_message_rate_per_node_is_independent_of_the_cluster_size():
         simulation.run_for(2)
         rates.append(simulation.message_count / len(simulation.nodes))
     assert rates[1] < 1.15 * rates[0]
+
+
+def test_urgent_value_floods_before_the_interval_of_a_large_cluster():
+    simulation = start_simulation(48, 4)
+    ordinary_node, urgent_node = list(simulation.nodes)[:2]
+    for name in (ordinary_node, urgent_node):
+        simulation.cores[name].publish("load", b"first")
+        simulation.cores[name].publish("load", b"second", is_urgent=name == urgent_node)
+    simulation.run_for(3.5)
+    assert simulation.has_spread("load", urgent_node)
+    assert not simulation.has_spread("load", ordinary_node)
+    simulation.run_until(lambda: simulation.has_spread("load", ordinary_node), 5)

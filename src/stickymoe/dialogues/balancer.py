@@ -147,5 +147,6 @@ class HomeBalancer:
 
     def _publish_report(self, report: LoadReport) -> None:
         if report.differs_from(self.report):
+            is_urgent = report.eligibility != self.report.eligibility
             self.report = report
-            self._membership.publish(LOAD_TOPIC, report)
+            self._membership.publish(LOAD_TOPIC, report, is_urgent)

@@ -2,7 +2,7 @@
 
 Values. Neighbors get each published value with the next heartbeat. The rest of the cluster gets
 it by flooding, which each node starts less often the larger the cluster is, so the rate of
-entries that a node handles is bounded.
+entries that a node handles is bounded. Urgent values have a higher bound.
 
 Liveness. As in link-state routing, each node floods the list of its neighbors that are up. A
 neighbor is alive if its link is up, and any other node if a path of such links leads to it. A
@@ -25,7 +25,8 @@ from stickymoe.transport.neighbor import (
 )
 
 _LINKS_TOPIC = "_links"
-_FLOODS_PER_TOPIC_PER_S = 250
+_FLOODS_PER_TOPIC_PER_S = 40
+_URGENT_FLOODS_PER_TOPIC_PER_S = 250
 _WATCH_INTERVAL_TICKS = 8
 _MAX_UNSELECTED_TICKS = 10 * MAX_SILENT_TICKS
 
@@ -45,7 +46,8 @@ class GossipCore:
         self._latest_entries: dict[EntryKey, Entry] = {}
         self._flooded_entries: dict[EntryKey, Entry] = {}
         self._tick = 0
-        self._next_flood_ticks: dict[str, int] = {}
+        self._last_flood_ticks: dict[str, float] = {}
+        self._urgent_topics: set[str] = set()
         self._links: dict[str, frozenset[str]] = {}
         self._connected_nodes = {name}
         self._unreachable_nodes: set[str] = set()
@@ -62,10 +64,12 @@ class GossipCore:
             neighbor.is_selected = name in selected_neighbors
         self._is_liveness_stale = True
 
-    def publish(self, topic: str, value: bytes) -> bool:
+    def publish(self, topic: str, value: bytes, is_urgent: bool = False) -> bool:
         """Set the local value of `topic`. Return whether it changed."""
         if value == self.get_value(topic, self.name):
             return False
+        if is_urgent:
+            self._urgent_topics.add(topic)
         self._publish_entry(topic, value)
         return True
 
@@ -101,7 +105,7 @@ class GossipCore:
                 del self._neighbors[name]
             if is_expired or (neighbor.is_up, neighbor.has_failed) != previous_state:
                 self._is_liveness_stale = True
-        for topic in self._next_flood_ticks:
+        for topic in self._last_flood_ticks:
             self._flood_topic_if_due(topic)
 
     def receive_heartbeat(self, sender: str, heartbeat: Heartbeat) -> list[Entry]:
@@ -163,7 +167,7 @@ class GossipCore:
         return {name for name, neighbor in self._neighbors.items() if neighbor.is_up}
 
     def _queue_all_entries(self, neighbor: Neighbor) -> None:
-        local_keys = [(self.name, topic) for topic in self._next_flood_ticks]
+        local_keys = [(self.name, topic) for topic in self._last_flood_ticks]
         neighbor.direct_entries = {key: self._latest_entries[key] for key in local_keys}
         neighbor.flooded_entries = self._flooded_entries.copy()
         neighbor.needs_heartbeat = True
@@ -172,7 +176,7 @@ class GossipCore:
         self._version += 1
         entry = Entry(self.name, topic, self._version, value)
         self._store_entry(entry)
-        self._next_flood_ticks.setdefault(topic, 0)
+        self._last_flood_ticks.setdefault(topic, -math.inf)
         if not self._flood_topic_if_due(topic):
             for neighbor in self._neighbors.values():
                 neighbor.direct_entries[self.name, topic] = entry
@@ -181,19 +185,20 @@ class GossipCore:
         """Outnumber an entry of an earlier local process, whose clock may have been ahead."""
         self._version = max(self._version, entry.version) + 2**32
         if (value := self.get_value(entry.topic, self.name)) is not None:
-            self._next_flood_ticks[entry.topic] = 0
+            self._last_flood_ticks[entry.topic] = -math.inf
             self._publish_entry(entry.topic, value)
 
     def _flood_topic_if_due(self, topic: str) -> bool:
         entry = self._latest_entries[self.name, topic]
         is_flooded = self._flooded_entries.get((self.name, topic)) is entry
-        if is_flooded or self._tick < self._next_flood_ticks[topic]:
+        is_urgent = topic in self._urgent_topics
+        floods_per_s = _URGENT_FLOODS_PER_TOPIC_PER_S if is_urgent else _FLOODS_PER_TOPIC_PER_S
+        elapsed_s = (self._tick - self._last_flood_ticks[topic]) * HEARTBEAT_INTERVAL_S
+        if is_flooded or elapsed_s < len(self._nodes) / floods_per_s:
             return False
         if topic != _LINKS_TOPIC:
-            interval_s = len(self._nodes) / _FLOODS_PER_TOPIC_PER_S
-            self._next_flood_ticks[topic] = self._tick + math.ceil(
-                interval_s / HEARTBEAT_INTERVAL_S
-            )
+            self._last_flood_ticks[topic] = self._tick
+        self._urgent_topics.discard(topic)
         self._flood_entry(entry)
         return True
 

@@ -76,9 +76,12 @@ class Membership:
         """
         self._watched_nodes = set(nodes)
 
-    def publish(self, topic: Topic[ValueT], value: ValueT) -> None:
-        """Set this node's value. Other nodes may skip intermediate values."""
-        if self._core.publish(topic.name, encode_payload(value, MAX_VALUE_BYTES)):
+    def publish(self, topic: Topic[ValueT], value: ValueT, is_urgent: bool = False) -> None:
+        """Set this node's value. Other nodes may skip intermediate values.
+
+        In a large cluster, nodes other than neighbors get the value sooner with `is_urgent`.
+        """
+        if self._core.publish(topic.name, encode_payload(value, MAX_VALUE_BYTES), is_urgent):
             self._decoded_values.pop((topic.name, self._core.name), None)
             self._schedule_flush()
 
