@@ -20,10 +20,10 @@ from stickymoe.model.config import ModelConfig
 _PREFILL_PASS_S = 0.12
 _MAX_DECODE_DELAY_S = 0.3
 """How far interactive prefills may push decode back; the jitter buffer hides most of it."""
-_MAX_INTERACTIVE_PREFILL_S = 0.23
+_MAX_INTERACTIVE_PREFILL_S = 0.2
 _MAX_INTERACTIVE_BACKLOG_S = 0.4
 _MAX_BACKGROUND_BACKLOG_S = 4.0
-_BACKGROUND_CORE_SHARE = 0.25
+_BACKGROUND_CORE_SHARE = 0.08
 _MAX_TOKEN_GAP_S = 0.145
 _SATURATED_UTILIZATION = 0.85
 _MAX_DECODE_PASS_S = 0.15

@@ -13,7 +13,7 @@ from stickymoe.model.config import ModelConfig
 
 _MAX_UNBATCHED_SEQUENCES = 8
 # Larger cohorts cost less CPU per row but take longer, which a home near its experts can afford.
-_EXPERT_WAITS_S, _EXTRA_COHORT_COUNTS = (0.08, 0.115), (2, 6)
+_EXPERT_WAITS_S, _EXTRA_COHORT_COUNTS = (0.08, 0.115), (3, 6)
 _MIN_COHORT_WAIT_FRACTION = 0.5
 _INTERVAL_PER_SEQUENCE_NS = 300_000
 _MAX_INTERVAL_NS = 6_000_000

@@ -18,18 +18,17 @@ from stickymoe.native.pointer import Pointer
 UPDATE_FIELD_COUNT = 3
 _EARLY_RELEASE_NS = 4_000_000
 """Tokens due within this time are released together, to share one wakeup of the event loop."""
-_MAX_HELD_TOKENS = 3
+_MAX_HELD_TOKENS = 4
 _MIN_PACED_GAP_S = 0.08
 _MIN_PACED_SEQUENCES = 8
-_PACE_MARGIN_S = 0.008
-_MIN_PACE_S, _MAX_PACE_S = 0.125, 0.141
+_PACE_RATIO, _MAX_PACE_S = 1.3, 0.142
 
 
 def configure_pacing(scheduler: Scheduler, token_gap_s: float, running_count: int) -> None:
-    """Buffer only on a busy home whose mean `token_gap_s` leaves little room below the 150 ms SLO."""
+    """Buffer only on a busy home whose mean `token_gap_s` is near the 150 ms SLO."""
     is_paced = token_gap_s > _MIN_PACED_GAP_S and running_count >= _MIN_PACED_SEQUENCES
     scheduler.max_held_tokens = _MAX_HELD_TOKENS if is_paced else 0
-    scheduler.pace_ns = int(1e9 * min(max(token_gap_s + _PACE_MARGIN_S, _MIN_PACE_S), _MAX_PACE_S))
+    scheduler.pace_ns = int(1e9 * min(_PACE_RATIO * token_gap_s, _MAX_PACE_S))
 
 
 @kernel
