@@ -25,6 +25,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.registry import Model
+from stickymoe.tasks import TaskSet
 from stickymoe.transport.transport import Transport
 
 
@@ -48,21 +49,17 @@ class Engine:
         self._model_config = model.config
         self._core_count = core_count
         self._policies = config.topology.policies
-        self._tasks: set[asyncio.Task[object]] = set()
+        self._tasks = TaskSet()
         self._last_tasks: dict[str, asyncio.Task[GenerationResult]] = {}
 
     async def start(self) -> None:
         self.dispatcher.start()
         self._executor.start()
-        task = asyncio.create_task(self._monitor_load())
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)  # asyncio then logs a failure.
+        self._tasks.spawn_task(self._monitor_load())
 
     async def close(self) -> None:
         self._executor.close()
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._tasks.cancel_tasks()
         await self.dispatcher.close()
 
     def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
@@ -78,7 +75,7 @@ class Engine:
             self.dispatcher.list_sites,
             predecessor,
         )
-        self._tasks.add(generation.task)
+        self._tasks.add_task(generation.task)
         self._last_tasks[request.cache_key] = generation.task
         generation.task.add_done_callback(functools.partial(self._remove_task, request.cache_key))
         return generation
@@ -100,7 +97,6 @@ class Engine:
         return self._scheduler.statistics.get_fields() | expert_statistics.get_fields()
 
     def _remove_task(self, cache_key: str, task: asyncio.Task[GenerationResult]) -> None:
-        self._tasks.discard(task)
         if self._last_tasks.get(cache_key) is task:
             del self._last_tasks[cache_key]
         if not task.cancelled():

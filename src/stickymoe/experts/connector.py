@@ -1,11 +1,9 @@
-"""Accepts, dials and redials expert connections, and lends each one to a `Channel`."""
+"""Accepts, dials and redials expert connections, and attaches each one to a `Channel`."""
 
 import asyncio
 import logging
 import socket
-from collections.abc import Coroutine
 from dataclasses import dataclass, field
-from typing import Any
 
 import numpy as np
 from OpenSSL import SSL
@@ -17,6 +15,7 @@ from stickymoe.experts.handshake import Handshaker
 from stickymoe.experts.sockets import attach_channel, detach_channel
 from stickymoe.experts.state import PEER_SLOT_COUNT, Exchange
 from stickymoe.native.atomic import create_lock
+from stickymoe.tasks import TaskSet
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
@@ -46,33 +45,27 @@ class Connector:
         self._handshaker = Handshaker(config, fingerprint)
         self._free_inbound_indices = list(range(OUTBOUND_CHANNEL_COUNT, CHANNEL_COUNT))
         self._attachments: dict[int, _Attachment] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
 
     def start(self) -> None:
         address = self._config.address
         family = socket.getaddrinfo(address.host, None, type=socket.SOCK_STREAM)[0][0]
         listener = socket.create_server((address.host, address.expert_port), family=family)
         listener.setblocking(False)
-        self._start_task(self._accept_connections(listener))
-        self._start_task(self._maintain_channels())
+        self._tasks.spawn_task(self._accept_connections(listener))
+        self._tasks.spawn_task(self._maintain_channels())
 
     async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._tasks.cancel_tasks()
 
     def connect(self, node_name: str, peer_index: int) -> list[asyncio.Task[None]]:
         """Keep the peer's channels connected to `node_name` until the tasks are cancelled."""
         return [
-            self._start_task(self._redial(node_name, peer_index + connection * PEER_SLOT_COUNT))
+            self._tasks.spawn_task(
+                self._redial(node_name, peer_index + connection * PEER_SLOT_COUNT)
+            )
             for connection in range(self._exchange.peers[peer_index].connection_count)
         ]
-
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-        return task
 
     async def _accept_connections(self, listener: socket.socket) -> None:
         with listener:
@@ -84,7 +77,9 @@ class Connector:
                     await asyncio.sleep(_MAX_REDIAL_DELAY_S)
                     continue
                 if self._free_inbound_indices:
-                    self._start_task(self._serve(tcp_socket, self._free_inbound_indices.pop()))
+                    self._tasks.spawn_task(
+                        self._serve(tcp_socket, self._free_inbound_indices.pop())
+                    )
                 else:
                     tcp_socket.close()
 
@@ -92,7 +87,7 @@ class Connector:
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 session, node_name = await self._handshaker.perform_handshake(tcp_socket, True)
-            await self._lend_session(session, node_name, channel_index)
+            await self._attach_session(session, node_name, channel_index)
         except (OSError, KeyError) as error:
             logger.info("expert connection refused", extra={"error": repr(error)})
         finally:
@@ -121,9 +116,9 @@ class Connector:
                 session, peer_name = await self._handshaker.perform_handshake(tcp_socket, False)
             if peer_name != node_name:
                 raise ConnectionError(f"expected a certificate for {node_name}, got {peer_name}")
-            await self._lend_session(session, node_name, channel_index)
+            await self._attach_session(session, node_name, channel_index)
 
-    async def _lend_session(self, session: SSL.Connection, node_name: str, index: int) -> None:
+    async def _attach_session(self, session: SSL.Connection, node_name: str, index: int) -> None:
         """Let the workers use `session` until it fails. On return they no longer touch it."""
         link = self._transport.get_link_state(self._config.get_node(node_name).site)
         async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):

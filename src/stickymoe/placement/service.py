@@ -28,6 +28,7 @@ from stickymoe.placement.neighborhood import Neighborhood
 from stickymoe.placement.peer_table import PeerTable
 from stickymoe.placement.planner import create_prior_popularity, plan_group, prepare_planner
 from stickymoe.placement.telemetry import Telemetry
+from stickymoe.tasks import TaskSet
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 
@@ -66,7 +67,8 @@ class PlacementService:
         self._refresh_event, self._replan_event = asyncio.Event(), asyncio.Event()
         self._started_event = asyncio.Event()
         self._start_time = self._sample_time = time.monotonic()
-        self._tasks: list[asyncio.Task[None]] = []
+        self._tasks = TaskSet()
+        self._is_running = False
         transport.register(GET_REPORT, self._create_report)
         transport.register(ASSIGN_EXPERTS, self._apply_assignment)
 
@@ -87,17 +89,17 @@ class PlacementService:
             _repeat_round(self._refresh_peers, self._refresh_event, refresh_interval_s),
             _repeat_round(self._coordinator.run_round, self._replan_event, self._replan_interval_s),
         )
-        self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+        for coroutine in coroutines:
+            self._tasks.spawn_task(coroutine)
+        self._is_running = True
         await self._refresh_peers()
         self._replan_event.set()
 
     async def close(self) -> None:
-        tasks, self._tasks = self._tasks, []
+        self._is_running = False
         if self._peer_update is not None:
             self._peer_update.cancel()
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._tasks.cancel_tasks()
 
     def get_local_experts(self) -> ExpertMask:
         return self._loader.experts
@@ -118,7 +120,7 @@ class PlacementService:
             self._refresh_event.set()
 
     def _schedule_peer_update(self) -> None:
-        if self._tasks and self._peer_update is None:
+        if self._is_running and self._peer_update is None:
             self._peer_update = asyncio.get_running_loop().call_soon(self._update_peers)
 
     def _update_peers(self) -> None:
@@ -149,7 +151,7 @@ class PlacementService:
         )
 
     async def _apply_assignment(self, _coordinator: str, encoded_mask: bytes) -> bool:
-        is_applied = bool(self._tasks) and await self._loader.apply_assignment(
+        is_applied = self._is_running and await self._loader.apply_assignment(
             decode_mask(encoded_mask, self._model_config),
             is_charged=self._neighborhood.topology.emulate_links,
         )

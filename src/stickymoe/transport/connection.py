@@ -8,6 +8,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from typing import cast
 
+from stickymoe.tasks import TaskSet
 from stickymoe.transport import frames
 from stickymoe.transport.clock import ClockOffset
 from stickymoe.transport.frames import Frame, Message, ProtocolError
@@ -39,11 +40,7 @@ class ConnectionContext:
     fingerprint: str
     timer: PreciseTimer
     connections: set["Connection"] = field(default_factory=set)
-    tasks: set[asyncio.Task[None]] = field(default_factory=set)
-
-    def add_task(self, task: asyncio.Task[None]) -> None:
-        self.tasks.add(task)
-        task.add_done_callback(self.tasks.discard)
+    tasks: TaskSet = field(default_factory=TaskSet)
 
 
 class Connection(asyncio.Protocol, ABC):

@@ -99,9 +99,8 @@ class IncomingConnection(Connection):
         elif self._call_count >= MAX_CONCURRENT_CALLS:
             self._send_failure(call_id, BusyError.code, f"{self._call_count} calls are running")
         else:
-            task = self._loop.create_task(self._serve_call(call_id, registration, payload))
+            task = self._context.tasks.spawn_task(self._serve_call(call_id, registration, payload))
             task.add_done_callback(functools.partial(self._remove_call, call_id))
-            self._context.add_task(task)
             self._call_count += 1
             if registration.is_stream:
                 self._cancellable_tasks[call_id] = task

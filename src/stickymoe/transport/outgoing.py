@@ -47,8 +47,7 @@ class OutgoingConnection(Connection):
         self._is_ping_pending = False
         # The TCP and TLS handshakes take two round trips before the first frame's one-way delay.
         self._last_delivery_ns = time.monotonic_ns() + peer.link.state.rtt_ns * 5 // 2
-        self._connect_task = asyncio.create_task(self._connect(tls_context))
-        context.add_task(self._connect_task)
+        self._connect_task = context.tasks.spawn_task(self._connect(tls_context))
         context.connections.add(self)
 
     async def call(

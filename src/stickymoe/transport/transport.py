@@ -62,7 +62,7 @@ class Transport:
             endpoint = f"{address.host}:{address.peer_port}"
             raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
         self._is_running = True
-        self._context.add_task(asyncio.create_task(self._check_timeouts()))
+        self._context.tasks.spawn_task(self._check_timeouts())
 
     async def close(self) -> None:
         """Fail pending calls, cancel running handlers and close every connection."""
@@ -72,9 +72,7 @@ class Transport:
         self._server.close()
         for connection in list(self._context.connections):
             connection.close("the local transport is closed")
-        for task in self._context.tasks:
-            task.cancel()
-        await asyncio.gather(*self._context.tasks, return_exceptions=True)
+        await self._context.tasks.cancel_tasks()
         self._context.timer.close()
 
     def register(

@@ -3,11 +3,12 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import Any
 
 from stickymoe.errors import UnavailableError
+from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.environment import ArgumentsT, ResultT
@@ -40,7 +41,7 @@ class NodeEnvironment:
         self._transport = transport
         self._worker = worker
         self._ballots = BallotFactory(create_incarnation())
-        self._tasks: set[asyncio.Task[Any]] = set()
+        self.tasks = TaskSet()
 
     @property
     def shard_map(self) -> ShardMap:
@@ -76,19 +77,7 @@ class NodeEnvironment:
             with suppress(UnavailableError):
                 responses.append(await self.call(node, requests[node]))
 
-        calls = {self.spawn_task(collect_response(node)) for node in requests}
+        calls = {self.tasks.spawn_task(collect_response(node)) for node in requests}
         while calls and not is_sufficient(responses):
             _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
         return list(responses)
-
-    def spawn_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-        return task
-
-    async def cancel_tasks(self) -> None:
-        while self._tasks:
-            for task in self._tasks:
-                task.cancel()
-            await asyncio.wait(self._tasks)

@@ -177,7 +177,7 @@ class TurnLog:
 
     async def close(self) -> None:
         await self._worker.close()
-        await self._environment.cancel_tasks()
+        await self._environment.tasks.cancel_tasks()
 
     def get_statistics(self) -> LogStatistics:
         file_bytes = 0

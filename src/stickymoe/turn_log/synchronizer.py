@@ -55,7 +55,7 @@ class Synchronizer:
             await self._fetch_shard_map()
         self._worker.on_status_change = self._handle_status_change
         self._request_all_syncs()
-        self._environment.spawn_task(self._repair_periodically())
+        self._environment.tasks.spawn_task(self._repair_periodically())
         with suppress(TimeoutError):
             async with asyncio.timeout(START_TIMEOUT_S):
                 await asyncio.gather(*map(self._wait_for_mutual_sync, self._worker.status.peers))
@@ -67,7 +67,7 @@ class Synchronizer:
             self._pending[peer].retry_now.set()
         elif peer in self._worker.status.peers:
             self._pending[peer] = _PendingSync()
-            self._environment.spawn_task(self._run_passes(peer))
+            self._environment.tasks.spawn_task(self._run_passes(peer))
 
     def handle_registration(self, peer: str, incarnation: int) -> None:
         """End the retry delay of a failed pass if `peer` has just started."""
