@@ -43,7 +43,7 @@ attends; the accepted path is rewritten after sampling. Both cost one QKV projec
 
 ## Results
 
-`python benchmarks/speculation.py --history-tokens 2000 --reply-tokens 100 --streams 5 30 --policies
+`python -m benchmarks.speculation --history-tokens 2000 --reply-tokens 100 --streams 5 30 --policies
 auto off always`, on `one-metro.toml`. Ranges are over three alternating runs. Other jobs shared the
 cores (load average 40-50), so times are inflated, and the thresholds react to that. Replies and
 digests were identical under all policies.

@@ -6,16 +6,15 @@ import numpy as np
 from stickymoe.placement.network import RELAY_OVERHEAD_S, Network
 from stickymoe.placement.problem import (
     COHORT_ROW_COUNT,
-    FIRST_TOKEN_SLO_S,
     PREFILL_ROW_COUNT,
     FloatArray,
     IntArray,
     Placement,
 )
+from stickymoe.slo import MAX_SLOWEST_TENTH_GAP_S, MAX_TTFT_S
 
 # The mean of the highest tenth of a normal distribution, in standard deviations.
 _SLOWEST_TENTH_DEVIATIONS = 1.755
-_TOKEN_GAP_SLO_S = 0.15
 # The fraction of each SLO that the network may use; the rest is for compute and queues.
 _NETWORK_BUDGET = 0.9
 
@@ -57,7 +56,7 @@ def compute_forecast(
     )
     local_probabilities = routing.compute_probabilities(shares[:, [home]])
     tail_gap_s = gap_s + _SLOWEST_TENTH_DEVIATIONS * deviation_s
-    slo_fraction = max(tail_gap_s / _TOKEN_GAP_SLO_S, prefill_s / FIRST_TOKEN_SLO_S)
+    slo_fraction = max(tail_gap_s / MAX_SLOWEST_TENTH_GAP_S, prefill_s / MAX_TTFT_S)
     return Forecast(
         meets_slo=slo_fraction <= _NETWORK_BUDGET,
         token_gap_s=gap_s,

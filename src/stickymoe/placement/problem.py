@@ -8,6 +8,8 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from stickymoe.slo import MAX_TTFT_S
+
 BoolArray: TypeAlias = NDArray[np.bool_]
 FloatArray: TypeAlias = NDArray[np.float64]
 IntArray: TypeAlias = NDArray[np.int64]
@@ -17,7 +19,6 @@ Placement: TypeAlias = NDArray[np.bool_]
 
 COHORT_ROW_COUNT = 16
 PREFILL_ROW_COUNT = 256
-FIRST_TOKEN_SLO_S = 0.3
 _INELIGIBLE_HOME_WEIGHT = 1e-4
 _CENTRAL_DELAY_RATIO = 1.2
 _MOSTLY_LOCAL_FRACTION = 0.6
@@ -54,8 +55,8 @@ class PlacementProblem:
         """Each site's expected share of dialogues: by cores, if any placement can meet the SLO."""
         _, layer_count, expert_count = self.shape
         local_layers = (self.layer_limits >= expert_count) * (self.slot_limits // expert_count)
-        nearest_s = np.minimum(self._get_nearest_delays_s(axis=1), FIRST_TOKEN_SLO_S)
-        is_eligible = (layer_count - local_layers) * nearest_s < FIRST_TOKEN_SLO_S
+        nearest_s = np.minimum(self._get_nearest_delays_s(axis=1), MAX_TTFT_S)
+        is_eligible = (layer_count - local_layers) * nearest_s < MAX_TTFT_S
         weights = self.core_counts * np.where(is_eligible, 1.0, _INELIGIBLE_HOME_WEIGHT)
         return np.asarray(weights / weights.sum())
 
