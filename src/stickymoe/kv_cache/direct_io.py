@@ -16,7 +16,7 @@ ALIGNMENT_BYTES = 4096
 _MAX_BUFFERS_PER_CALL = os.sysconf("SC_IOV_MAX")
 
 
-def allocate_aligned(byte_count: int) -> NDArray[np.uint8]:
+def map_anonymous_pages(byte_count: int) -> NDArray[np.uint8]:
     """Return zeroed, page-aligned memory that becomes resident on first use, in huge pages."""
     memory = mmap.mmap(-1, max(byte_count, 1), flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
     with contextlib.suppress(OSError):  # the kernel may lack transparent huge pages

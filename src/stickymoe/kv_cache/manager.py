@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from stickymoe.kernels.kv_layout import get_block_bytes
-from stickymoe.kv_cache.direct_io import allocate_aligned
+from stickymoe.kv_cache.direct_io import map_anonymous_pages
 from stickymoe.kv_cache.entry import CacheEntry, CacheLease, Pool, SpillFile, TokenIds, count_blocks
 from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex, SpillWrite
@@ -63,7 +63,7 @@ class KvCacheManager:
         block_bytes = get_block_bytes(model_config)
         self._stride_bytes = model_config.num_layers * block_bytes
         block_count = memory_bytes // self._stride_bytes
-        memory = allocate_aligned(block_count * self._stride_bytes)
+        memory = map_anonymous_pages(block_count * self._stride_bytes)
         self.pool: Pool = memory.reshape(model_config.num_layers, block_count, block_bytes)
         self.prefaulter = Prefaulter(self.pool)
         self._disk_bytes = disk_bytes
@@ -145,7 +145,7 @@ class KvCacheManager:
             return self.pool[layers.start : layers.stop, entry.block_ids[block_index]].tobytes()
         file = entry.file
         assert file is not None
-        scratch = allocate_aligned(len(layers) * self.pool.shape[2]).reshape(len(layers), 1, -1)
+        scratch = map_anonymous_pages(len(layers) * self.pool.shape[2]).reshape(len(layers), 1, -1)
         await asyncio.get_running_loop().run_in_executor(
             self._readers, self._store.read_blocks, file, block_index, scratch, [0], layers
         )

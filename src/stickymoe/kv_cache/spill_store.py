@@ -23,7 +23,7 @@ import xxhash
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION, get_block_bytes
 from stickymoe.kv_cache.direct_io import (
     ALIGNMENT_BYTES,
-    allocate_aligned,
+    map_anonymous_pages,
     open_uncached,
     transfer_buffers,
 )
@@ -157,7 +157,7 @@ def _compute_checksums(buffers: Sequence[memoryview]) -> Checksums:
 
 def _allocate_trailer(manifest_bytes: int) -> memoryview:
     page_count = math.ceil((manifest_bytes + _FOOTER.size) / ALIGNMENT_BYTES)
-    return allocate_aligned(page_count * ALIGNMENT_BYTES).data
+    return map_anonymous_pages(page_count * ALIGNMENT_BYTES).data
 
 
 def _read_manifest(path: Path, file_bytes: int) -> _Manifest:
