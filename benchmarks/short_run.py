@@ -7,13 +7,11 @@ prints the headline last. Unknown options go to `stickymoe bench` and override t
 """
 
 import argparse
-import os
 import sys
-import tempfile
 from pathlib import Path
 
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
-from stickymoe.cluster.local import open_local_cluster
+from stickymoe.cluster.local import open_temporary_cluster
 from stickymoe.cluster.process import build_command, interrupt_on_stop_signals, run_child
 from stickymoe.config.topology import load_topology
 from stickymoe.errors import UsageError
@@ -39,13 +37,7 @@ def main() -> int:
     topology = load_topology(arguments.topology)
     core_count = sum(site.node_count * site.cores_per_node for site in topology.sites)
     interrupt_on_stop_signals()
-    with (
-        tempfile.TemporaryDirectory(prefix="stickymoe-short-run-") as root,
-        open_local_cluster(
-            topology, Path(root), arguments.base_port, os.sched_getaffinity(0)
-        ) as cluster,
-    ):
-        cluster.prepare_model()
+    with open_temporary_cluster(topology, arguments.base_port) as cluster:
         cluster.start_cluster()
         command = build_command(
             "bench",

@@ -6,26 +6,23 @@ one reply at once. The dialogues must be identical under all policies, and equal
 
 import argparse
 import asyncio
-import os
-import subprocess
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from stickymoe.bench.topics import Topic
 from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
-from stickymoe.cluster.local import open_local_cluster
-from stickymoe.cluster.process import build_command, interrupt_on_stop_signals
+from stickymoe.cluster.local import open_temporary_cluster
+from stickymoe.cluster.process import interrupt_on_stop_signals
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.topology import load_topology
 from stickymoe.schema import TurnRequest
 from stickymoe.slo import MAX_SLOWEST_TENTH_GAP_S, compute_slowest_tenth_gap
+from tests.support.commands import assert_equal_to_reference
 
 
 async def read_counters(session, cluster):
@@ -113,22 +110,11 @@ def main():
     interrupt_on_stop_signals()
     for policy in arguments.policies * arguments.rounds:
         topology = replace(topology, policies=replace(topology.policies, speculation=policy))
-        with (
-            tempfile.TemporaryDirectory(prefix="stickymoe-speculation-") as root,
-            open_local_cluster(
-                topology, Path(root), arguments.base_port, os.sched_getaffinity(0)
-            ) as local_cluster,
-        ):
-            local_cluster.prepare_model()
+        with open_temporary_cluster(topology, arguments.base_port) as local_cluster:
             local_cluster.start_cluster()
             cluster = load_cluster_file(local_cluster.directory.cluster_file)
             asyncio.run(measure_policy(cluster, policy, arguments, dialogues))
-    subprocess.run(
-        build_command("reference", "--model", topology.model, "--backend=fast", "--verify", "-"),
-        input=msgspec.json.Encoder().encode_lines(dialogues.values()),
-        stdout=subprocess.DEVNULL,
-        check=True,
-    )
+    assert_equal_to_reference(list(dialogues.values()), backend="fast")
     print(f"all {len(dialogues)} dialogues equal the reference under every policy")
 
 

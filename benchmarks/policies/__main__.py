@@ -9,9 +9,7 @@ Loads are in dialogues per core. With `--max-load`, the run is a capacity search
 import argparse
 import asyncio
 import contextlib
-import os
 import sys
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -29,7 +27,7 @@ from stickymoe.bench.runner import run_benchmark
 from stickymoe.bench.summary import format_conclusion, format_step
 from stickymoe.bench.workload import load_workload
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
-from stickymoe.cluster.local import open_local_cluster
+from stickymoe.cluster.local import open_temporary_cluster
 from stickymoe.cluster.process import interrupt_on_stop_signals
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.topology import Topology, load_topology
@@ -65,13 +63,7 @@ def open_cluster(arguments: argparse.Namespace, topology: Topology) -> Iterator[
     if arguments.cluster:
         yield arguments.cluster
         return
-    with (
-        tempfile.TemporaryDirectory(prefix="stickymoe-policies-") as root,
-        open_local_cluster(
-            topology, Path(root), arguments.base_port, os.sched_getaffinity(0)
-        ) as cluster,
-    ):
-        cluster.prepare_model()
+    with open_temporary_cluster(topology, arguments.base_port) as cluster:
         cluster.start_cluster()
         yield cluster.directory.cluster_file
 

@@ -1,10 +1,7 @@
 """`stickymoe demo`: runs the failover scenario on a temporary cluster."""
 
 import asyncio
-import os
-import tempfile
 import time
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -21,17 +18,13 @@ def run_demo(
 ) -> None:
     """Start a cluster, stream dialogues, kill a home site, resume, and verify every reply."""
     from stickymoe.cli.demo_scenario import DemoScenario
-    from stickymoe.cluster.local import open_local_cluster
+    from stickymoe.cluster.local import open_temporary_cluster
     from stickymoe.cluster.preflight import find_free_base_port
 
     interrupt_on_stop_signals()
     topology = load_topology(topology_file, model_name)
     base_port = find_free_base_port(topology) if base_port is None else base_port
-    with (
-        tempfile.TemporaryDirectory(prefix="stickymoe-demo-") as root,
-        open_local_cluster(topology, Path(root), base_port, os.sched_getaffinity(0)) as cluster,
-    ):
-        cluster.prepare_model()
+    with open_temporary_cluster(topology, base_port) as cluster:
         typer.echo(f"Starting {len(cluster.nodes)} node processes at {len(topology.sites)} sites")
         start_time = time.monotonic()
         cluster.start_cluster()

@@ -3,9 +3,11 @@
 import contextlib
 import http.client
 import json
+import os
 import re
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
@@ -182,6 +184,17 @@ def open_local_cluster(
         finally:
             directory.cluster_file.unlink(missing_ok=True)
             cluster.stop_nodes(cluster.nodes)
+
+
+@contextlib.contextmanager
+def open_temporary_cluster(topology: Topology, base_port: int) -> Iterator[LocalCluster]:
+    """Open a pinned cluster in a temporary directory and prepare its model. No node is started."""
+    with (
+        tempfile.TemporaryDirectory(prefix="stickymoe-") as root,
+        open_local_cluster(topology, Path(root), base_port, os.sched_getaffinity(0)) as cluster,
+    ):
+        cluster.prepare_model()
+        yield cluster
 
 
 def _read_last_error(log_file: Path) -> str | None:
