@@ -82,6 +82,13 @@ async def send_turns_during(cluster, operation):
     return replies
 
 
+async def assert_replies_are_saved(cluster, replies):
+    async with cluster.connect() as client:
+        dialogues = [await client.get_dialogue(dialogue_id) for dialogue_id in replies]
+    assert [turn.reply for item in dialogues for turn in item.turns] == list(replies.values())
+    assert_equal_to_reference(dialogues, backend="fast")
+
+
 async def verify_operation(cluster, run_operation):
     """Check every promise around `run_operation(recorder)`, which returns the final cluster."""
     rng = random.Random(1)
@@ -92,14 +99,12 @@ async def verify_operation(cluster, run_operation):
             replies = await send_turns_during(cluster, operation)
             await wait_for_more_turns(recorder)
         cluster = operation.result()
+        await assert_replies_are_saved(cluster, replies)
         assert await check_nodes_are_idle(cluster) == []
         await cluster.restart(*cluster.sites)  # The final reads must come from the disks.
         await cluster.wait_until_caught_up()
         await read_all_dialogues(recorder, rng)
-    async with cluster.connect() as client:
-        dialogues = [await client.get_dialogue(dialogue_id) for dialogue_id in replies]
-    assert [turn.reply for item in dialogues for turn in item.turns] == list(replies.values())
-    assert_equal_to_reference(dialogues, backend="fast")
+    await assert_replies_are_saved(cluster, replies)
     assert [*check_record(recorder), *check_node_logs(cluster)] == []
     return recorder
 
