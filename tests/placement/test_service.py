@@ -104,6 +104,8 @@ async def test_other_sites_stop_depending_on_a_slow_site(tmp_path):
             dispatcher.peer_latencies_s = dict.fromkeys(cluster.configs, 0.004) | {"edge-4-0": 1.0}
         fast_sites = ["edge-1", "edge-2", "edge-3", "edge-5"]
         await wait_until(lambda: np.any(list(map(cluster.get_experts, fast_sites)), 0).all(), 60)
+        await wait_until(lambda: not cluster.services["edge-4-0"].get_forecast().meets_slo)
+        assert cluster.services["edge-1-0"].get_forecast().meets_slo
 
 
 async def test_forecast_follows_measured_round_trips(tmp_path):

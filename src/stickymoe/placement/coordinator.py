@@ -8,6 +8,7 @@ import asyncio
 import logging
 import random
 import time
+from collections import Counter
 from collections.abc import Mapping
 
 import numpy as np
@@ -17,6 +18,7 @@ from stickymoe.placement.loader import compute_load_time_s
 from stickymoe.placement.messages import (
     ASSIGN_EXPERTS,
     GET_REPORT,
+    GroupView,
     NodeReport,
     call_nodes,
     decode_counts,
@@ -61,6 +63,7 @@ class Coordinator:
         self._unresponsive_nodes: set[str] = set()
         self._is_converged = False
         self._encoded_popularity = b""
+        self._slow_sites: frozenset[str] = frozenset()
 
     async def run_round(self) -> bool:
         """Repair or improve the placement. Return False if the round should be retried soon."""
@@ -74,6 +77,7 @@ class Coordinator:
         node_reports = [report for nodes in reports.values() for report in nodes.values()]
         if sites != self._neighborhood.group and self._is_starting(node_reports):
             return False
+        announced_slow_sites, self._slow_sites = self._slow_sites, _find_slow_sites(node_reports)
         if not count_model_copies(sites, self._model_config):
             return True
         has_traffic = self._update_popularity(node_reports)
@@ -85,15 +89,15 @@ class Coordinator:
         )
         self._is_converged |= move_count > 0
         masks = {node: r.served for nodes in reports.values() for node, r in nodes.items()}
-        return await self._move_experts(sites, problem, current, target, masks)
+        is_complete = await self._move_experts(sites, problem, current, target, masks)
+        return is_complete and self._slow_sites == announced_slow_sites
 
     async def _collect_reports(self) -> dict[str, dict[str, NodeReport]]:
         """Return reports by site and node, or nothing the first time that a live node is silent."""
         neighborhood = self._neighborhood
         site_nodes = {site.name: neighborhood.get_live_nodes(site) for site in neighborhood.group}
-        requests = {
-            node: self._encoded_popularity for nodes in site_nodes.values() for node in nodes
-        }
+        view = GroupView(self._encoded_popularity, self._slow_sites)
+        requests = {node: view for nodes in site_nodes.values() for node in nodes}
         reports = await call_nodes(self._transport, GET_REPORT, requests)
         unresponsive_nodes = set(filter(neighborhood.is_alive, requests.keys() - reports.keys()))
         is_confirmed = unresponsive_nodes <= self._unresponsive_nodes
@@ -149,13 +153,19 @@ class Coordinator:
             masks.append(decode_mask(report.served, self._model_config))
             network.set_measured_rtts(index, report.rtts_s)
             queue_delays_s.append([report.queue_delays_s.get(peer.name, 0.0) for peer in sites])
-        problem = network.create_problem(self._popularity, has_backup, np.array(queue_delays_s))
+        problem = network.create_problem(
+            self._popularity, has_backup, np.array(queue_delays_s), self._slow_sites
+        )
         current, seed = np.array(masks), random.getrandbits(30)
         target = replan_placement(problem, topology.policies.placement, current, move_count, seed)
         if target is not current:
-            uncovered_count = int((~current.any(0)).sum())
-            fields = {"load_count": int((target & ~current).sum()), "site_count": len(sites)}
-            logger.info("changing placement", extra=fields | {"uncovered_count": uncovered_count})
+            fields = {
+                "load_count": int((target & ~current).sum()),
+                "site_count": len(sites),
+                "uncovered_count": int((~current.any(0)).sum()),
+                "slow_sites": sorted(self._slow_sites),
+            }
+            logger.info("changing placement", extra=fields)
         return problem, current, target
 
     async def _move_experts(
@@ -189,3 +199,9 @@ class Coordinator:
                 return False
             encoded_masks |= assignments
         return True
+
+
+def _find_slow_sites(reports: list[NodeReport]) -> frozenset[str]:
+    """Return the sites at which a majority of the nodes measure a queue delay."""
+    counts = Counter(site for report in reports for site in report.queue_delays_s)
+    return frozenset(site for site, count in counts.items() if 2 * count > len(reports))

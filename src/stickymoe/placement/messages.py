@@ -28,6 +28,14 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     reserved: bytes
 
 
+class GroupView(msgspec.Struct, frozen=True, array_like=True):
+    """What a coordinator tells its nodes when it requests their reports."""
+
+    popularity: bytes
+    """Empty until the group has had traffic."""
+    slow_sites: frozenset[str]
+
+
 class NodeReport(msgspec.Struct, frozen=True, array_like=True):
     """What a node tells its coordinator. The mappings are keyed by site name."""
 
@@ -39,7 +47,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True):
 
 
 EXCHANGE_INVENTORY = Method("placement.exchange_inventory", Inventory, Inventory)
-GET_REPORT = Method("placement.get_report", bytes, NodeReport)  # request: the popularity, if known
+GET_REPORT = Method("placement.get_report", GroupView, NodeReport)
 ASSIGN_EXPERTS = Method("placement.assign_experts", bytes, bool)  # response: whether it applied
 
 

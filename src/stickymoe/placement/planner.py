@@ -36,7 +36,7 @@ def plan_group(
 def prepare_planner() -> None:
     """Compile the search kernels into the on-disk cache."""
     ones = np.ones(1, np.int64)
-    problem = PlacementProblem(ones, ones, ones, np.zeros((1, 1)), np.ones((1, 1)), 1, False)
+    problem = PlacementProblem(ones, ones, np.ones(1), np.zeros((1, 1)), np.ones((1, 1)), 1, False)
     plan_placement(problem, "latency")
 
 

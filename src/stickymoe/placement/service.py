@@ -7,6 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.model.config import ModelConfig
@@ -18,6 +19,7 @@ from stickymoe.placement.loader import ExpertLoader
 from stickymoe.placement.messages import (
     ASSIGN_EXPERTS,
     GET_REPORT,
+    GroupView,
     NodeReport,
     decode_counts,
     decode_mask,
@@ -63,6 +65,7 @@ class PlacementService:
         self._coordinator = Coordinator(neighborhood, transport, replan_interval_s)
         self._forecast: Forecast | None = None
         self._is_forecast_stale = True
+        self._is_slow = False
         self._peer_update: asyncio.Handle | None = None
         self._refresh_event, self._replan_event = asyncio.Event(), asyncio.Event()
         self._started_event = asyncio.Event()
@@ -109,6 +112,8 @@ class PlacementService:
         if self._is_forecast_stale:
             experts, self._is_forecast_stale = self._loader.experts, False
             self._forecast = self._peer_table.compute_forecast(experts, self._popularity)
+        if self._forecast and self._is_slow:
+            return replace(self._forecast, meets_slo=False)
         return self._forecast
 
     def _handle_liveness_change(self, node: str, _is_alive: bool) -> None:
@@ -131,17 +136,21 @@ class PlacementService:
     async def _refresh_peers(self) -> bool:
         """Take measurements and renew the subscriptions. Return whether every peer answered."""
         previous_time, self._sample_time = self._sample_time, time.monotonic()
+        delayed_sites = set(self._telemetry.queue_delays_s)
         self._telemetry.record_sample(self._peer_table.peers, self._sample_time - previous_time)
+        if self._telemetry.queue_delays_s.keys() - delayed_sites:
+            self._replan_event.set()
         sites = self._neighborhood.get_peer_sites()
         nodes = [node for site in sites for node in self._peer_table.get_candidate_nodes(site)]
         inventories = await self._exchange.exchange_inventories(nodes)
         self._update_peers()
         return len(inventories) == len(nodes)
 
-    async def _create_report(self, _coordinator: str, popularity: bytes) -> NodeReport:
+    async def _create_report(self, _coordinator: str, view: GroupView) -> NodeReport:
         await self._started_event.wait()
-        if popularity:
-            self._popularity = decode_counts(popularity, self._model_config)
+        self._is_slow = self._neighborhood.site.name in view.slow_sites
+        if view.popularity:
+            self._popularity = decode_counts(view.popularity, self._model_config)
         return NodeReport(
             uptime_s=time.monotonic() - self._start_time,
             served=encode_mask(self._loader.experts),

@@ -14,6 +14,8 @@ _QUEUE_RISE_HALF_LIFE_S, _QUEUE_DECAY_HALF_LIFE_S = 10.0, 60.0
 # Deadbands, within which scheduling noise leaves the placement and the forecast unchanged.
 _MIN_RTT_DEVIATION_S = 0.002
 _MIN_QUEUE_DELAY_S = 0.004
+# Hysteresis: a slow site's delay falls once its experts have moved, although it is still slow.
+_RECOVERED_QUEUE_DELAY_S = 0.001
 
 
 class Telemetry:
@@ -68,5 +70,8 @@ class Telemetry:
             smoothed_s[site] = sample_s + (old_s - sample_s) * 0.5 ** (elapsed_s / half_life_s)
         self._last_excesses_s, self._smoothed_excesses_s = excesses_s, smoothed_s
         self.queue_delays_s = {
-            site: delay_s for site, delay_s in smoothed_s.items() if delay_s > _MIN_QUEUE_DELAY_S
+            site: delay_s
+            for site, delay_s in smoothed_s.items()
+            if delay_s
+            > (_RECOVERED_QUEUE_DELAY_S if site in self.queue_delays_s else _MIN_QUEUE_DELAY_S)
         }
