@@ -46,12 +46,14 @@ def test_buffer_is_bounded_and_delays_neither_the_first_token_nor_the_end():
 
 def test_only_a_busy_and_slow_home_holds_tokens():
     scheduler = create_scheduler()
-    for token_gap_s, running_count, is_paced in [
+    for pass_s, running_count, is_paced in [
         (0.12, 1, False),
         (0.04, 99, False),
         (0.12, 99, True),
     ]:
-        configure_pacing(scheduler, token_gap_s, running_count)
+        configure_pacing(
+            scheduler, SimpleNamespace(pass_s=pass_s, token_gap_s=pass_s), running_count
+        )
         assert (scheduler.max_held_tokens > 0) == is_paced
 
 

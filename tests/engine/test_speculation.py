@@ -110,17 +110,16 @@ async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypa
         assert_matches_reference(request, result)
 
 
-def choose_parameters(policy="auto", **fields):
-    defaults = {"utilization": 0.1, "remote_waits_per_row": 20, "pass_s": 0.08, "token_gap_s": 0.08}
-    return choose_speculation(policy, MODEL.config, SimpleNamespace(**defaults | fields))
+def choose_parameters(policy="auto", is_paced=False, **fields):
+    defaults = {"utilization": 0.1, "remote_waits_per_row": 20, "pass_s": 0.08}
+    return choose_speculation(policy, MODEL.config, SimpleNamespace(**defaults | fields), is_paced)
 
 
 @pytest.mark.parametrize(
     "fields",
     [
         {"policy": "off"},
-        {"utilization": 0.7},
-        {"token_gap_s": 0.14},
+        {"pass_s": 0.14},
         {"remote_waits_per_row": 5},
         {"pass_s": 0},
     ],
@@ -128,6 +127,12 @@ def choose_parameters(policy="auto", **fields):
 def test_speculation_is_disabled_without_a_benefit(fields):
     assert choose_parameters().is_enabled
     assert not choose_parameters(**fields).is_enabled
+
+
+def test_paced_home_keeps_probable_drafts_under_load():
+    parameters = choose_parameters(is_paced=True, utilization=0.9, pass_s=0.14)
+    assert parameters.is_enabled
+    assert parameters.min_probability >= 0.5
 
 
 def test_threshold_rises_with_utilization_and_relative_row_cost():

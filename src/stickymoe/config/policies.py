@@ -26,9 +26,9 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # its own connection: journal/hot-experts.md.
     lossy_link_connections: Annotated[int, msgspec.Meta(ge=1, le=MAX_CONNECTIONS_PER_PEER)] = 8
     pacing: bool = True
-    # "auto" verifies drafted tokens while the home has spare CPU and short token gaps. "always"
-    # continues beyond both limits, which shortens turns but can lengthen their slowest gaps. Select
-    # it for long links, or where turn time outweighs the gap SLO: journal/speculative-decoding.md.
+    # "auto" drafts less as passes lengthen, unless they are paced. "always" ignores their length,
+    # which shortens turns on a quiet home but can lengthen their slowest gaps. Select it for long
+    # links, or where turn time outweighs the gap SLO: journal/speculative-decoding.md.
     speculation: SpeculationPolicy = "auto"
     # "striped" (static, no repair) and "eplb" (striped with hot replicas) skip the search but wait
     # longer per token. Select them as baselines only: journal/expert-placement.md.

@@ -107,11 +107,12 @@ class Engine:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._monitor.record_sample()
             if self._policies.pacing:
-                configure_pacing(
-                    self._scheduler, self._monitor.token_gap_s, self._admission.running_count
-                )
+                configure_pacing(self._scheduler, self._monitor, self._admission.running_count)
             speculation = choose_speculation(
-                self._policies.speculation, self._model_config, self._monitor
+                self._policies.speculation,
+                self._model_config,
+                self._monitor,
+                is_paced=self._scheduler.max_held_tokens > 0,
             )
             self._scheduler.drafter.set_fields(**speculation._asdict())
             if self._policies.batching == "cohorts":

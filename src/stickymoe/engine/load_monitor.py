@@ -19,9 +19,9 @@ class LoadMonitor:
         self._previous = self._read_counters()
         self.utilization = 0.0
         self.token_gap_s = 0.0
-        """The gap between a stream's passes, each of one or more tokens. Decays while idle."""
+        """A stream's mean time per token. Decays while idle."""
         self.pass_s = 0.0
-        """The mean duration of a decode pass in the last sample that had one."""
+        """The mean duration of a decode pass, which yields one or more tokens."""
         self.remote_waits_per_row = 0.0
         self.expert_wait_s = 0.0
         """The part of a decode pass that is spent waiting for experts."""
@@ -35,7 +35,8 @@ class LoadMonitor:
         # Workers count time in which they were preempted; the process counts the event loop.
         busy_ns = max(change["busy_ns"], change["process_ns"])
         utilization = min(1.0, busy_ns / (change["wall_ns"] * self._core_count))
-        token_gap_s = change["decode_latency_ns"] / max(1, change["decode_rows"]) / 1e9
+        token_count = change["decode_rows"] + change["accepted_tokens"]
+        token_gap_s = change["decode_latency_ns"] / max(1, token_count) / 1e9
         self.utilization += _SMOOTHING * (utilization - self.utilization)
         self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
         if change["decode_rows"]:
@@ -44,7 +45,8 @@ class LoadMonitor:
             self.expert_wait_s += _SMOOTHING * (wait_s - self.expert_wait_s)
             waits = change["remote_row_waits"] / row_count
             self.remote_waits_per_row += _SMOOTHING * (waits - self.remote_waits_per_row)
-            self.pass_s = token_gap_s
+            pass_s = change["decode_latency_ns"] / change["decode_rows"] / 1e9
+            self.pass_s += (_SMOOTHING if self.pass_s else 1) * (pass_s - self.pass_s)
         estimated_ns = change["prefill_attention_positions"] * self._position_ns
         if estimated_ns > _MIN_CALIBRATION_NS:
             slowdown = change["prefill_attention_ns"] / estimated_ns

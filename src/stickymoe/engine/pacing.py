@@ -7,6 +7,7 @@ token and the end of a reply are never delayed.
 
 import numpy as np
 
+from stickymoe.engine.load_monitor import LoadMonitor
 from stickymoe.engine.state import RUNNING, Scheduler, Sequence
 from stickymoe.experts.sockets import lock_exchange
 from stickymoe.native.atomic import release_lock
@@ -19,16 +20,17 @@ UPDATE_FIELD_COUNT = 3
 _EARLY_RELEASE_NS = 4_000_000
 """Tokens due within this time are released together, to share one wakeup of the event loop."""
 _MAX_HELD_TOKENS = 4
-_MIN_PACED_GAP_S = 0.08
+_MIN_PACED_PASS_S = 0.08
 _MIN_PACED_SEQUENCES = 8
-_PACE_RATIO, _MAX_PACE_S = 1.3, 0.142
+_PACE_RATIO, _MIN_PACE_S, _MAX_PACE_S = 1.22, 0.115, 0.142
 
 
-def configure_pacing(scheduler: Scheduler, token_gap_s: float, running_count: int) -> None:
-    """Buffer only on a busy home whose mean `token_gap_s` is near the 150 ms SLO."""
-    is_paced = token_gap_s > _MIN_PACED_GAP_S and running_count >= _MIN_PACED_SEQUENCES
+def configure_pacing(scheduler: Scheduler, monitor: LoadMonitor, running_count: int) -> None:
+    """Buffer only on a busy home whose decode passes are near the 150 ms SLO."""
+    is_paced = monitor.pass_s > _MIN_PACED_PASS_S and running_count >= _MIN_PACED_SEQUENCES
     scheduler.max_held_tokens = _MAX_HELD_TOKENS if is_paced else 0
-    scheduler.pace_ns = int(1e9 * min(_PACE_RATIO * token_gap_s, _MAX_PACE_S))
+    pace_s = min(max(_PACE_RATIO * monitor.token_gap_s, _MIN_PACE_S), _MAX_PACE_S)
+    scheduler.pace_ns = int(1e9 * pace_s)
 
 
 @kernel

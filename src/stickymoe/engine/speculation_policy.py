@@ -12,7 +12,7 @@ _IDLE_UTILIZATION, _BUSY_UTILIZATION = 0.2, 0.6
 _SHORT_GAP_S, _LONG_GAP_S = 0.06, 0.12
 """Drafts lengthen a pass, and the SLO allows 150 ms for the slowest tenth of the gaps."""
 _IDLE_PROBABILITY = 0.02
-_BREAK_EVEN_PROBABILITY = 0.7
+_BREAK_EVEN_PROBABILITY = 0.5
 """A draft row costs about this fraction of the CPU time of a row in a pass of its own."""
 
 
@@ -25,20 +25,22 @@ class SpeculationParameters(NamedTuple):
 
 
 def choose_speculation(
-    policy: SpeculationPolicy, config: ModelConfig, monitor: LoadMonitor
+    policy: SpeculationPolicy, config: ModelConfig, monitor: LoadMonitor, is_paced: bool
 ) -> SpeculationParameters:
     """Return the parameters for the node's current load.
 
     Where most layers are local, a draft row adds as many waits as it can save. Elsewhere a row must
     save more time than it adds to the pass, and the threshold rises with utilization until drafts
-    save as much CPU time as they cost. Under "auto" it also rises with the gap between passes.
+    save as much CPU time as they cost. Under "auto" it also rises with the gap between passes,
+    unless the jitter buffer spreads their tokens evenly (`is_paced`).
     """
     load = (monitor.utilization - _IDLE_UTILIZATION) / (_BUSY_UTILIZATION - _IDLE_UTILIZATION)
-    if policy == "auto":
-        load = max(load, (monitor.token_gap_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
+    limits_passes = policy == "auto" and not is_paced
+    if limits_passes:
+        load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
     if (
         policy == "off"
-        or (policy == "auto" and load >= 1)
+        or (limits_passes and monitor.pass_s >= _LONG_GAP_S)
         or monitor.remote_waits_per_row < _MIN_WAIT_FRACTION * config.num_layers
         or monitor.pass_s == 0
     ):
