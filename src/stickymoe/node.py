@@ -106,8 +106,8 @@ class Node:
 
     def is_ready(self) -> bool:
         """Return whether every expert has been reachable at some time since the start."""
-        self._has_been_ready |= (
-            self._engine.dispatcher.has_full_coverage
+        self._has_been_ready = self._has_been_ready or (
+            self._engine.dispatcher.can_reach_every_expert()
             and self._dialogues.balancer.report.has_expert_coverage
         )
         return self._has_been_ready
@@ -198,7 +198,9 @@ class Node:
     async def _wait_for_peers(self) -> None:
         deadline = time.monotonic() + LISTEN_DELAY_LIMIT_S
         while (
-            self._turn_log.catching_up_shards or not self.is_ready()
+            self._turn_log.catching_up_shards
+            or self._engine.dispatcher.get_unconnected_peers()
+            or not self.is_ready()
         ) and time.monotonic() < deadline:
             await asyncio.sleep(READINESS_POLL_INTERVAL_S)
 

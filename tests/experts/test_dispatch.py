@@ -125,3 +125,19 @@ async def test_expert_frames_are_never_delivered_early(tmp_path):
         statistics = home.engine.get_statistics()
     assert statistics["remote_waits"] == 5 * 24
     assert statistics["decode_latency_ns"] >= 5 * 24 * 4_000_000
+
+
+async def test_holder_is_reachable_only_once_its_connection_or_its_relay_is_open(tmp_path):
+    async with start_engines(tmp_path) as (home, holder, relay):
+        dispatcher = home.engine.dispatcher
+        assert dispatcher.can_reach_every_expert()
+        channel_count = dispatcher.exchange.open_channels.count
+        dispatcher.set_peer_experts(holder.name, None)
+        await wait_until(lambda: dispatcher.exchange.open_channels.count < channel_count)
+
+        dispatcher.set_peer_experts(holder.name, ~NO_EXPERTS)
+        assert dispatcher.has_full_coverage and not dispatcher.can_reach_every_expert()
+        dispatcher.set_relay(holder.name, relay.name)
+        assert dispatcher.can_reach_every_expert()
+        dispatcher.set_relay(holder.name, None)
+        await wait_until(dispatcher.can_reach_every_expert)

@@ -98,6 +98,19 @@ class ExpertDispatcher:
             peer.relay_latency_ns = self._estimate_latency_ns(via_node, target_node)
             peer.relay_index = self._slots[via_node].index
 
+    def can_reach_every_expert(self) -> bool:
+        """Unlike `has_full_coverage`, count only the holders that have an open connection."""
+        return bool((self._holders & ~self.get_unconnected_peers()).all())
+
+    def get_unconnected_peers(self) -> int:
+        """Return the mask of peers with no open channel, directly or through their relay."""
+        channels, peers = self.exchange.channels, self.exchange.peers
+        return sum(
+            1 << slot.index
+            for slot in self._slots.values()
+            if not (channels[slot.index].is_open or channels[peers[slot.index].relay_index].is_open)
+        )
+
     def get_routing_counts(self) -> NDArray[np.int64]:
         return self._routing_counts.copy()
 
