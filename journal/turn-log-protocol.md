@@ -35,10 +35,10 @@ process mostly measure the transport: TLS handshakes were 11 of 28 s in a profil
 
 ## Changing the map
 
-A newcomer is a wiped replica under a new name, so the existing catch-up fences the old quorum. Two
+An incoming node is a wiped replica under a new name, so the existing catch-up fences the old quorum. Two
 additions were needed. Alone, that swap spends the shard's one allowed loss, so the outgoing replica
-stays a catch-up source until the newcomer has finished. It also leaves two voters during the copy,
-so the newcomer first copies as a learner. Map versions are slots of a reserved key: two operators
+stays a catch-up source until the incoming node has finished. It also leaves two voters during the copy,
+so the incoming node first copies as a learner. Map versions are slots of a reserved key: two operators
 cannot create different maps with one version, and there is no master.
 
 ## Cost

@@ -99,7 +99,7 @@ async def test_a_trace_is_replayed_on_its_schedule(cluster):
     assert (report.offered_turns, report.saved_turns) == (2, 2)
 
 
-async def test_a_refusal_honours_retry_after_and_spoils_the_turns_that_it_holds_up(cluster):
+async def test_a_refusal_honours_retry_after_and_invalidates_the_turns_that_it_holds_up(cluster):
     async def refuse_first_request(request):
         if len(cluster.requests) == 1:
             raise BusyError("overloaded")
@@ -111,7 +111,7 @@ async def test_a_refusal_honours_retry_after_and_spoils_the_turns_that_it_holds_
     assert (report.saved_turns, report.violations) == (3, 0)
 
 
-async def test_a_slow_predecessor_does_not_spoil_its_successor(cluster):
+async def test_a_slow_predecessor_does_not_invalidate_its_successor(cluster):
     async def delay_first_turn(request):
         await asyncio.sleep(0.5 if request.index == 0 else 0)
 

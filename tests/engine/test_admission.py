@@ -21,7 +21,7 @@ def reserve_until_busy(controller, request, num_cached_tokens):
     return reservations
 
 
-def test_full_rebuild_budget_leaves_room_for_warm_turns():
+def test_full_rebuild_budget_leaves_capacity_for_warm_turns():
     controller, request = create_controller(), create_request("key", 20_000)
     rebuilds = reserve_until_busy(controller, request, 0)
     assert controller.reserve(request, 19_900).is_interactive

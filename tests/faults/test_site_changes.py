@@ -135,7 +135,7 @@ async def replace_two_sites(deployment, recorder):
     cluster.wipe("edge-2")
     (await deployment.rebalance_shards("--lost=edge-2")).check_returncode()
     cluster = await change_sites([3, 4, 5])
-    cluster.wipe("edge-3")  # No disk of the founding sites remains.
+    cluster.wipe("edge-3")  # No disk of the initial sites remains.
     await restart_in_sequence(cluster, ["edge-3"])
     return cluster
 

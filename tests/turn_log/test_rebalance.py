@@ -47,10 +47,10 @@ async def append_concurrently(cluster, home):
             await replica.wait_until_stored(key, payloads)
 
 
-async def found_cluster(founders):
-    """Create the logs from `founders` alone, then restart them with the full list of nodes."""
-    addresses = tuple(node.config.address for node in founders)
-    for node in founders:
+async def bootstrap_cluster(initial_nodes):
+    """Create the logs from `initial_nodes` alone, then restart them with the full list of nodes."""
+    addresses = tuple(node.config.address for node in initial_nodes)
+    for node in initial_nodes:
         full_config, node.config = node.config, replace(node.config, nodes=addresses)
         await node.start()
         await node.stop()
@@ -60,7 +60,7 @@ async def found_cluster(founders):
 
 async def test_added_sites_receive_shards(stopped_cluster):
     cluster, nodes = stopped_cluster, stopped_cluster.nodes
-    await found_cluster(nodes[:3])
+    await bootstrap_cluster(nodes[:3])
     for node in nodes[3:]:
         await node.start(is_joining=True)
 
@@ -117,12 +117,14 @@ async def test_retiring_too_many_sites_is_refused(cluster):
 
 
 async def test_node_with_another_first_map_never_votes(stopped_cluster, caplog, monkeypatch):
-    *founders, newcomer = stopped_cluster.nodes
-    await found_cluster(founders)
+    *initial_nodes, incoming_node = stopped_cluster.nodes
+    await bootstrap_cluster(initial_nodes)
     monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 1)
 
-    await newcomer.start(is_joining=False)
+    await incoming_node.start(is_joining=False)
 
     await wait_until(lambda: any("cluster_id" in getattr(r, "reason", "") for r in caplog.records))
-    shards = newcomer.log.shard_map.shards.values()
-    assert newcomer.log.catching_up_shards == sum(newcomer.name in s.members for s in shards)
+    shards = incoming_node.log.shard_map.shards.values()
+    assert incoming_node.log.catching_up_shards == sum(
+        incoming_node.name in s.members for s in shards
+    )

@@ -69,9 +69,11 @@ def test_first_map_and_key_hash_are_frozen():
 
 def test_adding_a_site_moves_little_more_than_its_share():
     nodes = load_nodes("dunmere")
-    founders = {node: location for node, location in nodes.items() if location.site != "edge-a1"}
+    initial_nodes = {
+        node: location for node, location in nodes.items() if location.site != "edge-a1"
+    }
 
-    shard_map, move_count = apply_all_steps(create_shard_map(founders), nodes)
+    shard_map, move_count = apply_all_steps(create_shard_map(initial_nodes), nodes)
 
     mean_load = 3 * SHARD_COUNT / len(nodes)
     assert all(abs(load - mean_load) < 2 for load in count_shards(shard_map).values())
@@ -85,12 +87,12 @@ def test_random_change_ends_on_the_targets(seed):
     nodes = {f"{site.site}-{index}": site for site in sites for index in range(rng.randint(1, 3))}
     old_sites = rng.sample(sites, rng.randint(3, 6))
     new_sites = rng.sample([site for site in sites if site != old_sites[0]], rng.randint(3, 6))
-    founders, targets, lost = (
+    initial_nodes, targets, lost = (
         {node: site for node, site in nodes.items() if site in selected}
         for selected in (old_sites, new_sites, old_sites[: seed % 2])
     )
 
-    shard_map, _ = apply_all_steps(create_shard_map(founders), targets, lost)
+    shard_map, _ = apply_all_steps(create_shard_map(initial_nodes), targets, lost)
 
     assert shard_map.locations == targets
     assert count_distinct(shard_map, "zone") == {min(3, len({site.zone for site in new_sites}))}

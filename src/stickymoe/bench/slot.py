@@ -170,13 +170,13 @@ class DialogueSlot:
         self._is_held_up = False
 
     def _finish_turn(self, turn: PlannedTurn, call: TurnCall, start_s: float, now_s: float) -> None:
-        spoils_successor = (
+        invalidates_successor = (
             self._is_held_up
             or judge.was_refused(call.attempts)
             or judge.was_silent(call.attempts, start_s)
         )
         self._advance_schedule(turn)
-        self._is_held_up = spoils_successor and now_s > self._due_s
+        self._is_held_up = invalidates_successor and now_s > self._due_s
 
     def _skip_overdue_turns(self, recorder: StepRecorder) -> None:
         """Record the turns that were due but never sent, and leave them to `load_history`."""

@@ -19,7 +19,7 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog
 
 CacheSender = Callable[[str, str], Awaitable[bool]]
-"""Copies the cache of a key (second argument) to a node. False if there is no cache or no room."""
+"""Copies the cache of a key (second argument) to a node. False without a cache or free space."""
 
 RETRY_INTERVAL_S = 1.0
 # A nominal rate of one core. The two estimates usually differ by an order of magnitude.

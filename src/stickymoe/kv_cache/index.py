@@ -1,6 +1,6 @@
 """Bookkeeping of the memory and disk tiers, free of I/O and clocks.
 
-While the disk has room, every idle cache is written behind, so its memory can be reused at once.
+While the disk has space, every idle cache is written behind, so its memory can be reused at once.
 When the disk is full, recently used caches give up their disk copies, and only enough idle
 caches are written to keep a reserve of reusable memory. The capacity is then nearly the sum of
 both budgets. Only beyond it does the eviction policy discard a cache.
@@ -74,10 +74,10 @@ class CacheIndex:
     def acquire(
         self, key: str, prompt_token_ids: TokenIds, total_token_count: int, now_s: float
     ) -> CacheLease | None:
-        """Return a lease, or None, without any change, if `key` is leased or there is no room."""
+        """Return a lease, or None, with no change, if `key` is leased or there is no space."""
         entry = self.entries.get(key) or CacheEntry(key)
         block_count = count_blocks(total_token_count)
-        if key in self.leases or not self._has_room(entry, block_count):
+        if key in self.leases or not self._has_capacity(entry, block_count):
             return None
         cached_count = entry.count_reusable_tokens(prompt_token_ids)
         entry.truncate_tokens(cached_count)
@@ -193,7 +193,7 @@ class CacheIndex:
     def _count_reusable_blocks(self) -> int:
         return len(self.free_block_ids) + _count_held_blocks(self._clean_entries)
 
-    def _has_room(self, entry: CacheEntry, block_count: int) -> bool:
+    def _has_capacity(self, entry: CacheEntry, block_count: int) -> bool:
         own_dirty_count = len(entry.block_ids) if entry.is_dirty else 0
         missing_count = block_count - own_dirty_count - self._count_reusable_blocks()
         if missing_count <= 0:

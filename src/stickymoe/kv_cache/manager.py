@@ -106,7 +106,7 @@ class KvCacheManager:
     def acquire(
         self, key: str, prompt_token_ids: TokenIds, total_token_count: int
     ) -> CacheLease | None:
-        """Reserve blocks for `total_token_count` tokens. None: no room, or `key` is leased."""
+        """Reserve blocks for `total_token_count` tokens. None: no space, or `key` is leased."""
         lease = self._index.acquire(key, prompt_token_ids, total_token_count, time.monotonic())
         if lease:
             self.prefaulter.extend_resident_range(int(lease.block_table.max(initial=0)) + 1)
@@ -231,7 +231,7 @@ class KvCacheManager:
             await run(self._writer, store.write_manifest, file, entry.key, saved_token_ids)
 
     def _reduce_disk_limit(self, error: OSError) -> None:
-        """Lower the limit below the current use for a while, to leave room for the turn log."""
+        """Lower the limit below the current use for a while, to leave space for the turn log."""
         self._counters["failed_writes"] += 1
         logger.warning("cannot spill a cache", extra={"error": str(error)})
         self._index.disk_limit_bytes = self._index.disk_used_bytes * 9 // 10

@@ -1,6 +1,6 @@
 """Splits a placement change into steps during which every expert stays served.
 
-All sites execute a step at once, each dropping before it loads. A site drops only to make room,
+All sites execute a step at once, each dropping before it loads. A site drops only to free slots,
 and only experts that another site holds both before and after the step. Full sites that need each
 other's only copies would wait forever; a temporary copy on a third site breaks that cycle.
 """

@@ -24,26 +24,26 @@ def create_locations(nodes):
 
 
 @cache
-def create_sparse_map(founders, keys):
+def create_sparse_map(initial_nodes, keys):
     """Return the real first map, reduced to the shards in use."""
-    shard_map = create_shard_map(create_locations(founders))
+    shard_map = create_shard_map(create_locations(initial_nodes))
     shards = sorted(map(get_shard, (*keys, SHARD_MAP_KEY)))
     return replace(shard_map, shards={shard: shard_map.shards[shard] for shard in shards})
 
 
 class SimulatedCluster:
-    def __init__(self, seed, keys, founders=("a", "b", "c"), later_nodes=()):
+    def __init__(self, seed, keys, initial_nodes=("a", "b", "c"), later_nodes=()):
         self.rng = random.Random(seed)
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, self.rng)
         self.processes = self.network.processes
-        self.nodes = [*founders, *later_nodes]
+        self.nodes = [*initial_nodes, *later_nodes]
         self.checkers = [KeyChecker(key, self.network) for key in keys]
         self.repair_interval_ms = 1000
-        first_map = create_sparse_map(founders, keys)
+        first_map = create_sparse_map(initial_nodes, keys)
         # Per node: the empty disk first, and the image for the next start last.
         self.disk_images = {
-            node: [DiskImage(first_map if node in founders else UNKNOWN_SHARD_MAP, {})]
+            node: [DiskImage(first_map if node in initial_nodes else UNKNOWN_SHARD_MAP, {})]
             for node in self.nodes
         }
 

@@ -32,8 +32,8 @@ class Schedule:
         rng = self.rng = random.Random(f"schedule-{seed}")
         self.has_operators = rng.random() < 0.3
         keys = tuple(f"key-{index}" for index in range(rng.choice([1, 3, 8])))
-        founders = tuple("abcd"[: rng.choice([3, 3, 4])])
-        self.cluster = SimulatedCluster(seed, keys, founders, ("e",) * self.has_operators)
+        initial_nodes = tuple("abcd"[: rng.choice([3, 3, 4])])
+        self.cluster = SimulatedCluster(seed, keys, initial_nodes, ("e",) * self.has_operators)
         self.scheduler = self.cluster.scheduler
         self.counts = Counter()
         self.homes = rng.sample(self.cluster.nodes, rng.randint(1, 3))

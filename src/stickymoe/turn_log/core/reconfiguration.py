@@ -22,7 +22,7 @@ SHARD_MAP_KEY = "#shard-map"
 
 
 class RebalanceStatus(msgspec.Struct, frozen=True):
-    """`waiting_for` names the unreachable newcomers, and the sources that are still being read."""
+    """`waiting_for` names the unreachable incoming nodes, and the sources still being read."""
 
     is_complete: bool
     map_version: int
@@ -60,15 +60,17 @@ async def _install_last_map(environment: Environment, proposer: Proposer) -> Sha
 
 
 async def _find_awaited_nodes(environment: Environment, shard_map: ShardMap) -> list[str]:
-    """Return the newcomers that lack `shard_map`, and the sources that the others still need."""
-    newcomers = sorted({node for shard in shard_map.shards.values() for node in shard.newcomers})
-    requests = dict.fromkeys(newcomers, GetProgress())
+    """Return the incoming nodes that lack `shard_map`, and the sources that others still need."""
+    incoming_nodes = sorted(
+        {node for shard in shard_map.shards.values() for node in shard.incoming_nodes}
+    )
+    requests = dict.fromkeys(incoming_nodes, GetProgress())
     missing_sources = []
     for progress in await environment.broadcast(requests, lambda _: False):
         if progress.map_version == shard_map.version:
-            newcomers.remove(progress.node)
+            incoming_nodes.remove(progress.node)
             missing_sources += progress.missing_sources
         else:
             with suppress(UnavailableError):
                 await exchange_maps(environment, progress.node)
-    return sorted({*newcomers, *missing_sources})
+    return sorted({*incoming_nodes, *missing_sources})

@@ -62,7 +62,7 @@ class Replica:
         self.catching_up = frozenset(
             shard
             for shard in self._held_shards
-            if shard not in caught_up or self.name in shard_map.shards[shard].newcomers
+            if shard not in caught_up or self.name in shard_map.shards[shard].incoming_nodes
         )
 
     def _check_cluster_id(self, cluster_id: int) -> None:

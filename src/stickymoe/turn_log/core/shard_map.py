@@ -52,7 +52,7 @@ class ReplicaSet(Record, frozen=True):
         return self.sources if self.learner is None else (*self.sources, self.learner)
 
     @property
-    def newcomers(self) -> tuple[str, ...]:
+    def incoming_nodes(self) -> tuple[str, ...]:
         """The nodes that must catch up before the next stage of a replacement."""
         return self.joining if self.learner is None else (self.learner,)
 
@@ -70,7 +70,7 @@ class ShardMap(Record, frozen=True):
         return replica_set.members if replica_set else ()
 
     def count_moving_shards(self) -> int:
-        return sum(bool(replicas.newcomers) for replicas in self.shards.values())
+        return sum(bool(replicas.incoming_nodes) for replicas in self.shards.values())
 
 
 UNKNOWN_SHARD_MAP = ShardMap(cluster_id=0, version=-1, locations={}, shards={})

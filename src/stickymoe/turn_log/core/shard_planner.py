@@ -14,7 +14,7 @@ REPLICA_COUNT = 3
 
 
 def create_shard_map(nodes: Mapping[str, Location]) -> ShardMap:
-    """Return version 0. Every founding node computes it alone, so it is part of the format."""
+    """Return version 0. Every initial node computes it alone, so it is part of the format."""
     locations = dict(sorted(nodes.items()))
     allocator = _Allocator(locations, locations, ())
     shards = {}
@@ -33,7 +33,7 @@ def plan_next_map(
     """Return the next map on the way to a balance over `targets`, or None if nothing can change.
 
     `lost` nodes are replaced at once and never read again. `is_caught_up` says that every
-    newcomer of `current` has caught up.
+    incoming node of `current` has caught up.
     """
     locations = {**current.locations, **targets}
     replica_sets = current.shards.values()
