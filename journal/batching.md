@@ -36,3 +36,42 @@ which cut 4,000-7,000 frames a second to about 850 writes.
 | | 200 | 59.8% | 5.7% | 34.0% |
 | + two-token jitter buffer | 170 | 93.3% | 5.6% | 1.0% |
 | + interactive prefill ahead of decode | 170 | 93.3% | 3.4% | 3.1% |
+
+The windows above were 40-50 s and end before the load is steady. The rest used 80 s after a 60 s
+lead-in. The host's speed varied by more than most changes gain: the last column is decode
+attention's time per position, which was 2.8 ns in the two runs at 170.
+
+| Change | Load per core | Good | Late first token | Slow gaps | Busy | ns |
+| --- | --- | --- | --- | --- | --- | --- |
+| + placement weighted to cohorts, three-token buffer | 200 | 53.1% | 4.1% | 34.8% | 7.3% | 4.1 |
+| + fewer cohorts on homes near their experts | 175 | 77.2% | 3.9% | 16.6% | 1.9% | 4.1 |
+| + background share 25% to 8%, four-token buffer | 175 | 72.1% | 4.3% | 19.9% | 3.6% | 4.5 |
+| + drafts above probability 0.5 under load | 175 | 94.7% | 3.5% | 1.4% | 0.4% | 3.2 |
+
+So the middle two changes have no measured gain of their own; they stay on the reasoning in the
+code. The last gain is partly the quieter host. Its own part is visible in the counters: about 0.3
+drafts per token, 70% of them accepted, cut the time per token from a pass of 107-126 ms to 83-90.
+
+## Pacing
+
+The SLO counts the slowest tenth of a reply's gaps, and a prefill that takes both cores for 200 ms
+puts a gap into every stream of its home. Without a buffer, prefill priority only moves failures
+from first tokens to gaps. The buffer does not make generation faster and delays text in mid-reply
+by up to four tokens; `pacing = false` removes it.
+
+## Placement for cohorts
+
+Computed cohort floors of one metro's five homes, in ms. The load-imbalance penalty mattered because
+it counted the cloud site and pulled layers apart.
+
+| Planner | Floors | Site-layer pairs |
+| --- | --- | --- |
+| Imbalance penalty 1.0 | 74, 96, 82, 107, 94 | 65 |
+| **Penalty 0.1** | 71, 91, 68, 103, 88 | 60 |
+| Threshold accepting, six variants | never better than plain hill climbing | 77-98 |
+
+## What limits the first token
+
+A message takes about 290 us per token at the mean context, so two cores that also serve peers
+finish about 1,100 tokens in time. That leaves 3-3.5% of turns late at any load, and only 1.5-2% for
+every other cause.
