@@ -51,6 +51,7 @@ async def run_benchmark(
     process_count = options.get_process_count(expected_peak, len(cpu_ids))
     async with create_session() as session:
         config = await _configure_generator(session, options, workload, cluster, run.warnings)
+        cluster = await _fetch_cpu_affinities(session, cluster)
         configs = _divide_slots(config, options, process_count)
         async with start_workers(configs, cpu_ids) as workers:
             coordinator = Coordinator(options, config, session, workers)
@@ -134,6 +135,18 @@ async def _fetch_context_limit(
         if sample is None:
             warnings.append(f"node {node.name} did not answer at the start of the run")
     return min(limits) * MAX_DIALOGUE_TOKENS // MAX_CONTEXT_TOKENS
+
+
+async def _fetch_cpu_affinities(
+    session: aiohttp.ClientSession, cluster: ClusterFile
+) -> ClusterFile:
+    """Fill in `cpu_ids` of unpinned nodes, which their machine's CPU count may still confine."""
+    samples = await fetch_counters(session, cluster)
+    nodes = (
+        replace(node, cpu_ids=sample.cpu_ids) if sample and not node.cpu_ids else node
+        for node, sample in zip(cluster.nodes, samples, strict=True)
+    )
+    return replace(cluster, nodes=tuple(nodes))
 
 
 def _divide_slots(

@@ -27,6 +27,7 @@ class NodeCounters(msgspec.Struct):
     statistics: dict[str, int]
     routing_counts: list[list[int]]
     resident_bytes: int = 0
+    cpu_ids: tuple[int, ...] = ()
 
 
 async def fetch_counters(
