@@ -7,7 +7,7 @@ new 24-byte load every second. CPU time covers the protocol and its encoding, no
 from tests.support.gossip_simulation import GossipSimulation
 
 CLUSTER_SHAPES = [(12, 1), (43, 1), (43, 4), (250, 4)]
-MEASURED_S = 8
+MEASURED_S = 25  # The flood interval of 1,000 nodes.
 
 
 def publish_loads(simulation: GossipSimulation, duration_s: int) -> None:
