@@ -87,3 +87,14 @@ which would halve GEMM throughput. Those are the next steps toward 97% on sample
 
 A 3,600-token prefill of `synthetic-small` took 25 s, 14 s of it in the operating system: glibc
 returned every temporary array and faulted it in again. Raising malloc's thresholds gave 13 s.
+
+`reference --backend numpy --verify` of a 32,000-token dialogue, on 16 cores with a load average of
+15 to 70, so that wall times are not comparable:
+
+| Smallest attention tile | Threads | CPU time | Wall time |
+| --- | --- | --- | --- |
+| 4 queries | 4 | 1,156 s | 17 min |
+| 16 queries (chosen) | 8 | 928 s | 10 min |
+
+Both runs equalled the kernels. The second kept only 1.5 cores busy; how much of that is the load
+and how much the GIL was not measured.

@@ -15,9 +15,10 @@ from stickymoe.model.sampling import SamplingParams, sample_token
 from stickymoe.model.tables import build_rotary_tables
 from stickymoe.model.weights import EXPERT_SUM_SCALE
 
-# These two sizes bound temporary arrays and have no effect on results.
+# These sizes bound temporary arrays and have no effect on results.
 _CHUNK_ROWS = 2048
 _TILE_SCORES = 2**17
+_MIN_TILE_QUERIES = 16  # Amortizes the copy of the keys and values that each BLAS call makes.
 
 
 def _raise_malloc_thresholds() -> None:
@@ -106,7 +107,8 @@ class NumpyBackend:
         self, caches: list[HeadCache], queries: Float32Array, start_position: int
     ) -> Float32Array:
         row_count, _, group_size, _ = queries.shape
-        tile_rows = max(1, _TILE_SCORES // (group_size * (start_position + row_count)))
+        tile_queries = max(_MIN_TILE_QUERIES, _TILE_SCORES // (start_position + row_count))
+        tile_rows = max(1, tile_queries // group_size)
         outputs = np.empty_like(queries)
 
         def attend_tile(start: int) -> None:
