@@ -16,9 +16,9 @@ from stickymoe.transport.membership import Membership, Topic
 LOAD_TOPIC = Topic("dialogues.load", LoadReport)
 POLL_INTERVAL_S = 0.2
 POLLS_PER_REPORT = 5
-_REFERENCE_TOKEN_GAP_S = 0.07
-_LOAD_FACTOR_PER_S = 5.0
-_MIN_LOAD_FACTOR = 0.98
+_NEAR_TOKEN_GAP_S = 0.075
+_LOAD_FACTOR_PER_S = 15.0
+_MAX_LOAD_FACTOR = 1.4
 
 
 def _get_load_factor(forecast: Forecast | None) -> float:
@@ -27,8 +27,8 @@ def _get_load_factor(forecast: Forecast | None) -> float:
     """
     if forecast is None:
         return 1.0
-    excess_s = forecast.token_gap_s - _REFERENCE_TOKEN_GAP_S
-    return max(_MIN_LOAD_FACTOR, 1 + _LOAD_FACTOR_PER_S * excess_s)
+    excess_s = forecast.token_gap_s - _NEAR_TOKEN_GAP_S
+    return min(1 + _LOAD_FACTOR_PER_S * max(0.0, excess_s), _MAX_LOAD_FACTOR)
 
 
 class HomeBalancer:

@@ -19,16 +19,18 @@ from stickymoe.native.pointer import Pointer
 UPDATE_FIELD_COUNT = 3
 _EARLY_RELEASE_NS = 4_000_000
 """Tokens due within this time are released together, to share one wakeup of the event loop."""
-_MAX_HELD_TOKENS = 4
+_MIN_HELD_TOKENS, _MAX_HELD_TOKENS = 3, 4
 _MIN_PACED_PASS_S = 0.08
 _MIN_PACED_SEQUENCES = 8
-_PACE_RATIO, _MIN_PACE_S, _MAX_PACE_S = 1.22, 0.115, 0.142
+_PACE_RATIO, _MIN_PACE_S, _MAX_PACE_S = 1.22, 0.115, 0.138
 
 
 def configure_pacing(scheduler: Scheduler, monitor: LoadMonitor, running_count: int) -> None:
     """Buffer only on a busy home whose decode passes are near the 150 ms SLO."""
     is_paced = monitor.pass_s > _MIN_PACED_PASS_S and running_count >= _MIN_PACED_SEQUENCES
     scheduler.max_held_tokens = _MAX_HELD_TOKENS if is_paced else 0
+    needs_refill = is_paced and monitor.pass_s > _MIN_PACE_S
+    scheduler.min_held_tokens = _MIN_HELD_TOKENS if needs_refill else 0
     pace_s = min(max(_PACE_RATIO * monitor.token_gap_s, _MIN_PACE_S), _MAX_PACE_S)
     scheduler.pace_ns = int(1e9 * pace_s)
 

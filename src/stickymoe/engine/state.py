@@ -110,6 +110,8 @@ class Scheduler(Struct):
     updated_sequences: IndexList
     """Sequences with tokens or a status that the event loop has not collected."""
     max_held_tokens: int
+    min_held_tokens: int
+    """A sequence that holds fewer tokens drafts more, to refill its jitter buffer."""
     pace_ns: int
     cohort_size: int
     cohort_deadline_ns: int

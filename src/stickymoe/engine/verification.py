@@ -13,6 +13,8 @@ from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 
+_REFILL_THRESHOLD_RATIO = 0.35
+
 
 @kernel
 def find_sequence_end(batch: Batch, first_row: int) -> int:
@@ -114,6 +116,9 @@ def _replace_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row
     decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
     draft.token_count = 0
     threshold = drafter.min_probability + row.position * drafter.min_probability_per_position
+    held_count = sequence.length + draft.accepted_count - sequence.released_length
+    if held_count < scheduler.min_held_tokens:
+        threshold *= _REFILL_THRESHOLD_RATIO
     max_position = sequence.max_length - 2  # The row at this position samples the last token.
     if not drafter.is_enabled:
         return
