@@ -1,25 +1,25 @@
 import asyncio
 import itertools
 
-import msgspec
-
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
-from tests.support.commands import run_command
+from tests.support.commands import assert_equal_to_reference
 from tests.support.configs import create_topology
+from tests.support.placement import REPLICATING_SITE_FIELDS
 
 STREAM_COUNT = 20
 
 
 async def test_replies_stay_exact_while_placement_changes_under_twenty_streams(tmp_path):
-    topology = create_topology(4, {"expert_slots": 512, "max_experts_per_layer": 32}, {"rtt_ms": 1})
+    topology = create_topology(3, REPLICATING_SITE_FIELDS, {"rtt_ms": 1})
     has_changed, dialogue_indices, dialogues = asyncio.Event(), itertools.count(), []
 
     async def get_placement():
         placement = [(await cluster.get_status(site))["experts"] for site in cluster.sites]
         for experts in placement:
             layer_counts = list(map(len, experts.values()))
-            assert sum(layer_counts) <= 512 and max(layer_counts) <= 32
+            assert sum(layer_counts) <= REPLICATING_SITE_FIELDS["expert_slots"]
+            assert max(layer_counts) <= REPLICATING_SITE_FIELDS["max_experts_per_layer"]
         return placement
 
     async def stream_turns():
@@ -40,6 +40,4 @@ async def test_replies_stay_exact_while_placement_changes_under_twenty_streams(t
             tasks.create_task(wait_for_change(await get_placement()))
             for _ in range(STREAM_COUNT):
                 tasks.create_task(stream_turns())
-    lines = msgspec.json.Encoder().encode_lines(dialogues).decode()
-    result = run_command("reference", "--verify", "-", input=lines)
-    assert result.returncode == 0, result.stderr
+    assert_equal_to_reference(dialogues)

@@ -10,6 +10,7 @@ from stickymoe.placement.messages import ASSIGN_EXPERTS, encode_mask
 from tests.support.configs import create_topology
 from tests.support.placement import (
     MODEL_CONFIG,
+    REPLICATING_SITE_FIELDS,
     create_skewed_popularity,
     load_scenario,
     start_placement_cluster,
@@ -67,7 +68,7 @@ async def test_partitioned_site_has_no_forecast_while_the_rest_repair(tmp_path):
 
 
 async def test_hot_experts_are_replicated_within_the_limits_of_multi_node_sites(tmp_path):
-    topology = create_topology(4, {"expert_slots": 512, "node_count": 2}, {"rtt_ms": 3})
+    topology = create_topology(3, REPLICATING_SITE_FIELDS | {"node_count": 2}, {"rtt_ms": 3})
     popularity = create_skewed_popularity()
 
     def compute_local_share():

@@ -23,6 +23,9 @@ from tests.support.waiting import wait_until
 
 MODEL_CONFIG = load_model("synthetic-small").config
 MASK_SHAPE = (MODEL_CONFIG.num_layers, MODEL_CONFIG.num_experts)
+# Three such sites hold fewer than two copies of the model, and replicating hot experts saves far
+# more than the planner's hysteresis. Much smaller sites are as fast with any popularity.
+REPLICATING_SITE_FIELDS = {"expert_slots": 960, "max_experts_per_layer": 40}
 
 
 def load_scenario(name, **policies):
