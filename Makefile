@@ -7,9 +7,10 @@ BIN := $(VENV)/bin
 demo: $(VENV)/.installed
 	$(BIN)/stickymoe demo
 
+# By default xdist starts the files with the fewest tests last, and those are the slowest.
 test: install
 	$(BIN)/stickymoe prepare
-	$(BIN)/pytest --numprocesses auto --dist loadfile $(PYTEST_ARGS)
+	$(BIN)/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
 
 test-slow: install
 	$(BIN)/pytest -m slow --timeout 7200 $(PYTEST_ARGS)

@@ -19,7 +19,7 @@ from tests.support.waiting import wait_until
 async def force_speculation(monkeypatch, node, min_probability=0.01):
     """Enable large drafts regardless of the load on the test machine."""
     parameters = SpeculationParameters(True, min_probability)
-    monkeypatch.setattr("stickymoe.engine.engine.choose_speculation", lambda *_: parameters)
+    monkeypatch.setattr("stickymoe.engine.engine.choose_speculation", lambda *_, **__: parameters)
     await wait_until(lambda: node.engine._scheduler.drafter.is_enabled)
 
 
