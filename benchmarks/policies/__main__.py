@@ -1,16 +1,17 @@
 """Run a workload on a variant of a topology, with every reply verified and expert limits sampled.
 
-    python -m benchmarks.policies eplb+immediate --load 60 --max-load 200 --output eplb.json
+    python -m benchmarks.policies eplb+immediate --load 60 90 120 --output eplb.json
     python -m benchmarks.policies naive --workload scenarios/hot-experts-workload.toml
 
-Loads are in dialogues per core. With `--max-load`, the run is a capacity search.
+Loads are in dialogues per core. Each one is measured, also after one has missed the SLO.
 """
 
 import argparse
 import asyncio
 import contextlib
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 
 import uvloop
@@ -36,6 +37,14 @@ from stickymoe.errors import UsageError
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 
 
+@dataclass(frozen=True)
+class LoadSweep(LoadSteps):
+    dialogue_counts: tuple[int, ...] = ()
+
+    def choose_next_load(self, verdicts: Mapping[int, bool]) -> int | None:
+        return next((count for count in self.dialogue_counts if count not in verdicts), None)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -43,10 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("variants", help=f"joined by '+': {', '.join(VARIANTS)}")
     parser.add_argument("--topology", type=Path, default=SCENARIOS / "two-metros.toml")
     parser.add_argument("--workload", type=Path, default=SCENARIOS / "standard-workload.toml")
-    parser.add_argument("--load", type=float, default=120)
-    parser.add_argument("--max-load", type=float)
-    parser.add_argument("--step", type=float, default=20)
-    parser.add_argument("--resolution", type=float, default=20)
+    parser.add_argument("--load", type=float, nargs="+", default=[120])
     parser.add_argument("--duration", type=float, help="default: the workload's")
     parser.add_argument("--drain", type=float, help="default: until the measured turns end")
     parser.add_argument("--seed", type=int, help="default: the workload's")
@@ -70,10 +76,8 @@ def open_cluster(arguments: argparse.Namespace, topology: Topology) -> Iterator[
 
 def create_load_steps(arguments: argparse.Namespace, topology: Topology) -> LoadSteps:
     core_count = sum(site.node_count * site.cores_per_node for site in topology.sites)
-    if arguments.max_load is None:
-        return LoadSteps.create_single(round(arguments.load * core_count))
-    loads = (arguments.load, arguments.max_load, arguments.step, arguments.resolution)
-    return LoadSteps(*(round(load * core_count) for load in loads))
+    counts = tuple(round(load * core_count) for load in arguments.load)
+    return LoadSweep(counts[0], max(counts), dialogue_counts=counts)
 
 
 def print_step(run: RunResult, step: StepReport) -> None:

@@ -38,6 +38,20 @@ def split_nodes(topology: Topology) -> Topology:
     return replace(topology, sites=sites)
 
 
+def double_nodes(topology: Topology) -> Topology:
+    """Double each node's cores and KV budgets: `one-metro.toml` gets `two-metros.toml`'s nodes."""
+    sites = tuple(
+        replace(
+            site,
+            cores_per_node=2 * site.cores_per_node,
+            kv_memory_mib=2 * site.kv_memory_mib,
+            kv_disk_mib=2 * site.kv_disk_mib,
+        )
+        for site in topology.sites
+    )
+    return replace(topology, sites=sites)
+
+
 VARIANTS: dict[str, Callable[[Topology], Topology]] = {
     "default": set_policies,
     "naive": partial(set_policies, placement="striped", dispatch="serial"),
@@ -54,6 +68,7 @@ VARIANTS: dict[str, Callable[[Topology], Topology]] = {
         for count in (1, 4, 16)
     },
     "no-layer-limit": remove_layer_limits,
+    "double": double_nodes,
     "single-core-nodes": split_nodes,
 }
 
