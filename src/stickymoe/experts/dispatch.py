@@ -30,8 +30,6 @@ RETRY_DELAY_NS = 20_000_000
 """How long calls without a usable holder wait before the next attempt."""
 _MIN_HEDGE_MARGIN_NS = 3_000_000
 _MIN_TIMEOUT_NS = 50_000_000
-_MAX_BACKOFF_NS = 250_000_000
-"""Keeps the wait for one silent peer far below the timeout of the whole batch."""
 _MAX_HEDGE_CREDIT = 64.0
 _MAX_RESPONSE_DELAY_NS = 200_000
 """A response waits at most this long for queued requests, to share a write with theirs."""
@@ -109,8 +107,7 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
         calls = exchange.frame_calls
         map_calls(exchange, calls, cast_pointer(payload, np.uint8), request.row_count)
         pack_request(exchange, request, calls)
-        expected_ns = peer.latency_ns + min(peer.overdue_ns, _MAX_BACKOFF_NS)
-        expected_ns *= 3 if request.is_relayed else 1
+        expected_ns = (peer.latency_ns + peer.overdue_ns) * (3 if request.is_relayed else 1)
         expected_ns += request.call_count * exchange.call_cost_ns
         delay_ns = expected_ns + max(expected_ns, 4 * peer.deviation_ns, _MIN_HEDGE_MARGIN_NS)
         request.hedge_ns = request.sent_ns + delay_ns

@@ -13,6 +13,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from stickymoe.placement.flap_detector import FlapDetector
 from stickymoe.placement.groups import Group, count_model_copies
 from stickymoe.placement.loader import compute_load_time_s
 from stickymoe.placement.messages import (
@@ -53,9 +54,14 @@ class Coordinator:
     """`settling_time_s` is how long a site must be up before experts are moved to it for speed."""
 
     def __init__(
-        self, neighborhood: Neighborhood, transport: Transport, settling_time_s: float
+        self,
+        neighborhood: Neighborhood,
+        transport: Transport,
+        flap_detector: FlapDetector,
+        settling_time_s: float,
     ) -> None:
         self._neighborhood, self._transport = neighborhood, transport
+        self._flap_detector = flap_detector
         self._model_config, self._settling_time_s = neighborhood.model_config, settling_time_s
         self._popularity = create_prior_popularity(self._model_config)
         self._planned_sites: Group = ()
@@ -67,17 +73,19 @@ class Coordinator:
 
     async def run_round(self) -> bool:
         """Repair or improve the placement. Return False if the round should be retried soon."""
-        if not self._neighborhood.is_coordinator():
+        if not self._is_coordinator():
             self._live_since.clear()
             return True
-        reports = await self._collect_reports()
+        excluded_sites = self._choose_excluded_sites()
+        reports = await self._collect_reports(excluded_sites)
         if not reports:
             return False
         sites = tuple(map(self._neighborhood.topology.get_site, reports))
         node_reports = [report for nodes in reports.values() for report in nodes.values()]
         if sites != self._neighborhood.group and self._is_starting(node_reports):
             return False
-        announced_slow_sites, self._slow_sites = self._slow_sites, _find_slow_sites(node_reports)
+        announced_slow_sites = self._slow_sites
+        self._slow_sites = excluded_sites | _find_slow_sites(node_reports)
         if not count_model_copies(sites, self._model_config):
             return True
         has_traffic = self._update_popularity(node_reports)
@@ -92,13 +100,30 @@ class Coordinator:
         is_complete = await self._move_experts(sites, problem, current, target, masks)
         return is_complete and self._slow_sites == announced_slow_sites
 
-    async def _collect_reports(self) -> dict[str, dict[str, NodeReport]]:
+    def _is_coordinator(self) -> bool:
+        return self._neighborhood.is_coordinator(self._flap_detector.find_flapping_sites())
+
+    def _choose_excluded_sites(self) -> frozenset[str]:
+        """Return the flapping sites, unless the group needs their slots."""
+        flapping_sites = self._flap_detector.find_flapping_sites()
+        live_sites = self._neighborhood.get_live_sites(self._neighborhood.group)
+        stable_sites = tuple(site for site in live_sites if site.name not in flapping_sites)
+        has_enough_slots = count_model_copies(stable_sites, self._model_config) > 0
+        return flapping_sites if has_enough_slots else frozenset()
+
+    async def _collect_reports(
+        self, excluded_sites: frozenset[str]
+    ) -> dict[str, dict[str, NodeReport]]:
         """Return reports by site and node, or nothing the first time that a live node is silent."""
         neighborhood = self._neighborhood
         site_nodes = {site.name: neighborhood.get_live_nodes(site) for site in neighborhood.group}
         view = GroupView(self._encoded_popularity, self._slow_sites)
         requests = {node: view for nodes in site_nodes.values() for node in nodes}
         reports = await call_nodes(self._transport, GET_REPORT, requests)
+        # An excluded site gets the request only to learn that it is slow.
+        for site in excluded_sites:
+            for node in site_nodes.pop(site):
+                del requests[node]
         unresponsive_nodes = set(filter(neighborhood.is_alive, requests.keys() - reports.keys()))
         is_confirmed = unresponsive_nodes <= self._unresponsive_nodes
         self._unresponsive_nodes = unresponsive_nodes
@@ -190,7 +215,7 @@ class Coordinator:
                 for node in nodes
                 if encoded_masks.get(node, mask) != mask
             }
-            if not assignments or not self._neighborhood.is_coordinator():
+            if not assignments or not self._is_coordinator():
                 break
             self._is_converged = False
             timeout_s = _ASSIGNMENT_TIMEOUT_S + load_time_s

@@ -1,7 +1,7 @@
 """The live nodes around one node: its placement group and the nearest complete backup group."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.config.topology import Site
@@ -29,6 +29,9 @@ class Neighborhood:
     def is_alive(self, node: str) -> bool:
         return node == self.node_name or self._is_alive(node)
 
+    def get_node_names(self, site: Site) -> list[str]:
+        return self._node_names[site.name]
+
     def get_siblings(self) -> list[str]:
         """Return the other nodes of this node's site, alive or not."""
         return [node for node in self._node_names[self.site.name] if node != self.node_name]
@@ -55,7 +58,8 @@ class Neighborhood:
         sites = self.get_live_sites(self.group) + self.find_backup_sites()
         return [site for site in sites if site != self.site]
 
-    def is_coordinator(self) -> bool:
+    def is_coordinator(self, excluded_sites: Container[str] = ()) -> bool:
         """Return whether this node is the first live node of its group, in its own view."""
-        nodes = (node for site in self.group for node in self._node_names[site.name])
+        sites = (site for site in self.group if site.name not in excluded_sites)
+        nodes = (node for site in sites for node in self._node_names[site.name])
         return next(filter(self.is_alive, nodes)) == self.node_name

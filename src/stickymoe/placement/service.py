@@ -13,6 +13,7 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.coordinator import Coordinator
 from stickymoe.placement.dispatcher import Dispatcher, ExpertMask
+from stickymoe.placement.flap_detector import FlapDetector
 from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.inventory import InventoryExchange
 from stickymoe.placement.loader import ExpertLoader
@@ -38,6 +39,8 @@ logger = logging.getLogger(__name__)
 
 _REFRESHES_PER_REPLAN = 3
 _RETRY_INTERVAL_S = 0.5
+# In replanning intervals.
+_FLAP_WINDOW_INTERVALS, _SLOW_STATUS_INTERVALS = 12, 3
 
 
 class PlacementService:
@@ -62,10 +65,13 @@ class PlacementService:
         self._loader = ExpertLoader(neighborhood, self._exchange, dispatcher, empty_mask)
         self._peer_table = PeerTable(neighborhood, self._exchange, dispatcher)
         self._telemetry = Telemetry(neighborhood, dispatcher, membership.get_rtt_s)
-        self._coordinator = Coordinator(neighborhood, transport, replan_interval_s)
+        self._flap_detector = FlapDetector(neighborhood, _FLAP_WINDOW_INTERVALS * replan_interval_s)
+        self._coordinator = Coordinator(
+            neighborhood, transport, self._flap_detector, replan_interval_s
+        )
         self._forecast: Forecast | None = None
         self._is_forecast_stale = True
-        self._is_slow = False
+        self._slow_expiry_time = 0.0
         self._peer_update: asyncio.Handle | None = None
         self._refresh_event, self._replan_event = asyncio.Event(), asyncio.Event()
         self._started_event = asyncio.Event()
@@ -112,13 +118,15 @@ class PlacementService:
         if self._is_forecast_stale:
             experts, self._is_forecast_stale = self._loader.experts, False
             self._forecast = self._peer_table.compute_forecast(experts, self._popularity)
-        if self._forecast and self._is_slow:
+        if self._forecast and time.monotonic() < self._slow_expiry_time:
             return replace(self._forecast, meets_slo=False)
         return self._forecast
 
-    def _handle_liveness_change(self, node: str, _is_alive: bool) -> None:
+    def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
         site = self._neighborhood.topology.get_site(self._node_config.get_node(node).site)
         if site in self._neighborhood.group:
+            if not is_alive:
+                self._flap_detector.record_failure(node)
             self._replan_event.set()
         if site.name in self._peer_table.peers or site in self._neighborhood.get_peer_sites():
             self._schedule_peer_update()
@@ -148,7 +156,9 @@ class PlacementService:
 
     async def _create_report(self, _coordinator: str, view: GroupView) -> NodeReport:
         await self._started_event.wait()
-        self._is_slow = self._neighborhood.site.name in view.slow_sites
+        if self._neighborhood.site.name in view.slow_sites:
+            duration_s = _SLOW_STATUS_INTERVALS * self._replan_interval_s
+            self._slow_expiry_time = time.monotonic() + duration_s
         if view.popularity:
             self._popularity = decode_counts(view.popularity, self._model_config)
         return NodeReport(
@@ -159,7 +169,11 @@ class PlacementService:
             queue_delays_s=self._telemetry.queue_delays_s,
         )
 
-    async def _apply_assignment(self, _coordinator: str, encoded_mask: bytes) -> bool:
+    async def _apply_assignment(self, coordinator: str, encoded_mask: bytes) -> bool:
+        """Refuse a flapping coordinator, unless this node needs a repair of coverage."""
+        coordinator_site = self._node_config.get_node(coordinator).site
+        if coordinator_site in self._flap_detector.find_flapping_sites() and self.get_forecast():
+            return False
         is_applied = self._is_running and await self._loader.apply_assignment(
             decode_mask(encoded_mask, self._model_config),
             is_charged=self._neighborhood.topology.emulate_links,
