@@ -1,5 +1,6 @@
 """Named changes to a topology. Names combine with `+`, as in `eplb+immediate`."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -38,14 +39,14 @@ def split_nodes(topology: Topology) -> Topology:
     return replace(topology, sites=sites)
 
 
-def double_nodes(topology: Topology) -> Topology:
-    """Double each node's cores and KV budgets: `one-metro.toml` gets `two-metros.toml`'s nodes."""
+def scale_nodes(topology: Topology, factor: float) -> Topology:
+    """Multiply each node's cores and KV budgets by `factor`."""
     sites = tuple(
         replace(
             site,
-            cores_per_node=2 * site.cores_per_node,
-            kv_memory_mib=2 * site.kv_memory_mib,
-            kv_disk_mib=2 * site.kv_disk_mib,
+            cores_per_node=math.ceil(factor * site.cores_per_node),
+            kv_memory_mib=round(factor * site.kv_memory_mib),
+            kv_disk_mib=round(factor * site.kv_disk_mib),
         )
         for site in topology.sites
     )
@@ -68,7 +69,8 @@ VARIANTS: dict[str, Callable[[Topology], Topology]] = {
         for count in (1, 4, 16)
     },
     "no-layer-limit": remove_layer_limits,
-    "double": double_nodes,
+    "double": partial(scale_nodes, factor=2),
+    "half": partial(scale_nodes, factor=0.5),
     "single-core-nodes": split_nodes,
 }
 
