@@ -17,7 +17,7 @@ from stickymoe.native.libc import eventfd_write
 from stickymoe.native.pointer import Pointer
 
 UPDATE_FIELD_COUNT = 3
-_EARLY_RELEASE_NS = 4_000_000
+_EARLY_RELEASE_NS = 10_000_000
 """Tokens due within this time are released together, to share one wakeup of the event loop."""
 _MIN_HELD_TOKENS, _MAX_HELD_TOKENS = 3, 4
 _MIN_PACED_PASS_S = 0.08
