@@ -11,12 +11,22 @@ _FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_
 LAST_PORT = max(16_000, min(32_000, _FIRST_EPHEMERAL_PORT))
 BLOCK_SIZE = 8
 
-_reservations = contextlib.ExitStack()
+_scopes = [contextlib.ExitStack()]
+
+
+@contextlib.contextmanager
+def open_port_scope():
+    """On exit, release what `reserve_ports` reserved inside the context."""
+    _scopes.append(contextlib.ExitStack())
+    try:
+        yield
+    finally:
+        _scopes.pop().close()
 
 
 def reserve_ports(port_count):
-    """Return the first of `port_count` consecutive free ports, reserved until process exit."""
-    return _reservations.enter_context(lease_ports(port_count))
+    """Return the first of `port_count` consecutive free ports, reserved in the current scope."""
+    return _scopes[-1].enter_context(lease_ports(port_count))
 
 
 @contextlib.contextmanager
