@@ -34,6 +34,8 @@ from stickymoe.turn_log.service import TurnLog
 # clients only once it is ready, or after this time.
 LISTEN_DELAY_LIMIT_S = 3.0
 READINESS_POLL_INTERVAL_S = 0.05
+# A collection pauses every stream for tens of milliseconds, and turns leave few cycles.
+GC_ALLOCATION_THRESHOLD = 50_000
 
 logger = logging.getLogger(__name__)
 
@@ -91,6 +93,7 @@ class Node:
             stack.push_async_callback(self._server.close)
             # Numba leaves many long-lived objects, which every full collection would traverse.
             gc.freeze()
+            gc.set_threshold(GC_ALLOCATION_THRESHOLD)
             logger.info("node started", extra={"http_port": self._config.address.http_port})
             await stop_event.wait()
             logger.info("node stopping")

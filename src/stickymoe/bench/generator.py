@@ -131,9 +131,9 @@ class LoadGenerator:
             await run_bounded(load_slot, self._active_slots, self._config.request_concurrency)
         except ServiceError as error:
             raise UsageError(f"the cluster rejected a history: {error.code}: {error}") from None
-        # Keep the long-lived records out of full collections, which would show as token gaps.
+        # Collect only between steps: a pause would count as a gap in every stream.
         gc.collect()
-        gc.freeze()
+        gc.disable()
         return self._count_homes()
 
     async def _run_slots(self, recorder: StepRecorder) -> None:
