@@ -3,14 +3,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from stickymoe.engine.admission import AdmissionController
+from stickymoe.engine.admission import AdmissionController, PrefillClass
 from stickymoe.errors import BusyError
 from tests.support.engines import MODEL, create_request
 
 
-def create_controller(utilization=0.0, token_gap_s=0.0):
-    monitor = SimpleNamespace(utilization=utilization, token_gap_s=token_gap_s, slowdown=1.0)
-    return AdmissionController(MODEL.config, 2, monitor)
+def create_controller(leased_fraction=0.0):
+    monitor = SimpleNamespace(utilization=0.0, slowdown=1.0)
+    return AdmissionController(MODEL.config, 2, monitor, lambda: leased_fraction)
 
 
 def reserve_until_busy(controller, request, num_cached_tokens):
@@ -24,9 +24,9 @@ def reserve_until_busy(controller, request, num_cached_tokens):
 def test_full_rebuild_budget_leaves_capacity_for_warm_turns():
     controller, request = create_controller(), create_request("key", 20_000)
     rebuilds = reserve_until_busy(controller, request, 0)
-    assert controller.reserve(request, 19_900).is_interactive
+    assert controller.reserve(request, 19_900).prefill_class is PrefillClass.INTERACTIVE
     controller.finish_prefill(rebuilds[0])
-    assert not controller.reserve(request, 0).is_interactive
+    assert controller.reserve(request, 0).prefill_class is PrefillClass.LONG
 
 
 def test_rebuild_without_a_waiting_user_yields_to_one_with():
@@ -45,8 +45,29 @@ def test_burst_is_refused_by_forecast_for_long_and_short_contexts_alike():
     assert not controller.get_load().is_overloaded
 
 
-@pytest.mark.parametrize(("utilization", "is_overloaded"), [(0.2, False), (1.0, True)])
-def test_long_token_gaps_refuse_turns_only_on_a_saturated_node(utilization, is_overloaded):
-    controller = create_controller(utilization, token_gap_s=0.4)
-    controller.reserve(create_request("key", 10), 0)
-    assert controller.get_load().is_overloaded == is_overloaded
+def test_a_long_rebuild_does_not_block_short_ones():
+    controller = create_controller()
+    reserve_until_busy(controller, create_request("long", 32_000), 0)
+    assert controller.reserve(create_request("short", 6000), 0).prefill_class is PrefillClass.SHORT
+
+
+def test_short_rebuilds_do_not_starve_a_long_one():
+    controller = create_controller()
+    reserve_until_busy(controller, create_request("short", 6000), 0)
+    assert controller.reserve(create_request("long", 32_000), 0).prefill_class is PrefillClass.LONG
+
+
+def test_short_turns_do_not_take_the_last_kv_memory_from_long_ones():
+    controller = create_controller(leased_fraction=0.96)
+    assert len(reserve_until_busy(controller, create_request("short", 10), 0)) == 1
+
+
+def test_retry_after_grows_while_requests_are_refused():
+    controller, request = create_controller(), create_request("key", 30_000)
+    reserve_until_busy(controller, request, 29_999)
+    delays_s = []
+    for _ in range(300):
+        with pytest.raises(BusyError) as refusal:
+            controller.reserve(request, 29_999)
+        delays_s.append(refusal.value.retry_after_s)
+    assert delays_s == sorted(delays_s) and delays_s[0] == 1 and 5 < delays_s[-1] <= 6

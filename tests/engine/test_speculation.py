@@ -110,9 +110,11 @@ async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypa
         assert_matches_reference(request, result)
 
 
-def choose_parameters(policy="auto", is_paced=False, **fields):
+def choose_parameters(policy="auto", is_paced=False, leased_fraction=0, **fields):
     defaults = {"utilization": 0.1, "remote_waits_per_row": 20, "pass_s": 0.08}
-    return choose_speculation(policy, MODEL.config, SimpleNamespace(**defaults | fields), is_paced)
+    return choose_speculation(
+        policy, MODEL.config, SimpleNamespace(**defaults | fields), is_paced, leased_fraction
+    )
 
 
 @pytest.mark.parametrize(
@@ -133,6 +135,12 @@ def test_paced_home_keeps_probable_drafts_under_load():
     parameters = choose_parameters(is_paced=True, utilization=0.9, pass_s=0.14)
     assert parameters.is_enabled
     assert parameters.min_probability >= 0.5
+
+
+def test_a_node_short_of_kv_memory_drafts_more_until_it_is_saturated():
+    scarce = choose_parameters(utilization=0.7, leased_fraction=0.9)
+    assert scarce.min_probability < choose_parameters(utilization=0.7).min_probability
+    assert choose_parameters(utilization=1, leased_fraction=0.9) == choose_parameters(utilization=1)
 
 
 def test_threshold_rises_with_utilization_and_relative_row_cost():

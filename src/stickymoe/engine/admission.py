@@ -2,20 +2,30 @@
 
 A prefill that can meet the first-token SLO is *interactive*: it precedes decode, shortest first.
 A longer one, such as a rebuild, runs in the *background*: it gets idle time, and a guaranteed share
-of the cores in arrival order. Each class has a backlog limit. Decode is limited by the measured
-token gap, and by a forecast that catches a burst before any measurement can.
+of the cores in arrival order. Short and long background prefills queue separately, because the
+longest costs 25 times the mean. Each class has a backlog limit; `DecodeLimiter` limits decode.
 """
 
+import enum
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from stickymoe.engine.allocation import MAX_NUM_SEQS
 from stickymoe.engine.costs import TurnCosts
+from stickymoe.engine.decode_limiter import DecodeLimiter
 from stickymoe.engine.interface import EngineLoad, GenerationRequest
 from stickymoe.engine.load_monitor import LoadMonitor
 from stickymoe.errors import BusyError
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.model.config import ModelConfig
+
+
+class PrefillClass(enum.Enum):
+    INTERACTIVE = enum.auto()
+    SHORT = enum.auto()
+    LONG = enum.auto()
+
 
 _PREFILL_PASS_S = 0.12
 _MAX_DECODE_DELAY_S = 0.3
@@ -23,10 +33,10 @@ _MAX_DECODE_DELAY_S = 0.3
 _MAX_INTERACTIVE_PREFILL_S = 0.2
 _MAX_INTERACTIVE_BACKLOG_S = 0.4
 _MAX_BACKGROUND_BACKLOG_S = 4.0
-_BACKGROUND_CORE_SHARE = 0.08
-_MAX_TOKEN_GAP_S = 0.145
-_SATURATED_UTILIZATION = 0.85
-_MAX_DECODE_PASS_S = 0.15
+_MAX_SHORT_PREFILL_S = 2.0
+_CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
+_MAX_LEASED_FRACTION = 0.95
+_MAX_RETRY_AFTER_S = 6.0
 
 
 @dataclass(frozen=True)
@@ -42,49 +52,42 @@ class Reservation:
     """The compute that an admitted turn still needs, in seconds of all the node's cores."""
 
     schedule: PrefillSchedule
-    is_interactive: bool
+    prefill_class: PrefillClass
     prefill_s: float
     decode_pass_s: float
 
 
 class AdmissionController:
-    def __init__(self, config: ModelConfig, core_count: int, monitor: LoadMonitor) -> None:
+    def __init__(
+        self,
+        config: ModelConfig,
+        core_count: int,
+        monitor: LoadMonitor,
+        get_leased_fraction: Callable[[], float],
+    ) -> None:
         self._layer_count = config.num_layers
         self._costs = TurnCosts(config)
         self._core_count = core_count
         self._monitor = monitor
+        self._get_leased_fraction = get_leased_fraction
         self._prefilling: set[Reservation] = set()
-        self._decode_pass_s = 0.0
+        self.decode_limiter = DecodeLimiter()
         self.running_count = 0
 
     def reserve(self, request: GenerationRequest, num_cached_tokens: int) -> Reservation:
         """Admit the turn, or raise `BusyError`."""
-        if self._is_overloaded():
-            raise BusyError(f"the home is at capacity with {self.running_count} running turns", 2)
+        self._check_capacity()
         prompt_length = len(request.prompt_token_ids)
         prefill_s = self._costs.estimate_prefill_s(num_cached_tokens, prompt_length)
         prefill_s *= self._monitor.slowdown / self._core_count
-        is_interactive = (
-            request.new_token_count > 0
-            and prefill_s <= _MAX_INTERACTIVE_PREFILL_S
-            and prefill_s + self._get_backlog_s(True) <= _MAX_INTERACTIVE_BACKLOG_S
-        )
-        delay_s, budget_s = prefill_s / 2 - _MAX_DECODE_DELAY_S, _PREFILL_PASS_S
-        if not is_interactive:
-            backlog_s = self._get_backlog_s(False)
-            # Without a waiting user, a rebuild starts only when no other is running.
-            if backlog_s > (_MAX_BACKGROUND_BACKLOG_S if request.new_token_count else 0):
-                raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued", 2)
-            delay_s = backlog_s / _BACKGROUND_CORE_SHARE
-            budget_s = _PREFILL_PASS_S + prefill_s / _BACKGROUND_CORE_SHARE
-        step_count = self._layer_count + (prompt_length - num_cached_tokens) // MAX_BATCH_ROWS
-        schedule = PrefillSchedule(
-            time.monotonic_ns() + int(delay_s * 1e9), int(budget_s / step_count * 1e9)
+        prefill_class = self._classify_prefill(prefill_s, request.new_token_count > 0)
+        schedule = self._schedule_prefill(
+            prefill_class, prefill_s, prompt_length - num_cached_tokens
         )
         decode_pass_s = self._costs.estimate_decode_token_s(prompt_length) / self._core_count
-        reservation = Reservation(schedule, is_interactive, prefill_s, decode_pass_s)
+        reservation = Reservation(schedule, prefill_class, prefill_s, decode_pass_s)
         self._prefilling.add(reservation)
-        self._decode_pass_s += decode_pass_s
+        self.decode_limiter.load_s += decode_pass_s
         self.running_count += 1
         return reservation
 
@@ -93,29 +96,70 @@ class AdmissionController:
 
     def release(self, reservation: Reservation) -> None:
         self._prefilling.discard(reservation)
-        self._decode_pass_s -= reservation.decode_pass_s
+        self.decode_limiter.load_s -= reservation.decode_pass_s
         self.running_count -= 1
 
     def get_load(self) -> EngineLoad:
         return EngineLoad(
             utilization=self._monitor.utilization,
             running_count=self.running_count,
-            prefill_backlog_s=self._get_backlog_s(True) + self._get_backlog_s(False),
-            is_overloaded=self._is_overloaded(),
+            prefill_backlog_s=self._get_backlog_s(*PrefillClass),
+            is_overloaded=self._find_exhausted_resource() is not None,
         )
 
-    def _get_backlog_s(self, is_interactive: bool) -> float:
+    def _check_capacity(self) -> None:
+        resource = self._find_exhausted_resource()
+        self.decode_limiter.record_request(is_refused=resource is not None)
+        if resource is not None:
+            raise BusyError(
+                f"the home's {resource} is at capacity with {self.running_count} running turns",
+                max(1, _MAX_RETRY_AFTER_S * self.decode_limiter.refused_fraction),
+            )
+
+    def _find_exhausted_resource(self) -> str | None:
+        """This ignores the size of the new turn, so that long dialogues are not starved."""
+        if self.running_count == 0:
+            return None
+        limiter = self.decode_limiter
+        if self.running_count >= MAX_NUM_SEQS or limiter.load_s > limiter.limit_s:
+            return "compute"
+        return "KV memory" if self._get_leased_fraction() > _MAX_LEASED_FRACTION else None
+
+    def _classify_prefill(self, prefill_s: float, has_waiting_user: bool) -> PrefillClass:
+        """Return the class of a prefill, or raise `BusyError` if its backlog is full."""
+        interactive_backlog_s = self._get_backlog_s(PrefillClass.INTERACTIVE)
+        if (
+            has_waiting_user
+            and prefill_s <= _MAX_INTERACTIVE_PREFILL_S
+            and prefill_s + interactive_backlog_s <= _MAX_INTERACTIVE_BACKLOG_S
+        ):
+            return PrefillClass.INTERACTIVE
+        prefill_class = (
+            PrefillClass.SHORT if prefill_s <= _MAX_SHORT_PREFILL_S else PrefillClass.LONG
+        )
+        backlog_s, limit_s = self._get_backlog_s(prefill_class), _MAX_BACKGROUND_BACKLOG_S
+        if not has_waiting_user:
+            backlog_s, limit_s = self._get_backlog_s(PrefillClass.SHORT, PrefillClass.LONG), 0
+        if backlog_s > limit_s:
+            raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued")
+        return prefill_class
+
+    def _schedule_prefill(
+        self, prefill_class: PrefillClass, prefill_s: float, token_count: int
+    ) -> PrefillSchedule:
+        delay_s, budget_s = prefill_s / 2 - _MAX_DECODE_DELAY_S, _PREFILL_PASS_S
+        if prefill_class is not PrefillClass.INTERACTIVE:
+            core_share = _CORE_SHARES[prefill_class]
+            delay_s = self._get_backlog_s(prefill_class) / core_share
+            budget_s = _PREFILL_PASS_S + prefill_s / core_share
+        step_count = self._layer_count + token_count // MAX_BATCH_ROWS
+        return PrefillSchedule(
+            time.monotonic_ns() + int(delay_s * 1e9), int(budget_s / step_count * 1e9)
+        )
+
+    def _get_backlog_s(self, *prefill_classes: PrefillClass) -> float:
         return sum(
             reservation.prefill_s
             for reservation in self._prefilling
-            if reservation.is_interactive == is_interactive
-        )
-
-    def _is_overloaded(self) -> bool:
-        """This ignores the size of the new turn, so that long dialogues are not starved."""
-        is_saturated = self._monitor.utilization > _SATURATED_UTILIZATION
-        return self.running_count > 0 and (
-            self.running_count >= MAX_NUM_SEQS
-            or self._decode_pass_s > _MAX_DECODE_PASS_S
-            or (is_saturated and self._monitor.token_gap_s > _MAX_TOKEN_GAP_S)
+            if reservation.prefill_class in prefill_classes
         )

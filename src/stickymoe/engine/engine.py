@@ -44,7 +44,9 @@ class Engine:
         )
         self._executor = Executor(self._scheduler, create_workers(packed_model, core_count))
         self._monitor = LoadMonitor(self.get_statistics, core_count, costs.prefill_position_ns)
-        self._admission = AdmissionController(model.config, core_count, self._monitor)
+        self._admission = AdmissionController(
+            model.config, core_count, self._monitor, kv_cache.get_leased_fraction
+        )
         self._kv_cache = kv_cache
         self._model_config = model.config
         self._core_count = core_count
@@ -106,6 +108,7 @@ class Engine:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._monitor.record_sample()
+            self._admission.decode_limiter.update_limit(self._monitor)
             if self._policies.pacing:
                 configure_pacing(self._scheduler, self._monitor, self._admission.running_count)
             speculation = choose_speculation(
@@ -113,6 +116,7 @@ class Engine:
                 self._model_config,
                 self._monitor,
                 is_paced=self._scheduler.max_held_tokens > 0,
+                leased_fraction=self._kv_cache.get_leased_fraction(),
             )
             self._scheduler.drafter.set_fields(**speculation._asdict())
             if self._policies.batching == "cohorts":

@@ -11,6 +11,7 @@ _MIN_WAIT_FRACTION = 0.5
 _IDLE_UTILIZATION, _BUSY_UTILIZATION = 0.2, 0.6
 _SHORT_GAP_S, _LONG_GAP_S = 0.06, 0.12
 """Drafts lengthen a pass, and the SLO allows 150 ms for the slowest tenth of the gaps."""
+_SCARCE_LEASED_FRACTION = 0.4
 _IDLE_PROBABILITY = 0.02
 _BREAK_EVEN_PROBABILITY = 0.5
 """A draft row costs about this fraction of the CPU time of a row in a pass of its own."""
@@ -25,7 +26,11 @@ class SpeculationParameters(NamedTuple):
 
 
 def choose_speculation(
-    policy: SpeculationPolicy, config: ModelConfig, monitor: LoadMonitor, is_paced: bool
+    policy: SpeculationPolicy,
+    config: ModelConfig,
+    monitor: LoadMonitor,
+    is_paced: bool,
+    leased_fraction: float,
 ) -> SpeculationParameters:
     """Return the parameters for the node's current load.
 
@@ -33,8 +38,12 @@ def choose_speculation(
     save more time than it adds to the pass, and the threshold rises with utilization until drafts
     save as much CPU time as they cost. Under "auto" it also rises with the gap between passes,
     unless the jitter buffer spreads their tokens evenly (`is_paced`).
+    A node short of KV memory, by `leased_fraction`, spends more of its idle time on drafts: a reply
+    that ends sooner frees its lease sooner (journal/memory-growth.md).
     """
-    load = (monitor.utilization - _IDLE_UTILIZATION) / (_BUSY_UTILIZATION - _IDLE_UTILIZATION)
+    memory_pressure = max(leased_fraction - _SCARCE_LEASED_FRACTION, 0)
+    utilization = monitor.utilization - min(memory_pressure, 1 - _BUSY_UTILIZATION)
+    load = (utilization - _IDLE_UTILIZATION) / (_BUSY_UTILIZATION - _IDLE_UTILIZATION)
     limits_passes = policy == "auto" and not is_paced
     if limits_passes:
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))

@@ -59,6 +59,7 @@ class CacheIndex:
         self.entries: dict[str, CacheEntry] = {}
         self.leases: dict[str, CacheLease] = {}
         self.free_block_ids = list(reversed(range(block_count)))
+        self.leased_block_count = 0
         self.disk_limit_bytes = disk_bytes
         self.disk_used_bytes = 0
         self.discarded_token_count = 0
@@ -88,6 +89,7 @@ class CacheIndex:
         new_block_ids = self._allocate_blocks(block_count - len(entry.block_ids), now_s)
         lease = CacheLease(entry, np.array(entry.block_ids + new_block_ids, np.int32), cached_count)
         self.entries[key], self.leases[key] = entry, lease
+        self.leased_block_count += len(lease.block_table)
         return lease
 
     def finish_load(self, lease: CacheLease, is_intact: bool) -> None:
@@ -101,6 +103,7 @@ class CacheIndex:
     def release(self, lease: CacheLease, computed_token_ids: TokenIds, now_s: float) -> None:
         entry = lease.entry
         del self.leases[entry.key]
+        self.leased_block_count -= len(lease.block_table)
         if not lease.needs_load:
             entry.truncate_tokens(len(computed_token_ids))
             self._limit_write(entry, round_down_to_block(len(computed_token_ids)))

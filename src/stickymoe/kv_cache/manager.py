@@ -151,13 +151,15 @@ class KvCacheManager:
         )
         return scratch.tobytes()
 
+    def get_leased_fraction(self) -> float:
+        return self._index.leased_block_count * self._stride_bytes / self.pool.size
+
     def get_usage(self) -> CacheUsage:
         index = self._index
-        leased_count = sum(len(lease.block_table) for lease in index.leases.values())
         return CacheUsage(
             memory_bytes=self.pool.size,
             memory_used_bytes=self.pool.size - len(index.free_block_ids) * self._stride_bytes,
-            leased_bytes=leased_count * self._stride_bytes,
+            leased_bytes=index.leased_block_count * self._stride_bytes,
             disk_bytes=index.disk_limit_bytes,
             disk_used_bytes=index.disk_used_bytes,
             cache_count=len(index.entries),

@@ -1,0 +1,53 @@
+"""The limiter in a closed loop with a model of a node, whose gap is linear in its load."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from stickymoe.engine.decode_limiter import DecodeLimiter
+from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
+
+MEAN_TURN_LOAD_S = 0.0003
+MEAN_REPLY_TOKENS = 350
+
+
+def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07):
+    """Return the token gaps and the refused fraction of the last 200 of 260 seconds."""
+    rng = np.random.default_rng(seed)
+    turns, gaps_s, refusals = [], [], []
+    for sample_index in range(round(260 / SAMPLE_INTERVAL_S)):
+        if sample_index == round(60 / SAMPLE_INTERVAL_S):
+            gaps_s, refusals = [], []
+        for _ in range(rng.poisson(requests_per_s * SAMPLE_INTERVAL_S)):
+            refusals.append(limiter.load_s > limiter.limit_s)
+            limiter.record_request(refusals[-1])
+            if not refusals[-1]:
+                turns.append(tuple(rng.exponential([MEAN_TURN_LOAD_S, MEAN_REPLY_TOKENS])))
+                limiter.load_s += turns[-1][0]
+        gaps_s.append(network_gap_s + 1.5 * limiter.load_s)
+        decoded_count = SAMPLE_INTERVAL_S / gaps_s[-1]
+        turns = [(load, count - decoded_count) for load, count in turns if count > decoded_count]
+        limiter.load_s = sum(load for load, _ in turns)
+        limiter.update_limit(
+            SimpleNamespace(token_gap_s=gaps_s[-1], pass_s=gaps_s[-1], expert_wait_s=network_gap_s)
+        )
+    return gaps_s, np.mean(refusals)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("requests_per_s", [10, 100])
+def test_overloaded_node_stays_nearly_full_and_within_the_slo(requests_per_s, seed):
+    gaps_s, _ = simulate_node(DecodeLimiter(), requests_per_s, seed)
+    assert min(gaps_s) > 0.11 and max(gaps_s) < 0.13
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nothing_is_refused_below_capacity_after_an_overload(seed):
+    limiter = DecodeLimiter()
+    simulate_node(limiter, 100, seed)
+    assert simulate_node(limiter, 2, seed)[1] == 0
+
+
+def test_a_slow_network_refuses_nothing_on_a_lightly_loaded_node():
+    assert simulate_node(DecodeLimiter(), 0.2, 0, network_gap_s=0.4)[1] == 0
