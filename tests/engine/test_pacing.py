@@ -65,3 +65,9 @@ def test_frame_rate_is_bounded_by_cohorts_or_by_a_send_interval():
     assert choose_batching(MODEL.config, 160, 2, far_home) == (20, 0)
     assert choose_batching(MODEL.config, 160, 2, near_home) == (32, 0)
     assert choose_batching(MODEL.config, 160, 2, cloud_home) == (1, 6_000_000)
+
+
+def test_busy_home_with_many_workers_does_not_step_single_rows():
+    cloud_home = SimpleNamespace(remote_waits_per_row=4.0, expert_wait_s=0.03)
+    assert choose_batching(MODEL.config, 30, 8, cloud_home) == (1, 6_000_000)
+    assert choose_batching(MODEL.config, 160, 8, cloud_home) == (3, 2_000_000)
