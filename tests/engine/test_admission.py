@@ -24,9 +24,9 @@ def reserve_until_busy(controller, request, num_cached_tokens):
 def test_full_rebuild_budget_leaves_capacity_for_warm_turns():
     controller, request = create_controller(), create_request("key", 20_000)
     rebuilds = reserve_until_busy(controller, request, 0)
-    assert controller.reserve(request, 19_900).prefill_class is PrefillClass.INTERACTIVE
+    assert controller.reserve(request, 19_900).prefill.prefill_class is PrefillClass.INTERACTIVE
     controller.finish_prefill(rebuilds[0])
-    assert controller.reserve(request, 0).prefill_class is PrefillClass.LONG
+    assert controller.reserve(request, 0).prefill.prefill_class is PrefillClass.LONG
 
 
 def test_rebuild_without_a_waiting_user_yields_to_one_with():
@@ -48,13 +48,19 @@ def test_burst_is_refused_by_forecast_for_long_and_short_contexts_alike():
 def test_a_long_rebuild_does_not_block_short_ones():
     controller = create_controller()
     reserve_until_busy(controller, create_request("long", 32_000), 0)
-    assert controller.reserve(create_request("short", 6000), 0).prefill_class is PrefillClass.SHORT
+    assert (
+        controller.reserve(create_request("short", 6000), 0).prefill.prefill_class
+        is PrefillClass.SHORT
+    )
 
 
 def test_short_rebuilds_do_not_starve_a_long_one():
     controller = create_controller()
     reserve_until_busy(controller, create_request("short", 6000), 0)
-    assert controller.reserve(create_request("long", 32_000), 0).prefill_class is PrefillClass.LONG
+    assert (
+        controller.reserve(create_request("long", 32_000), 0).prefill.prefill_class
+        is PrefillClass.LONG
+    )
 
 
 def test_short_turns_do_not_take_the_last_kv_memory_from_long_ones():
@@ -71,3 +77,20 @@ def test_retry_after_grows_while_requests_are_refused():
             controller.reserve(request, 29_999)
         delays_s.append(refusal.value.retry_after_s)
     assert delays_s == sorted(delays_s) and delays_s[0] == 1 and 5 < delays_s[-1] <= 6
+
+
+def test_a_retry_whose_cache_is_incomplete_loses_its_interactive_deadlines():
+    controller, request = create_controller(), create_request("key", 30_000)
+    reservation = controller.reserve(request, 29_990)
+    assert reservation.prefill.prefill_class is PrefillClass.INTERACTIVE
+    controller.update_prefill(reservation, request, 10_000)
+    assert reservation.prefill.prefill_class is PrefillClass.LONG
+    assert controller.get_load().prefill_backlog_s > 2
+
+
+def test_rebuilds_do_not_queue_while_kv_memory_is_scarce():
+    request = dataclasses.replace(create_request("key", 6000), new_token_count=100)
+    assert len(reserve_until_busy(create_controller(leased_fraction=0.5), request, 0)) > 1
+    controller = create_controller(leased_fraction=0.8)
+    assert len(reserve_until_busy(controller, request, 0)) == 1
+    controller.reserve(request, 5899)

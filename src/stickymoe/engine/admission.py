@@ -36,6 +36,7 @@ _MAX_BACKGROUND_BACKLOG_S = 4.0
 _MAX_SHORT_PREFILL_S = 2.0
 _CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
 _MAX_LEASED_FRACTION = 0.95
+_MAX_QUEUEING_LEASED_FRACTION = 0.7
 _MAX_RETRY_AFTER_S = 6.0
 
 
@@ -47,13 +48,19 @@ class PrefillSchedule:
     layer_budget_ns: int
 
 
+@dataclass(frozen=True)
+class PrefillPlan:
+    schedule: PrefillSchedule
+    prefill_class: PrefillClass
+    duration_s: float
+    num_cached_tokens: int
+
+
 @dataclass(eq=False)
 class Reservation:
     """The compute that an admitted turn still needs, in seconds of all the node's cores."""
 
-    schedule: PrefillSchedule
-    prefill_class: PrefillClass
-    prefill_s: float
+    prefill: PrefillPlan
     decode_pass_s: float
 
 
@@ -78,18 +85,24 @@ class AdmissionController:
         """Admit the turn, or raise `BusyError`."""
         self._check_capacity()
         prompt_length = len(request.prompt_token_ids)
-        prefill_s = self._costs.estimate_prefill_s(num_cached_tokens, prompt_length)
-        prefill_s *= self._monitor.slowdown / self._core_count
-        prefill_class = self._classify_prefill(prefill_s, request.new_token_count > 0)
-        schedule = self._schedule_prefill(
-            prefill_class, prefill_s, prompt_length - num_cached_tokens
-        )
+        prefill = self._plan_prefill(request, num_cached_tokens)
+        self._check_backlog(prefill, request)
         decode_pass_s = self._costs.estimate_decode_token_s(prompt_length) / self._core_count
-        reservation = Reservation(schedule, prefill_class, prefill_s, decode_pass_s)
+        reservation = Reservation(prefill, decode_pass_s)
         self._prefilling.add(reservation)
         self.decode_limiter.load_s += decode_pass_s
         self.running_count += 1
         return reservation
+
+    def update_prefill(
+        self, reservation: Reservation, request: GenerationRequest, num_cached_tokens: int
+    ) -> None:
+        """Plan again if fewer tokens are cached than admission assumed.
+
+        A rebuild with the deadlines of an interactive prefill would stall every other stream.
+        """
+        if num_cached_tokens < reservation.prefill.num_cached_tokens:
+            reservation.prefill = self._plan_prefill(request, num_cached_tokens)
 
     def finish_prefill(self, reservation: Reservation) -> None:
         self._prefilling.discard(reservation)
@@ -125,8 +138,29 @@ class AdmissionController:
             return "compute"
         return "KV memory" if self._get_leased_fraction() > _MAX_LEASED_FRACTION else None
 
+    def _check_backlog(self, prefill: PrefillPlan, request: GenerationRequest) -> None:
+        if prefill.prefill_class is PrefillClass.INTERACTIVE:
+            return
+        backlog_s, limit_s = self._get_backlog_s(prefill.prefill_class), _MAX_BACKGROUND_BACKLOG_S
+        history_length = len(request.prompt_token_ids) - request.new_token_count
+        is_rebuild = prefill.num_cached_tokens < history_length - MAX_BATCH_ROWS
+        if request.new_token_count == 0:
+            backlog_s, limit_s = self._get_backlog_s(PrefillClass.SHORT, PrefillClass.LONG), 0
+        elif is_rebuild and self._get_leased_fraction() > _MAX_QUEUEING_LEASED_FRACTION:
+            limit_s = 0  # A queued rebuild holds a lease that a warm turn could use.
+        if backlog_s > limit_s:
+            raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued")
+
+    def _plan_prefill(self, request: GenerationRequest, num_cached_tokens: int) -> PrefillPlan:
+        prompt_length = len(request.prompt_token_ids)
+        prefill_s = self._costs.estimate_prefill_s(num_cached_tokens, prompt_length)
+        prefill_s *= self._monitor.slowdown / self._core_count
+        prefill_class = self._classify_prefill(prefill_s, request.new_token_count > 0)
+        token_count = prompt_length - num_cached_tokens
+        schedule = self._schedule_prefill(prefill_class, prefill_s, token_count)
+        return PrefillPlan(schedule, prefill_class, prefill_s, num_cached_tokens)
+
     def _classify_prefill(self, prefill_s: float, has_waiting_user: bool) -> PrefillClass:
-        """Return the class of a prefill, or raise `BusyError` if its backlog is full."""
         interactive_backlog_s = self._get_backlog_s(PrefillClass.INTERACTIVE)
         if (
             has_waiting_user
@@ -134,15 +168,7 @@ class AdmissionController:
             and prefill_s + interactive_backlog_s <= _MAX_INTERACTIVE_BACKLOG_S
         ):
             return PrefillClass.INTERACTIVE
-        prefill_class = (
-            PrefillClass.SHORT if prefill_s <= _MAX_SHORT_PREFILL_S else PrefillClass.LONG
-        )
-        backlog_s, limit_s = self._get_backlog_s(prefill_class), _MAX_BACKGROUND_BACKLOG_S
-        if not has_waiting_user:
-            backlog_s, limit_s = self._get_backlog_s(PrefillClass.SHORT, PrefillClass.LONG), 0
-        if backlog_s > limit_s:
-            raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued")
-        return prefill_class
+        return PrefillClass.SHORT if prefill_s <= _MAX_SHORT_PREFILL_S else PrefillClass.LONG
 
     def _schedule_prefill(
         self, prefill_class: PrefillClass, prefill_s: float, token_count: int
@@ -159,7 +185,7 @@ class AdmissionController:
 
     def _get_backlog_s(self, *prefill_classes: PrefillClass) -> float:
         return sum(
-            reservation.prefill_s
+            reservation.prefill.duration_s
             for reservation in self._prefilling
-            if reservation.prefill_class in prefill_classes
+            if reservation.prefill.prefill_class in prefill_classes
         )

@@ -132,7 +132,8 @@ class EngineGeneration:
             sequence.on_tokens = self._on_tokens
             self._on_tokens(token_ids)
 
-        schedule = self._reservation.schedule
+        self._admission.update_prefill(self._reservation, self._request, num_cached_tokens)
+        schedule = self._reservation.prefill.schedule
         sequence = self._sequence = self._executor.start_sequence(
             self._request, lease.block_table, num_cached_tokens, schedule, on_first_tokens
         )
