@@ -75,3 +75,22 @@ it counted the cloud site and pulled layers apart.
 A message takes about 290 us per token at the mean context, so two cores that also serve peers
 finish about 1,100 tokens in time. That leaves 3-3.5% of turns late at any load, and only 1.5-2% for
 every other cause.
+
+## On `two-metros.toml`
+
+145 dialogues per core, seed 11, 150 s after a 60 s lead-in. Only the first run computed its history;
+none was verified.
+
+| Change | Good | Late first token | Slow gaps | Busy | Decode attention, ns |
+| --- | --- | --- | --- | --- | --- |
+| All of the above | 94.0% | 3.4% | 2.6% | 0.0% | 3.4 |
+| + more drafts while a stream's buffer is low, fewer dialogues on far homes | 92.8% | 3.9% | 2.6% | 0.5% | 3.9 |
+| + cohorts of at least 21 rows, 14 ms wait (reverted) | 60.6% | 4.9% | 32.5% | 1.5% | 4.7 |
+
+The second change lifted the three far homes from 85-92% to 93-94% on a host that was 15% slower, while
+the near homes fell. Larger cohorts saved about a fifth of the expert and socket time relative to
+attention, but added more to each pass than that returned.
+
+Listing the slow gaps showed single pauses of 300 ms that no decode stall explains. Garbage
+collections took 15-34 ms in nodes and up to 66 ms in the load generator, so nodes now collect
+rarely and the generator only between steps. That the 300 ms pauses were collections is not proven.
