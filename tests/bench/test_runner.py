@@ -15,6 +15,8 @@ from stickymoe.bench.report import build_report
 from stickymoe.bench.results import merge_shards
 from stickymoe.bench.runner import run_benchmark
 from stickymoe.bench.workload import Fault, TraceDialogue, TraceWorkload, TurnShape
+from stickymoe.config.cluster_file import load_cluster_file
+from stickymoe.config.files import write_json_file
 from stickymoe.errors import BusyError, UnauthorizedError, UnavailableError, UsageError
 from stickymoe.slo import Outcome
 from tests.support.mock_cluster import REPLY_FRAMING_TOKENS, count_context_tokens, run_mock_cluster
@@ -201,6 +203,14 @@ async def test_replies_that_differ_from_the_reference_are_wrong(cluster):
         ("wrong", 1),
     ]
     assert report.verified_turns == 2 and report.is_contract_run
+
+
+async def test_unpinned_nodes_are_confined_by_the_cpu_count_of_their_machines(cluster):
+    description = load_cluster_file(cluster.cluster_path)
+    nodes = tuple(replace(node, cpu_ids=()) for node in description.nodes)
+    write_json_file(cluster.cluster_path, replace(description, nodes=nodes))
+    report = await replay_dialogue(cluster, [TurnShape(5, 2)])
+    assert report.run.contract_deviations == ("verify_fraction=0.0",)
 
 
 async def test_a_later_step_keeps_the_dialogues_and_loads_only_what_is_missing(cluster):

@@ -95,6 +95,7 @@ class MockCluster:
         status = {
             "max_context_tokens": 32_768,
             "cpu_seconds": time.process_time(),
+            "cpu_ids": [0],
             "statistics": {name: rate * count for name, rate in rates.items()},
             "routing_counts": [[count] * 20] * 2,
         }

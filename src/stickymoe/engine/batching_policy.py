@@ -19,7 +19,7 @@ _MIN_COHORT_WAIT_FRACTION = 0.5
 _INTERVAL_PER_SEQUENCE_NS = 300_000
 _MAX_INTERVAL_NS = 6_000_000
 _WORKERS_PER_COHORT_ROW = 3
-"""Steps of one row saturate the engine's lock beyond about this many workers (journal/scaling.md)."""
+"""Single-row steps saturate the lock beyond about this many workers (journal/scaling.md)."""
 _MIN_SMALL_COHORT_COUNT = 24
 
 
