@@ -2,8 +2,10 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.config.policies import Policies
+from stickymoe.config.topology import LinkRule
 from stickymoe.errors import UnavailableError
 from stickymoe.experts.allocation import OUTBOUND_CHANNEL_COUNT
 from tests.support.configs import create_topology
@@ -38,8 +40,25 @@ async def test_calls_to_a_silent_peer_are_rerouted(tmp_path, hedging):
         backup.engine.dispatcher.set_local_experts(~NO_EXPERTS)
         home.engine.dispatcher.set_peer_experts(backup.name, ~NO_EXPERTS)
         assert_matches_reference(REQUEST, await generation.wait())
-        statistics = home.engine.get_statistics()
-    assert statistics["hedged_requests" if hedging else "timed_out_requests"] > 0
+        assert home.engine.get_statistics()["timed_out_requests"] > 0
+
+
+@pytest.mark.parametrize(
+    ("backup_rtt_ms", "counter_name"), [(10, "hedged_requests"), (60, "timed_out_requests")]
+)
+async def test_a_late_call_is_hedged_only_to_a_holder_near_enough(
+    tmp_path, backup_rtt_ms, counter_name
+):
+    topology = create_topology()
+    backup_link = LinkRule(between=("edge-1", "edge-3"), rtt_ms=backup_rtt_ms)
+    topology = replace(topology, links=(*topology.links, backup_link))
+    request = create_request("key", 4, max_tokens=2)
+    async with start_engines(tmp_path, topology, replica_count=3) as (home, silent, _):
+        home.engine.dispatcher.set_local_experts(NO_EXPERTS)
+        home.engine.dispatcher.exchange.hedge_credit = 1.0
+        silent.transport.set_blocked_sites(["edge-1"])
+        assert_matches_reference(request, await home.generate(request))
+        assert home.engine.get_statistics()[counter_name] > 0
 
 
 async def test_refused_calls_are_rerouted(tmp_path):

@@ -64,19 +64,23 @@ def choose_replicas(
     call_indices: Pointer[np.int32],
     call_count: int,
     excluded_peers: int,
-) -> None:
-    """Set `exchange.expert_choices[expert]` to a peer, or `NO_PEER`, for the given calls."""
+) -> int:
+    """Set `exchange.expert_choices[expert]` to a peer, or `NO_PEER`, for the given calls.
+
+    Return the expected latency of the slowest call, or `NEVER_NS` if one has no holder.
+    """
     choices = exchange.expert_choices
     holders = exchange.holders + batch.layer * exchange.num_experts
     candidates = _price_peers(exchange, batch.allowed_peers & ~excluded_peers, not batch.is_served)
     for expert in range(exchange.num_experts):
         choices[expert] = _NOT_CALLED
 
-    bound_ns = 0
+    bound_ns, is_covered = 0, True
     for position in range(call_count):
         expert = batch.calls.topk_ids[call_indices[position]]
         if choices[expert] == _NOT_CALLED:
             choices[expert] = _find_cheapest_peer(exchange, holders[expert] & candidates)
+            is_covered &= choices[expert] != NO_PEER
             if choices[expert] != NO_PEER:
                 bound_ns = max(bound_ns, exchange.peers[choices[expert]].cost_ns)
     for index in range(1, exchange.peer_count):
@@ -93,6 +97,7 @@ def choose_replicas(
             if holders[expert] & used_peers:
                 choices[expert] = _find_cheapest_peer(exchange, holders[expert] & used_peers)
             used_peers |= 1 << choices[expert]
+    return bound_ns if is_covered else NEVER_NS
 
 
 @kernel

@@ -8,6 +8,7 @@ from stickymoe.experts.dispatch import (
     is_request_stale,
 )
 from stickymoe.experts.frames import PROBE, queue_empty_frame
+from stickymoe.experts.replica_choice import choose_replicas
 from stickymoe.experts.state import NEVER_NS, NO_PEER, Exchange, Peer, Request
 from stickymoe.native.compiler import kernel
 
@@ -50,6 +51,23 @@ def reissue_request(exchange: Exchange, request: Request) -> None:
 
 
 @kernel
+def _postpone_hedge(exchange: Exchange, request: Request) -> bool:
+    """Move `hedge_ns` to when `request` is as old as the latency of its calls' other holders.
+
+    The first response to a hedge makes `request` stale, and the batch then waits for the slowest.
+    Return whether that time is in the future.
+    """
+    excluded_peers = request.excluded_peers | 1 << request.peer_index
+    latency_ns = NEVER_NS
+    if not is_request_stale(request):
+        latency_ns = choose_replicas(
+            exchange, request.batch, request.call_indices, request.call_count, excluded_peers
+        )
+    request.hedge_ns = min(request.sent_ns + latency_ns, request.timeout_ns)
+    return request.hedge_ns > exchange.now_ns
+
+
+@kernel
 def _check_request(exchange: Exchange, request: Request) -> int:
     """Reissue `request` if it is late or its connection is gone. Return when to check again."""
     now_ns = exchange.now_ns
@@ -64,11 +82,13 @@ def _check_request(exchange: Exchange, request: Request) -> int:
             peer.overdue_ns = min(max(peer.overdue_ns, now_ns - request.sent_ns), _MAX_OVERDUE_NS)
         if now_ns >= request.timeout_ns or is_lost:
             exchange.statistics.timed_out_requests += 1
-        elif exchange.hedge_credit >= 1:
+        elif exchange.hedge_credit < 1:
+            return request.timeout_ns
+        elif _postpone_hedge(exchange, request):
+            return request.hedge_ns
+        else:
             exchange.hedge_credit -= 1
             exchange.statistics.hedged_requests += 1
-        else:
-            return request.timeout_ns
     reissue_request(exchange, request)
     return now_ns + RETRY_DELAY_NS
 
