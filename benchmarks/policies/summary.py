@@ -27,17 +27,18 @@ def format_costs(step: StepReport) -> str:
 
 
 def format_fault(step: StepResult, fault: FaultEvent, duration_s: float) -> str:
-    """Group the turns that were due during `fault` by their relation to its site."""
-    groups = {"homed there": [], "homed elsewhere": [], "homed and entered elsewhere": []}
-    for turn in (turn for process in step.processes for turn in process.turns):
-        if not fault.start_s <= turn.due_s < min(fault.end_s, duration_s):
-            continue
-        if (turn.previous_home or turn.home or turn.entry_site) == fault.site:
-            groups["homed there"].append(turn)
-        else:
-            groups["homed elsewhere"].append(turn)
-            if turn.entry_site != fault.site:
-                groups["homed and entered elsewhere"].append(turn)
+    """Split the turns due during `fault` by whether their dialogue ever used its site."""
+    all_turns = [turn for process in step.processes for turn in process.turns]
+    site_dialogue_ids = {
+        turn.dialogue_id
+        for turn in all_turns
+        if fault.site in (turn.entry_site, turn.previous_home, turn.home)
+    }
+    groups = {"its dialogues": [], "other dialogues": []}
+    for turn in all_turns:
+        if fault.start_s <= turn.due_s < min(fault.end_s, duration_s):
+            label = "its dialogues" if turn.dialogue_id in site_dialogue_ids else "other dialogues"
+            groups[label].append(turn)
     return f"  {fault.action} {fault.site}: " + " | ".join(
         f"{label} {format_percent(summarize_turns(turns).good_fraction)} of {len(turns)}"
         for label, turns in groups.items()
