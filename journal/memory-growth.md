@@ -1,0 +1,55 @@
+# Memory growth
+
+Live dialogues hold more KV than memory. Idle caches [spill](kv-spill.md), and past the disk budget
+they are [evicted](kv-eviction.md). This entry measures that under load, in the
+[test environment](site-loss.md#test-environment) and with the command of the site-loss entry:
+
+```sh
+sed 's/kv_memory_mib = 1024/kv_memory_mib = 241/' scenarios/two-metros.toml > small-memory.toml
+python benchmarks/short_run.py --topology small-memory.toml --dialogues-per-core 70 \
+    --duration 180 --lead-in 60 --drain 30 --verify-fraction 1
+```
+
+## Live KV at three times memory
+
+1,680 dialogues start with 9,042 MiB of KV, 3.1 times the 12 budgets of 241 MiB.
+
+| Run | Good | `busy` | Late first token | Rebuilds |
+| --- | --- | --- | --- | --- |
+| Naive: `kv_disk_mib = 0`, nearest home (half layout, 840 dialogues, 120 MiB) | 13.8% | 43.2% | 16.9% | 613 |
+| Half layout, 1,200 dialogues, 172 MiB, little speculation under load | 51.5% | 31.1% | 4.6% | 0 |
+| **Default** | 90.9% | 2.9% | 5.9% | 0 |
+| **Default**, every reply verified | 88.9% | 3.9% | 5.9% | 0 |
+
+**The target of 95% is missed.** No admitted turn was preempted; the engine has no such path.
+
+The wrong guess was that spilling would be the limit. It is the leases of *running* turns: a dialogue
+streams 350 tokens every 117 s, so at 100 ms per token 30% of live KV is leased, which is the whole
+budget before any variance or burst. cloud-e is too far to be a home, so its memory is unused.
+
+A shorter reply time is therefore the lever. Above 40% leased, a node lowers its threshold for
+draft tokens, as if it were less utilized. Passes then yield 1.9-2.3 tokens instead of 1.5-1.9, but
+take longer, and late first tokens rose from about 4% to 6% on these oversubscribed VMs.
+
+Above 95% leased, every turn is refused whatever its size. Before, short turns could take each freed
+block from a long one. With a context larger than 5% of the budget that can still happen.
+
+## Past the disk budget
+
+With `kv_disk_mib = 241` too, live KV is 1.6 times both budgets. Of 14.3 turns per second offered,
+11.4 completed, with 440 rebuilds, but only 8.3% were good: 48.5% got `busy` and 6.7% stalled.
+Queued rebuilds held leases that warm turns needed, and retried ones
+[stalled their node](site-loss.md#changes). Above 70% leased, a rebuild now gets `busy` instead of
+queueing behind another.
+
+## A 1 GB cache
+
+`python -m benchmarks.kv_cache_drain` on one otherwise idle VM: `synthetic-large`, 32,000 tokens, an
+emulated 1 Gbit/s link. All 32,016 tokens were cached at the new home, and every reply of that
+dialogue equalled the reference. The limit for the p95 gap of other streams is +25%.
+
+| Run | Prefill | Turn after a restart (reload) | Drain | p95 gap before | During | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 116.5 s | 2.3 s | 18.5 s | 37.4 ms | 36.2 ms | 36.1 ms |
+| 2 | 104.5 s | 3.1 s | 19.5 s | 35.2 ms | 36.8 ms | 36.4 ms |
+| 3 | 110.9 s | 2.9 s | 18.8 s | 36.3 ms | 36.5 ms | 36.4 ms |

@@ -1,0 +1,57 @@
+# Overload
+
+The first admission rule refused turns while the node was saturated and its token gap was over
+145 ms. The gap follows an admission seconds later, so the gate held nodes at a gap where most
+admitted turns missed the SLO.
+
+`benchmarks/workloads/overload.toml` multiplies the turn rate by 3.75 for 90 s: three times capacity
+from a base of 80%. The [test environment](site-loss.md#test-environment) runs near its capacity at
+the base load, so the surge here is larger than that, with less headroom to recover.
+`overload-with-timeout.toml` differs in one key: users stop retrying after 10 s and send the turn
+again a think time later. The command is the one in that entry, with either workload.
+
+## Runs
+
+All rows but the last use the timeout. Rates are good turns per second, by the time they were due.
+
+| Admission | Layout, dialogues | Before | Surge | Its last 60 s | Admitted but slow gaps | `busy` p50/p95/p99 | Good 30-60 s after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Naive: no decode limit (slow VMs) | half, 1,080 | 5.1 | 6.5 | 5.3 | 56.5% | 32/59/76 ms | 32.0% |
+| Gate at 145 ms, no speculation under load | half, 1,200 | 7.6 | 9.1 | 7.7 | 39.3% | 24/41/55 ms | 44.7% |
+| Limit for a 128 ms gap, the same | split, 2,400 | 7.8 | 7.6 | 6.8 | 37.9% | 29/51/77 ms | 23.0% |
+| Limit for a 128 ms gap (19% steal in metro B) | shared, 1,680 | 9.7 | 7.4 | 4.6 | 47.1% | 36/73/114 ms | 18.9% |
+| **Default** | half, 1,080 | 8.3 | 17.0 | 13.9 | 5.3% | 23/43/64 ms | 76.6% |
+| **Default** | shared, 1,680 | 11.8 | 21.0 | 16.1 | 3.7% | 26/54/79 ms | 80.9% |
+| **Default**, clients retry for ever | shared, 1,680 | 12.1 | 8.5 | 5.1 | 8.7% | 31/80/120 ms | 5.2% |
+
+Every reply of the first two default runs was verified. The naive row sets both bounds of the limit
+in `engine/decode_limiter.py` to 9 s.
+
+## The design
+
+`DecodeLimiter` limits the forecast decode work of the running turns. The limit is the 5 s mean of
+that work, scaled by the gap's headroom. The target falls from 145 to 118 ms as refusals become
+common, and `Retry-After` grows from 1 to 6 s. Neither this limit nor the one on KV memory looks at
+the new turn's size.
+
+Wrong guesses:
+
+- *Utilization tells a slow network from a full node.* Background rebuilds fill idle time, and far
+  homes pass 150 ms at 60% utilization. The limiter now leaves a pass at least 35 ms of compute.
+- *The mean gap per token is the signal.* It was held at 124-128 ms, yet 47% of turns had slow gaps:
+  a stream whose drafts are rejected waits a whole pass of 160 ms or more. The signal is now the mean
+  of the gap and the pass. The target changed with it, so the two gains are not separated.
+
+## Against the targets
+
+| Target | Result |
+| --- | --- |
+| `busy` within 100 ms | Met at p99 with the timeout (maximum 249 ms), and at p95 without it. A refusal needs a quorum read, because the request may be a replay. |
+| Good turns per second at 90% of their peak | With the timeout, 16.1 at the surge's end, against 15.9 in the first 90 s of a steady run at 2,100 dialogues. The surge's first 15 s reach 37.9 while leases fill; against that transient it is missed. **Missed** without the timeout. |
+| Long dialogues are not starved | Met. Contexts over 16,000 were 44.1% good against 43.7% overall, with a p95 wait of 10.7 s against 11.5 s. |
+| The SLO is back within 30 s | **Missed.** Refusals fall to 1.1% and slow gaps to 0.9%, but 14.1% of turns are still `held_up` behind a predecessor that was refused. |
+
+Without the timeout no server can recover in 30 s: 90 s at three times capacity leaves 180 s of
+full-capacity work, which 20% of headroom clears in 15 minutes. Retries then take most admissions,
+and a retried turn is never good. Serving first attempts before retries would raise the figure by
+starving the users who have waited longest; it was not built.

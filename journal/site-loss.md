@@ -1,0 +1,68 @@
+# Home-site loss
+
+A lost site's dialogues need a rebuild each, and its neighbours lose experts. Rebuilds are scattered
+by [home selection](home-selection.md), start on demand, and are rationed by `engine/admission.py`.
+
+## Test environment
+
+This section also applies to [memory growth](memory-growth.md) and [overload](overload.md). All runs
+use `two-metros.toml` with the emulator on, on shared 8-vCPU AMD EPYC VMs joined by a user-space
+tunnel, with one generator shard per VM. **None is a contract run.** Windows are 180-300 s, running
+turns are judged 30 s after the window, and 5% of the dialogues are verified unless stated. Every
+history was checked, and no run had a violation.
+
+| Layout | Nodes | Finding |
+| --- | --- | --- |
+| Split | 2 pinned cores each, each metro on two VMs | Abandoned: with the tunnel inside a metro, 39-44% of turns were good at 2,400 dialogues before any fault |
+| Half | 1 pinned core and half the KV each, one VM per metro | Long messages alone cost 7% of turns |
+| Shared | 2 workers each, **a metro's 10 workers on 8 vCPUs**, the clouds on a third VM | The default below |
+
+The shared layout gave 92-96% good at 1,680 dialogues (70 per nominal core) on quiet VMs and 78% at
+2,100, so 1,680 is at about its own capacity. That is half the load of a dedicated 24-core machine.
+VMs differ: CPU steal was 0-27% and decode attention took 2.4-13.6 ns per position. Each row is one
+run, and rows ran on different VMs, so differences of a few points mean nothing.
+
+On one 32-core machine (add a `[policies]` table to a copy of the topology for the naive rows):
+
+```sh
+python benchmarks/short_run.py --dialogues-per-core 70 --duration 300 --lead-in 60 --drain 30 \
+    --verify-fraction 1 --workload scenarios/site-loss-workload.toml   # or benchmarks/workloads/cloud-loss.toml
+```
+
+## Runs
+
+*Others* are the turns of undisplaced dialogues during the outage (target 90% good). *15 s* is the
+share of displaced dialogues with a first token by then (target 95%). *Share* is the largest new
+home's, relative to an even split over the 10 surviving sites that can meet the SLO (limit 2).
+
+| Run | Lost | Displaced | Others | Own zone | 15 s | p95 wait | Share |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Naive: `home_selection = "nearest"` | edge-b5 | 277 | 61.5% | 49.8% | 91.3% | 18.5 s | 1.6 |
+| Default, 210 s | edge-a1 | 131 | 91.4% | 88.9% | 99.2% | 6.3 s | 1.6 |
+| Default, 300 s, every reply verified | edge-a1 | 164 | 90.6% | 87.0% | 99.4% | 5.0 s | 1.5 |
+| Default, cloud region | cloud-a | 105 | 93.7% | | **93.2%** | 16.2 s | 1.3 |
+| Split layout, 2,400 dialogues, no speculation under load | edge-a1 | 209 | **8.8%** | 2.3% | 92.8% | 16.7 s | 1.3 |
+| Half layout, 1,200 dialogues, the same, 21% steal in metro A | edge-a1 | 116 | **53.6%** | 3.9% | 92.9% | 19.9 s | 1.2 |
+
+- In every run, no other node failed and every displaced dialogue got a first token.
+- In the two default edge runs, 4.5 and 3.8 points of *others* are connection errors: clients whose
+  *entry* site died. No server policy can make those first attempts good.
+- The return causes no storm: after it, 94.7% and 95.2% of *others* were good, and no dialogue was
+  rebuilt twice. Displaced dialogues that had no turn during the outage go back to their old home.
+- Losing edge-a1 raises edge-a2's cohort floor from 106 to 123 ms and its pass to 148 ms. It stays
+  within the SLO only because a pass yields 1.6 tokens. The runs without speculation under load were
+  also past their layout's capacity, so they do not isolate that gain.
+
+## Changes
+
+**Two rebuild queues.** A 32,000-token rebuild costs about 25 times one of the mean context, and
+alone exceeded the 4 s backlog limit, so every other rebuild at that node got `busy` until it ended.
+Prefills of up to 2 s and longer ones now have a limit each. Shortest-first admission was rejected
+because it starves long dialogues. This came from reading the code; its own gain was not measured.
+
+**A retried rebuild stalled its node.** 11.2% of *others* in the naive run, and 1.7% in the cloud
+run, had a gap over 1 s, many streams of one node at once. The first guess, overdue background
+deadlines, does not fit a guaranteed share of only 4%. The code had another path: a client that is
+silent for 10 s reconnects, and if its aborted rebuild still held the lease, admission assumed a
+warm cache and ran the rest of the rebuild ahead of decode. A damaged spill file did the same. The
+prefill is now planned again when the cache is smaller than assumed. The rows above predate the fix.
