@@ -47,7 +47,7 @@ Wrong guesses:
 | Target | Result |
 | --- | --- |
 | `busy` within 100 ms | Met at p99 with the timeout (maximum 249 ms), and at p95 without it. A refusal needs a quorum read, because the request may be a replay. |
-| Good turns per second at 90% of their peak | With the timeout, 16.1 at the surge's end, against 15.9 in the first 90 s of a steady run at 2,100 dialogues. The surge's first 15 s reach 37.9 while leases fill; against that transient it is missed. **Missed** without the timeout. |
+| Good turns per second at 90% of their peak | With the timeout, 16.1 at the surge's end, against 15.8 in the first 90 s of a steady run at 2,100 dialogues. The surge's first 15 s reach 37.9 while leases fill; against that transient it is missed. **Missed** without the timeout. |
 | Long dialogues are not starved | Met. Contexts over 16,000 were 44.1% good against 43.7% overall, with a p95 wait of 10.7 s against 11.5 s. |
 | The SLO is back within 30 s | **Missed.** Refusals fall to 1.1% and slow gaps to 0.9%, but 14.1% of turns are still `held_up` behind a predecessor that was refused. |
 

@@ -41,10 +41,12 @@ home's, relative to an even split over the 10 surviving sites that can meet the 
 | Default, 210 s | edge-a1 | 131 | 91.4% | 88.9% | 99.2% | 6.3 s | 1.6 |
 | Default, 300 s, every reply verified | edge-a1 | 164 | 90.6% | 87.0% | 99.4% | 5.0 s | 1.5 |
 | Default, cloud region | cloud-a | 105 | 93.7% | | **93.2%** | 16.2 s | 1.3 |
+| Default, 2,400 dialogues, seed 2 (42% good before the fault) | edge-a5 | 219 | **11.5%** | 1.9% | **27.0%** | 116.7 s | 1.8 |
 | Split layout, 2,400 dialogues, no speculation under load | edge-a1 | 209 | **8.8%** | 2.3% | 92.8% | 16.7 s | 1.3 |
 | Half layout, 1,200 dialogues, the same, 21% steal in metro A | edge-a1 | 116 | **53.6%** | 3.9% | 92.9% | 19.9 s | 1.2 |
 
-- In every run, no other node failed and every displaced dialogue got a first token.
+- No other node failed in any run. Every displaced dialogue got a first token, except 7% in the
+  overloaded seed 2 run, which were still refused when it ended: they have no priority at admission.
 - In the two default edge runs, 4.5 and 3.8 points of *others* are connection errors: clients whose
   *entry* site died. No server policy can make those first attempts good.
 - The return causes no storm: after it, 94.7% and 95.2% of *others* were good, and no dialogue was
