@@ -55,3 +55,12 @@ Without the timeout no server can recover in 30 s: 90 s at three times capacity 
 full-capacity work, which 20% of headroom clears in 15 minutes. Retries then take most admissions,
 and a retried turn is never good. Serving first attempts before retries would raise the figure by
 starving the users who have waited longest; it was not built.
+
+## Refusals that sustained themselves
+
+In the runs above the margin grew from the first refusal. In a later full-length run of the standard
+workload at 120 dialogues per core (one machine, decode attention at a slow 5 ns per position, not
+verified), refusals rose steadily from 0 to 44% on three far homes, although the time per token
+stayed at 101-118 ms: 76.9% good, 15.7% `busy`. Each refusal lowered the target, which refused more.
+The margin now starts at one third refused and is full at two thirds, as at three times capacity.
+The surge runs were not repeated after this change.

@@ -51,3 +51,11 @@ def test_nothing_is_refused_below_capacity_after_an_overload(seed):
 
 def test_a_slow_network_refuses_nothing_on_a_lightly_loaded_node():
     assert simulate_node(DecodeLimiter(), 0.2, 0, network_gap_s=0.4)[1] == 0
+
+
+def test_a_few_refusals_do_not_lower_the_limit_of_a_node_within_the_slo():
+    limiter = DecodeLimiter()
+    limiter.load_s, limiter.refused_fraction = 0.04, 0.3
+    for _ in range(400):
+        limiter.update_limit(SimpleNamespace(token_gap_s=0.11, pass_s=0.15, expert_wait_s=0.11))
+    assert limiter.limit_s > limiter.load_s

@@ -7,9 +7,11 @@ the recent average load, and a turn is admitted when another has made room.
 
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 
-# A refused turn is as bad as a slow one, so the first refusals start near the SLO. Once a third of
-# the requests are refused anyway, the admitted ones get a margin.
+# A refused turn is as bad as a slow one, so the first refusals start near the SLO. Once many of
+# the requests are refused anyway, the admitted ones get a margin. A margin that grew from the first
+# refusal would cause more of them, and sustain itself after the load had passed.
 _MAX_TARGET_GAP_S, _MIN_TARGET_GAP_S = 0.145, 0.118
+_MARGIN_REFUSED_FRACTION = 0.33
 _GAIN = 3.0
 _TIME_CONSTANT_S = 5.0
 _REFUSAL_SMOOTHING = 0.01
@@ -42,7 +44,8 @@ class DecodeLimiter:
         self._mean_load_s += weight * (self.load_s - self._mean_load_s)
         self._mean_gap_s += weight * (token_gap_s - self._mean_gap_s)
         self._mean_compute_s += weight * (compute_s - self._mean_compute_s)
-        margin_s = min(3 * self.refused_fraction, 1) * (_MAX_TARGET_GAP_S - _MIN_TARGET_GAP_S)
+        overload = (self.refused_fraction - _MARGIN_REFUSED_FRACTION) / _MARGIN_REFUSED_FRACTION
+        margin_s = min(max(overload, 0), 1) * (_MAX_TARGET_GAP_S - _MIN_TARGET_GAP_S)
         headroom = 1 - min(
             self._mean_gap_s / (_MAX_TARGET_GAP_S - margin_s), self._mean_compute_s / _MIN_COMPUTE_S
         )
