@@ -41,9 +41,11 @@ class EngineGeneration:
         self._sequence: RunningSequence | None = None
         self._is_aborted = False
         self._stop_token_count: int | None = None
-        cached_count = len(request.prompt_token_ids) - request.new_token_count
-        if predecessor is None:
-            cached_count = self._count_cached_tokens()
+        cached_count = kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
+        if not cached_count and (parent_key := request.parent_cache_key):
+            cached_count = kv_cache.count_cached_tokens(parent_key, request.prompt_token_ids)
+        if predecessor is not None:
+            cached_count = len(request.prompt_token_ids) - request.new_token_count
         self._reservation = admission.reserve(request, cached_count)
         try:
             lease = self._acquire_lease() if predecessor is None else None
@@ -70,19 +72,6 @@ class EngineGeneration:
             self._sequence.on_tokens = lambda _token_ids: None
             abort_sequence(self._executor.scheduler, self._sequence.state)
 
-    def _count_cached_tokens(self) -> int:
-        request, kv_cache = self._request, self._kv_cache
-        cached_count = kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
-        if not cached_count and (parent_key := request.parent_cache_key):
-            return kv_cache.count_cached_tokens(parent_key, request.prompt_token_ids)
-        return cached_count
-
-    def _renew_reservation(self) -> None:
-        """An aborted rebuild leaves a partial cache, whose remainder must not precede decode."""
-        reservation = self._admission.reserve(self._request, self._count_cached_tokens())
-        self._admission.release(self._reservation)
-        self._reservation = reservation
-
     def _acquire_lease(self) -> CacheLease:
         request = self._request
         token_count = len(request.prompt_token_ids) + request.sampling.max_tokens
@@ -97,7 +86,6 @@ class EngineGeneration:
         try:
             if predecessor is not None:
                 await asyncio.wait([predecessor])
-                self._renew_reservation()
             return await self._generate(lease or self._acquire_lease())
         finally:
             self._admission.release(self._reservation)
