@@ -37,3 +37,7 @@ The first forecast chose among an expert's holders by the delay of a 32-row call
 prefill 208 against 177 ms). The dispatcher ranks holders by measured latency, which small decode
 calls should dominate, so the forecast now ranks by round trip. The `thin-link` rows for `home` depend
 on that assumption.
+
+## On running clusters
+
+`hot-experts.md` has the measurements. Relays gain time around a hub, but raise the total bytes.

@@ -1,0 +1,146 @@
+# The default policies against their alternatives
+
+`hot-experts.md` describes the VMs, the versions of the code, the columns and the verification. All runs
+use `one-metro.toml` and the standard workload, with 90-100 s windows that end before its burst:
+
+```sh
+python -m benchmarks.policies VARIANT --topology scenarios/one-metro.toml --load 50 90 \
+    --duration 100 --drain 10 --verify-fraction 0.05
+```
+
+Without `--topology`, the command runs `two-metros.toml` on one 32-core machine. That was not done, and
+no pair has three alternating runs. A step has 70-1,600 turns, so good shares are uncertain by 1-3 points.
+
+| Question | Result |
+| --- | --- |
+| Twice the SLO capacity of the EPLB-style policy | **Not shown.** On one machine both are near 95% at 50 per core, and fail at 90 |
+| Under half the p95 turn time of the naive policy | Met: 0.29 |
+| Under half that of the non-sticky policy | Met in one pair (0.46), missed in the other (0.77) |
+| Cohorts or immediate sends | Cohorts: 24-38% less CPU per token |
+| Concentrated or striped layers | Concentrated: 40-57% of the frames, and a shorter median gap |
+| One 2-core node or two 1-core nodes | One node: the p95 first token is 40-60% shorter |
+
+## Placement and batching on one machine
+
+Code 5, 1-core nodes. Each VM ran two variants, in the order shown.
+
+| VM | Variant | Load | Steal % | Good % | Not good | First token | Gap | Turn, s | CPU ms | Frames |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 77 | `default` | 50 | 4 | 92.6 | ttft 7.0 | 153/420 | 92/120 | 15.6/44.7 | 4.58 | 23.4 |
+| 77 | `default` | 90 | 1 | 77.0 | ttft 11.6, gaps 9.8, busy 1.2 | 159/1483 | 124/143 | 19.4/57.3 | 3.30 | 10.9 |
+| 77 | `eplb` | 50 | 1 | 89.2 | ttft 8.6, gaps 2.2 | 182/526 | 118/140 | 20.3/57.1 | 5.16 | 40.6 |
+| 77 | `eplb` | 90 | 0 | 55.2 | ttft 9.5, gaps 20.2, busy 12.9, held_up 2.0 | 196/1515 | 136/144 | 25.0/65.2 | 3.64 | 25.7 |
+| 78 | `eplb` | 50 | 3 | 93.0 | ttft 7.0 | 173/427 | 106/128 | 17.7/49.1 | 3.99 | 43.9 |
+| 78 | `eplb` | 90 | 3 | 87.3 | ttft 11.4 | 168/763 | 117/139 | 20.5/55.4 | 2.75 | 28.4 |
+| 78 | `default` | 50 | 5 | 94.6 | ttft 5.4 | 137/335 | 80/115 | 13.2/41.3 | 3.49 | 25.4 |
+| 78 | `default` | 90 | 4 | 90.0 | ttft 9.7 | 135/628 | 92/121 | 15.4/50.8 | 2.22 | 11.5 |
+| 79 | `eplb+immediate` | 50 | 0 | 94.5 | ttft 5.5 | 154/302 | 87/116 | 15.2/44.0 | 3.72 | 54.1 |
+| 79 | `eplb+immediate` | 90 | 0 | 90.5 | ttft 8.9 | 164/729 | 93/120 | 17.2/50.8 | 2.79 | 52.6 |
+| 79 | `default` | 50 | 3 | 95.7 | ttft 4.3 | 129/265 | 72/112 | 12.7/36.6 | 3.28 | 27.4 |
+| 79 | `default` | 90 | 1 | 91.2 | ttft 8.8 | 127/466 | 84/116 | 13.5/45.4 | 2.05 | 12.8 |
+| 80 | `immediate` | 50 | 29 | 58.0 | ttft 21.9, gaps 19.3 | 206/664 | 99/143 | 18.3/54.3 | 3.46 | 37.7 |
+| 80 | `immediate` | 90 | 18 | 63.2 | ttft 9.6, gaps 21.9, busy 2.5, error 1.0, held_up 1.8 | 182/1820 | 123/143 | 19.0/57.8 | 2.93 | 37.7 |
+| 80 | `default` | 50 | 4 | 95.7 | ttft 4.3 | 132/269 | 77/114 | 12.4/39.5 | 3.32 | 27.5 |
+| 80 | `default` | 90 | 0 | 91.3 | ttft 8.7 | 130/482 | 87/116 | 14.0/44.8 | 2.22 | 12.3 |
+| 81 | `striped` | 50 | 0 | 92.7 | ttft 5.9, gaps 1.1 | 171/323 | 112/138 | 19.0/50.8 | 4.59 | 44.1 |
+| 81 | `striped` | 90 | 0 | 90.4 | ttft 8.8 | 160/560 | 115/139 | 20.0/58.9 | 2.51 | 29.3 |
+| 81 | `default` | 50 | 0 | 95.7 | ttft 4.3 | 127/247 | 78/113 | 12.6/42.6 | 3.67 | 25.1 |
+| 81 | `default` | 90 | 1 | 91.5 | ttft 8.1 | 131/618 | 93/122 | 14.4/48.0 | 2.38 | 11.7 |
+| 82 | `striped+no-layer-limit` | 50 | 0 | 93.0 | ttft 6.2 | 166/368 | 107/134 | 17.9/55.0 | 4.27 | 44.5 |
+| 82 | `striped+no-layer-limit` | 90 | 0 | 76.1 | ttft 10.4, gaps 12.1, busy 1.2 | 179/1236 | 134/143 | 22.1/57.8 | 3.19 | 28.6 |
+| 82 | `no-layer-limit` | 50 | 0 | 92.4 | ttft 7.6 | 110/349 | 56/128 | 10.9/37.9 | 3.54 | 17.8 |
+| 82 | `no-layer-limit` | 90 | 0 | 85.2 | ttft 13.7, gaps 1.2 | 114/574 | 72/123 | 13.5/45.7 | 2.46 | 8.9 |
+| 84 | `default` | 50 | 0 | 96.0 | ttft 4.0 | 124/263 | 64/112 | 11.2/38.8 | 3.05 | 23.8 |
+| 84 | `default` | 90 | 1 | 91.5 | ttft 8.5 | 125/427 | 80/115 | 13.1/43.9 | 2.01 | 12.1 |
+| 84 | `eplb+immediate` | 50 | 2 | 95.3 | ttft 4.7 | 158/296 | 88/120 | 16.2/45.2 | 3.84 | 53.4 |
+| 84 | `eplb+immediate` | 90 | 0 | 90.5 | ttft 9.5 | 165/736 | 93/120 | 16.9/49.3 | 2.77 | 52.9 |
+
+- **EPLB-style.** `immediate` suits it best here. On VMs 79 and 84 at load 90, the default has 26% less
+  CPU per token, a quarter of the frames and a 22% shorter median turn, but only one more point of good
+  turns. Both fail on the first token of long messages, which is attention on one core and does not
+  depend on placement. With cohorts the EPLB-style policy loses 3 points on one VM and 22 on a slower one.
+- **Striped.** On VM 81 the median gap is 112 against 78 ms at load 50, and 115 against 93 ms at 90.
+- **Without `max_experts_per_layer`,** concentration halves the median gap (VM 82). It misses more first
+  tokens, though: `cloud-e` becomes a home, and its users pay a 22 ms relay. That cause was not isolated.
+- The `immediate` run on VM 80 had 18-29% steal and shows nothing.
+
+## 2-core nodes on two machines
+
+`double` gives each node the cores and memory of `two-metros.toml`. Traffic between the two VMs passes a
+tunnel that costs CPU and delay per frame, so **this setting favours policies with few frames**.
+
+| Code | Variant | Load | VM | Steal % | Good % | Not good | First token | Gap | CPU ms | Frames |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | `double+eplb+immediate` | 30 | 9+10 | 10 | 93.2 | ttft 4.1, gaps 2.7 | 168/287 | 97/140 | 3.97 | 53.0 |
+| 3 | `double+eplb+immediate` | 50 | 9+10 | 12 | 47.8 | ttft 14.7, gaps 37.3 | 198/406 | 123/178 | 3.44 | 53.0 |
+| 3 | `double+eplb+immediate` | 80 | 9+10 | 6 | 20.3 | ttft 7.4, gaps 40.5, busy 27.2, held_up 4.6 | 208/409 | 141/233 | 3.31 | 56.7 |
+| 3 | `double+eplb+immediate` | 110 | 9+10 | 6 | 0.0 | ttft 2.3, gaps 13.6, busy 71.6, held_up 12.5 | 217/435 | 157/253 | 3.21 | 58.3 |
+| 3 | `double+eplb` | 30 | 4+6 | 5 | 93.7 | ttft 3.6, gaps 2.7 | 162/262 | 123/143 | 3.66 | 40.1 |
+| 3 | `double+eplb` | 50 | 4+6 | 3 | 64.6 | ttft 6.5, gaps 28.8 | 165/314 | 132/148 | 2.81 | 29.8 |
+| 3 | `double+eplb` | 80 | 4+6 | 3 | 33.4 | ttft 6.1, gaps 60.4 | 168/376 | 143/167 | 2.12 | 19.0 |
+| 3 | `double+eplb` | 110 | 4+6 | 1 | 35.8 | ttft 5.7, gaps 56.8, busy 1.3 | 173/318 | 144/180 | 1.79 | 15.5 |
+| 3 | `double+immediate` | 50 | 13+14 | 4 | 96.2 | ttft 3.4 | 148/263 | 88/138 | 3.33 | 42.0 |
+| 3 | `double+immediate` | 80 | 13+14 | 5 | 65.2 | ttft 5.8, gaps 14.1, busy 13.2, held_up 1.7 | 168/340 | 118/187 | 3.04 | 45.3 |
+| 3 | `double+immediate` | 110 | 13+14 | 1 | 13.5 | ttft 2.8, gaps 19.3, busy 57.7, held_up 6.4 | 167/373 | 139/186 | 2.77 | 45.1 |
+| 3 | `double+no-layer-limit` | 80 | 16+17 | 4 | 85.4 | ttft 4.1, gaps 10.5 | 115/274 | 75/145 | 1.98 | 6.6 |
+| 3 | `double+no-layer-limit` | 110 | 16+17 | 8 | 57.8 | ttft 15.2, gaps 25.8 | 143/458 | 110/176 | 2.09 | 5.2 |
+| 3 | `double+no-layer-limit` | 140 | 16+17 | 7 | 38.1 | ttft 12.0, gaps 40.7, busy 7.1, held_up 1.8 | 147/383 | 141/198 | 2.03 | 4.2 |
+| 3 | `double+single-core-nodes` | 30 | 11+12 | 2 | 95.6 | ttft 4.4 | 140/276 | 65/113 | 4.37 | 33.5 |
+| 3 | `double+single-core-nodes` | 50 | 11+12 | 13 | 68.6 | ttft 9.7, gaps 21.5 | 169/542 | 106/153 | 3.47 | 22.1 |
+| 3 | `double+single-core-nodes` | 80 | 11+12 | 2 | 87.3 | ttft 7.8, gaps 4.4 | 152/630 | 107/144 | 2.54 | 12.4 |
+| 3 | `double+single-core-nodes` | 110 | 11+12 | 4 | 49.8 | ttft 8.2, gaps 39.1, busy 2.3 | 174/718 | 140/188 | 2.19 | 9.0 |
+| 3 | `double` | 50 | 1+2 | 5 | 96.2 | ttft 3.6 | 139/255 | 88/141 | 2.54 | 13.4 |
+| 3 | `double` | 80 | 1+2 | 5 | 91.5 | ttft 5.0, gaps 3.5 | 140/296 | 104/144 | 1.94 | 8.0 |
+| 3 | `double` | 110 | 1+2 | 5 | 58.2 | ttft 4.8, gaps 36.3 | 149/286 | 122/157 | 1.71 | 5.8 |
+| 3 | `double` | 140 | 1+2 | 8 | 27.4 | ttft 6.1, gaps 64.4, busy 1.8 | 174/327 | 143/218 | 1.60 | 5.1 |
+| 6 | `double+single-core-nodes` | 50 | 1+2 | 13 | 91.1 | ttft 8.9 | 173/472 | 95/120 | 3.31 | 25.3 |
+| 6 | `double` | 50 | 11+12 | 5 | 95.0 | ttft 4.8 | 156/284 | 89/120 | 2.97 | 13.6 |
+
+- The default passes at 50 per core. The EPLB-style policy narrowly fails at 30, and is far below at 50
+  with either batching. The default's capacity here is between 50 and 80.
+- `immediate` equals cohorts at 50, and refuses turns at 80.
+- Two 1-core nodes cannot share a long prefill, and their smaller cohorts need 55-86% more frames. The
+  code 6 pair exchanged the VMs. Both 1-core runs at load 50 had 13% steal; those at 80 and 110 did not.
+
+## Turn time at equal load
+
+Load 60, with no `--drain` limit, so that turns run to their end.
+
+| Code | Variant | VM | Steal % | Good % | Not good | First token | Gap | Turn, s | CPU ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | `naive` | 3 | 0 | 0.0 | ttft 33.1, gaps 66.6 | 277/418 | 233/265 | 47.4/175.4 | 3.51 |
+| 3 | `default` | 3 | 2 | 93.6 | ttft 5.7 | 127/370 | 80/112 | 15.6/51.7 | 2.68 |
+| 3 | `per-turn` | 3 | 0 | 26.8 | ttft 8.6, stall 4.8, busy 49.4, error 2.2, held_up 8.3 | 198/3960 | 88/134 | 33.1/112.5 | 6.65 |
+| 4 | `per-turn` | 5 | 0 | 39.8 | ttft 23.2, stall 2.9, busy 27.1, error 1.6, held_up 5.4 | 211/5110 | 82/120 | 20.5/67.3 | 4.53 |
+| 4 | `default` | 5 | 1 | 94.6 | ttft 5.4 | 138/317 | 86/120 | 15.7/52.0 | 3.26 |
+
+The non-sticky policy refused 27-49% of first attempts. A turn's time includes its retries, but turns
+still unfinished 60 s after the window are not in it, which flatters both baselines.
+
+## A failed first attempt: capacity searches
+
+Code 2, one VM per variant. A search stops at the first load under 95% and bisects downward. With 1-core
+nodes nearly every load is within noise of 95%, so it gave capacities from 0 to 30 that mean nothing.
+The runner now measures fixed loads.
+
+| Variant | Load | VM | Good % | Not good | First token | Gap | CPU ms | Frames |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `default` | 90 | 0 | 92.4 | ttft 7.4 | 138/466 | 89/128 | 2.20 | 16.0 |
+| `default` | 45 | 0 | 92.4 | ttft 7.6 | 130/424 | 72/112 | 3.66 | 35.4 |
+| `default` | 22 | 0 | 93.1 | ttft 6.9 | 118/435 | 56/111 | 4.36 | 33.9 |
+| `default` | 11 | 0 | 97.3 | ttft 2.7 | 138/223 | 32/109 | 4.76 | 26.0 |
+| `eplb` | 30 | 1 | 94.9 | ttft 5.1 | 167/302 | 95/130 | 5.73 | 57.2 |
+| `eplb` | 15 | 1 | 94.4 | ttft 5.6 | 160/305 | 95/136 | 9.41 | 55.5 |
+| `eplb+immediate` | 30 | 2 | 94.1 | ttft 5.1 | 154/277 | 83/128 | 5.37 | 58.0 |
+| `eplb+immediate` | 15 | 2 | 95.8 | ttft 4.2 | 143/237 | 80/129 | 7.78 | 60.9 |
+| `immediate` | 30 | 3 | 96.4 | ttft 3.6 | 132/263 | 66/112 | 4.83 | 34.8 |
+| `immediate` | 60 | 3 | 94.0 | ttft 5.7 | 123/320 | 68/109 | 3.22 | 41.4 |
+| `immediate` | 45 | 3 | 93.9 | ttft 6.1 | 121/397 | 64/96 | 3.32 | 36.0 |
+| `striped` | 30 | 4 | 94.1 | ttft 5.1 | 165/307 | 86/130 | 5.33 | 57.4 |
+| `striped` | 15 | 4 | 94.4 | ttft 5.6 | 155/323 | 88/130 | 8.60 | 62.6 |
+| `no-layer-limit` | 120 | 5 | 85.8 | ttft 13.0, gaps 1.2 | 109/456 | 69/128 | 1.90 | 10.8 |
+| `no-layer-limit` | 60 | 5 | 91.4 | ttft 8.6 | 96/340 | 53/120 | 2.44 | 19.8 |
+| `no-layer-limit` | 30 | 5 | 91.6 | ttft 6.0, gaps 2.4 | 92/350 | 40/90 | 2.90 | 16.2 |
+| `no-layer-limit` | 15 | 5 | 97.9 | gaps 2.1 | 82/214 | 32/85 | 3.38 | 14.5 |
+| `striped+no-layer-limit` | 30 | 6 | 94.9 | ttft 4.4 | 168/274 | 90/132 | 5.36 | 55.1 |
+| `striped+no-layer-limit` | 15 | 6 | 94.4 | ttft 5.6 | 146/291 | 80/129 | 7.51 | 58.8 |
