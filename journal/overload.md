@@ -62,5 +62,5 @@ In the runs above the margin grew from the first refusal. In a later full-length
 workload at 120 dialogues per core (one machine, decode attention at a slow 5 ns per position, not
 verified), refusals rose steadily from 0 to 44% on three far homes, although the time per token
 stayed at 101-118 ms: 76.9% good, 15.7% `busy`. Each refusal lowered the target, which refused more.
-The margin now starts at one third refused and is full at two thirds, as at three times capacity.
+The margin now starts at 20% refused and is full at 40%; starting at 33% failed the closed-loop tests.
 The surge runs were not repeated after this change.

@@ -11,7 +11,7 @@ from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 # the requests are refused anyway, the admitted ones get a margin. A margin that grew from the first
 # refusal would cause more of them, and sustain itself after the load had passed.
 _MAX_TARGET_GAP_S, _MIN_TARGET_GAP_S = 0.145, 0.118
-_MARGIN_REFUSED_FRACTION = 0.33
+_MARGIN_REFUSED_FRACTION = 0.2
 _GAIN = 3.0
 _TIME_CONSTANT_S = 5.0
 _REFUSAL_SMOOTHING = 0.01
