@@ -18,6 +18,7 @@ python benchmarks/short_run.py --topology small-memory.toml --dialogues-per-core
 | --- | --- | --- | --- | --- |
 | Naive: `kv_disk_mib = 0`, nearest home (half layout, 840 dialogues, 120 MiB) | 13.8% | 43.2% | 16.9% | 613 |
 | Half layout, 1,200 dialogues, 172 MiB, little speculation under load | 51.5% | 31.1% | 4.6% | 0 |
+| Without extra drafts under memory pressure | 81.2% | 12.7% | 4.4% | 0 |
 | **Default** | 90.9% | 2.9% | 5.9% | 0 |
 | **Default**, every reply verified | 88.9% | 3.9% | 5.9% | 0 |
 
@@ -28,8 +29,9 @@ streams 350 tokens every 117 s, so at 100 ms per token 30% of live KV is leased,
 budget before any variance or burst. cloud-e is too far to be a home, so its memory is unused.
 
 A shorter reply time is therefore the lever. Above 40% leased, a node lowers its threshold for
-draft tokens, as if it were less utilized. Passes then yield 1.9-2.3 tokens instead of 1.5-1.9, but
-take longer, and late first tokens rose from about 4% to 6% on these oversubscribed VMs.
+draft tokens, as if it were less utilized. Passes then yield 1.9-2.3 tokens instead of 1.4-1.7. That
+alone cuts `busy` from 12.7% to 3-4%, and costs 1.5 points of late first tokens. A first run of this
+comparison was discarded, because its generator shards started at different times.
 
 Above 95% leased, every turn is refused whatever its size. Before, short turns could take each freed
 block from a long one. With a context larger than 5% of the budget that can still happen.
@@ -40,7 +42,17 @@ With `kv_disk_mib = 241` too, live KV is 1.6 times both budgets. Of 14.3 turns p
 11.4 completed, with 440 rebuilds, but only 8.3% were good: 48.5% got `busy` and 6.7% stalled.
 Queued rebuilds held leases that warm turns needed, and retried ones
 [stalled their node](site-loss.md#changes). Above 70% leased, a rebuild now gets `busy` instead of
-queueing behind another.
+queueing behind another. With that and the stall fix together, 12.8 turns per second completed, 39.6%
+were good, 32.3% got `busy` and none stalled. Good turns per second still fell from 8 to 4 during
+the 180 s, so a steady state was not shown.
+
+## Resident memory
+
+A 30-minute window with `kv_memory_mib = 512` and `kv_disk_mib = 1024` filled both tiers. Of 26,100
+turns, 92.0% were good and none was refused; 2,940 were verified. The largest resident size per five
+minutes was 1,040, 1,044, 1,046, 1,048, 1,049 and 1,050 MiB: the budget plus 538 MiB. No disk passed
+its budget, and the page cache of the VM that was checked did not grow. Short runs on a later commit
+reached the budget plus 620 MiB, so the stated overhead is 700 MiB.
 
 ## A 1 GB cache
 

@@ -38,15 +38,19 @@ home's, relative to an even split over the 10 surviving sites that can meet the 
 | Run | Lost | Displaced | Others | Own zone | 15 s | p95 wait | Share |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Naive: `home_selection = "nearest"` | edge-b5 | 277 | 61.5% | 49.8% | 91.3% | 18.5 s | 1.6 |
+| Naive, with the stall fix below, 180 s | edge-b5 | 257 | 81.4% | 86.3% | 93.7% | 15.8 s | 1.4 |
 | Default, 210 s | edge-a1 | 131 | 91.4% | 88.9% | 99.2% | 6.3 s | 1.6 |
 | Default, 300 s, every reply verified | edge-a1 | 164 | 90.6% | 87.0% | 99.4% | 5.0 s | 1.5 |
 | Default, cloud region | cloud-a | 105 | 93.7% | | **93.2%** | 16.2 s | 1.3 |
+| Cloud region, with the stall fix, on a slow VM (48% good before the fault) | cloud-a | 100 | **54.3%** | | **72.0%** | 64.4 s | 1.9 |
 | Default, 2,400 dialogues, seed 2 (42% good before the fault) | edge-a5 | 219 | **11.5%** | 1.9% | **27.0%** | 116.7 s | 1.8 |
 | Split layout, 2,400 dialogues, no speculation under load | edge-a1 | 209 | **8.8%** | 2.3% | 92.8% | 16.7 s | 1.3 |
 | Half layout, 1,200 dialogues, the same, 21% steal in metro A | edge-a1 | 116 | **53.6%** | 3.9% | 92.9% | 19.9 s | 1.2 |
 
 - No other node failed in any run. Every displaced dialogue got a first token, except 7% in the
-  overloaded seed 2 run, which were still refused when it ended: they have no priority at admission.
+  seed 2 run and 5% on the slow VM. Those runs ended overloaded, and displaced dialogues have no
+  priority at admission. The slow VM also answered two turns with "no reachable replica" after
+  cloud-a returned; the cause was not found.
 - In the two default edge runs, 4.5 and 3.8 points of *others* are connection errors: clients whose
   *entry* site died. No server policy can make those first attempts good.
 - The return causes no storm: after it, 94.7% and 95.2% of *others* were good, and no dialogue was
@@ -67,4 +71,5 @@ run, had a gap over 1 s, many streams of one node at once. The first guess, over
 deadlines, does not fit a guaranteed share of only 4%. The code had another path: a client that is
 silent for 10 s reconnects, and if its aborted rebuild still held the lease, admission assumed a
 warm cache and ran the rest of the rebuild ahead of decode. A damaged spill file did the same. The
-prefill is now planned again when the cache is smaller than assumed. The rows above predate the fix.
+prefill is now planned again when the cache is smaller than assumed. Stalled turns in the naive run fell
+from 214 to 0. Rows that do not name the fix predate it.
