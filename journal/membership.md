@@ -31,6 +31,7 @@ Protocol only, per node, in simulation (`python -m benchmarks.membership_scale`,
 
 Messages are nearly flat. Bytes and CPU are not: they grow until the flood limit applies, at 250
 nodes. A node receives each entry about six times; a spanning tree (Plumtree) would save most of that.
+The limit now applies from 40 nodes; `scaling.md` has the new figures.
 
 Real processes, median/maximum over nodes (`python -m benchmarks.membership_processes 43 4`):
 

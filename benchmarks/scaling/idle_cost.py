@@ -10,6 +10,7 @@ import re
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,8 +19,8 @@ MEASURED_S = 30
 
 class Sample(NamedTuple):
     cpu_ns: int
-    connection_count: int
-    sent_bytes: int
+    sent_bytes: Counter[str]
+    """By connection, so that one that closes between two samples subtracts nothing."""
 
 
 def read_samples(pids: list[str]) -> list[Sample]:
@@ -27,11 +28,14 @@ def read_samples(pids: list[str]) -> list[Sample]:
     sockets = subprocess.check_output(command, text=True, timeout=60).splitlines()
     samples = []
     for pid in pids:
-        lines = [line for line in sockets if f"pid={pid}," in line]
-        sent_bytes = sum(map(int, re.findall(r"bytes_sent:(\d+)", " ".join(lines))))
+        sent_bytes: Counter[str] = Counter()
+        for line in sockets:
+            if f"pid={pid}," in line:
+                addresses = " ".join(line.split()[3:5])
+                sent_bytes[addresses] = sum(map(int, re.findall(r"bytes_sent:(\d+)", line)))
         schedstats = Path("/proc", pid, "task").glob("*/schedstat")
         cpu_ns = sum(int(path.read_text().split()[0]) for path in schedstats)
-        samples.append(Sample(cpu_ns, len(lines), sent_bytes))
+        samples.append(Sample(cpu_ns, sent_bytes))
     return samples
 
 
@@ -41,8 +45,8 @@ def print_costs(pids: list[str]) -> None:
     for first, last in zip(first_samples, read_samples(pids), strict=True):
         cost = {
             "cpu_percent": round((last.cpu_ns - first.cpu_ns) / MEASURED_S / 1e7, 2),
-            "connections": last.connection_count,
-            "sent_bytes_per_s": round((last.sent_bytes - first.sent_bytes) / MEASURED_S),
+            "connections": len(last.sent_bytes),
+            "sent_bytes_per_s": round((last.sent_bytes - first.sent_bytes).total() / MEASURED_S),
         }
         print(json.dumps(cost))
 
