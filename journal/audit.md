@@ -62,8 +62,59 @@ Each mutation ran for 10 rounds (19 faults, 3,600-5,000 turns).
 | 89204d8 | Five 4-core VMs, each `--rounds 24 --clients 64 --think 1`, seeds 21-25 | 46,504 | 232 (225) | 0 |
 | 1d443b9 | One 8-core VM, `--rounds 28 --seed 26`; 253 s | 11,842 | 53 (52) | 0 |
 | 5173684 | **The default audit**, `--seed 7`; 560 s on 16 shared cores, 4.2 of them used on average | **24,096** | **123** (118) | **0** |
+| ffe9d19 | **The default audit, repeated**, seed 1799380919; 565 s on 6 shared cores | **22,771** | **123** (116) | **0** |
 
-All four precede the salvage fix, and the first also precedes the router fix.
+The first four precede the salvage fix, and the first also precedes the router fix.
+
+## The second audit
+
+A second auditor, who wrote neither the server nor the audit, ran ffe9d19 once and compared the checks
+with the contract and the documentation. The run had 55,173 requests, and 7,028 of its turns used an
+OpenAI endpoint. It precedes two changes to admission, e009dcb and c5896db.
+
+### Review of 89204d8: the disk check is less strict
+
+Reading `turn-log.corrupt` is right for a node that was killed during a repair, but only since the
+salvage fix (26710d4). Before it, the node never read those turns again, so the "false alarms" were
+evidence of a real bug, which the changed check would have passed.
+
+The change is also wider than it needs to be. On copies of one site's final disk, checked as a site
+without injected damage:
+
+| Change to the copy | `not_durable` findings |
+| --- | --- |
+| Zero the log's header | 5,041: suppressing `CorruptLogError` does not hide the loss |
+| Rename the log to `turn-log.corrupt` | **0:** the quarantined file counts at any site |
+
+"turn log is corrupt" is an expected error at any site too, so a node that quarantined a healthy log
+would pass. **Not fixed:** both exemptions should apply only to sites with injected damage.
+
+### Additional checks of this run's record
+
+These were made once, and are not part of `benchmarks.audit`.
+
+| Check | Result |
+| --- | --- |
+| Final disks, without the quarantined file or the exemption for damaged records | 0 findings. The mid-run states were not kept. |
+| Each "turn log is corrupt" follows `corrupt_log` at that site | All 11, after 5-181 s |
+| A replay of a completed turn never gets `busy` | 0 of 2,127 did; 1,913 other requests did |
+| Replies equal the `numpy` reference | 108 turns of 10 random dialogues, no difference |
+
+One quarantined file remained. Its node found the damage during the final reads, and was killed
+within a second of catching up; the deletion runs every 2 s.
+
+### What the default audit does not check
+
+Each row of the table in `docs/guarantees.md` has the check that it describes. The gaps:
+
+| Promise | Not checked |
+| --- | --- |
+| 1. Durability | `fsync`: a killed process keeps its page cache. OpenAI turns name no sites, so their disk check is only at the end, after repair. |
+| 2. Exactly once | `Idempotency-Key`, `GET /v1/responses/{id}`, and altered or imported histories, other than branches by an edited request. |
+| 3. Reference | The audit uses the `fast` backend, which shares the server's kernels, and only `synthetic-small`. |
+| 4. Resumption | Long rebuilds: the longest context was 1,077 tokens. Partitions from only some sites. Progress during a fault is required only in rounds with one fault, 20 of 63. |
+| 5. Overload | `Retry-After`. The context limit is exceeded only by `max_tokens`, never by history. Every `busy` came from KV memory, none from the decode limit or the rebuild queues. |
+| Others | Tenant isolation and limits, the purge of KV caches on DELETE, retention, drain, site changes, expert slot limits, and the absence of text in node logs. |
 
 ## Separate machines
 
