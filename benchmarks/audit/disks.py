@@ -33,7 +33,10 @@ class SiteDisk:
 
 
 def read_site_disk(
-    data_directories: Iterable[Path], fingerprint: str, dialogue_ids: Collection[str]
+    data_directories: Iterable[Path],
+    fingerprint: str,
+    dialogue_ids: Collection[str],
+    was_corrupted: bool,
 ) -> SiteDisk:
     """Read copies of the files, so that recovering the write-ahead log is left to the node."""
     disk = SiteDisk()
@@ -43,8 +46,8 @@ def read_site_disk(
                 shutil.copy(path, copy_directory)
                 markers = MESSAGE_MARKER_PATTERN.findall(path.read_bytes())
                 disk.ids_with_text.update(map(bytes.decode, markers))
-            # Damage can be found at any time. Until it is repaired, the node keeps both files.
-            for name in (LOG_FILE_NAME, QUARANTINE_FILE_NAME):
+            # A node keeps both files from finding injected damage until it is repaired.
+            for name in [LOG_FILE_NAME, QUARANTINE_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:
                 if (path := Path(copy_directory, name)).exists():
                     _read_log_file(path, fingerprint, dialogue_ids, disk)
     return disk

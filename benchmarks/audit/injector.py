@@ -95,7 +95,12 @@ class FaultInjector:
 
     def read_disk(self, site: str, completions: list[Operation]) -> SiteDisk:
         dialogue_ids = {item.dialogue_id for item in completions}
-        return read_site_disk(self._list_data_directories(site), self._fingerprint, dialogue_ids)
+        return read_site_disk(
+            self._list_data_directories(site),
+            self._fingerprint,
+            dialogue_ids,
+            site in self.corrupted_sites,
+        )
 
     def _check_recent_turns(self, site: str) -> None:
         start_s, self._disk_check_times_s[site] = self._disk_check_times_s[site], time.monotonic()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import json
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 from benchmarks.audit.record import Finding
@@ -13,7 +13,7 @@ from tests.support.cluster import RunningCluster
 
 IDLE_TIMEOUT_S = 30.0
 ERROR_LEVELS = ("error", "critical")
-EXPECTED_ERROR_MESSAGES = ("turn log is corrupt",)
+CORRUPTION_MESSAGE = "turn log is corrupt"
 
 
 async def fetch_statuses(cluster: RunningCluster) -> list[dict[str, Any]]:
@@ -41,14 +41,14 @@ async def check_nodes_are_idle(cluster: RunningCluster) -> list[Finding]:
         await asyncio.sleep(0.1)
 
 
-def check_node_logs(cluster: RunningCluster) -> Iterator[Finding]:
+def check_node_logs(
+    cluster: RunningCluster, corrupted_sites: Collection[str] = ()
+) -> Iterator[Finding]:
     """Report logged errors: the API turns an unexpected exception into a retryable 503."""
     for site in cluster.sites:
         for line in cluster.read_log(site).splitlines():
             with contextlib.suppress(ValueError):  # A full disk truncates lines.
                 entry = json.loads(line)
-                if (
-                    entry["level"] in ERROR_LEVELS
-                    and entry["message"] not in EXPECTED_ERROR_MESSAGES
-                ):
+                is_expected = site in corrupted_sites and entry["message"] == CORRUPTION_MESSAGE
+                if entry["level"] in ERROR_LEVELS and not is_expected:
                     yield Finding("logged_error", site, line)

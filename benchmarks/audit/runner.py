@@ -80,7 +80,7 @@ async def audit_local_cluster(
         completions = list_completions(operations)
         disks = {site: injector.read_disk(site, completions) for site in cluster.sites}
         findings += check_all_disks(disks, operations, injector.corrupted_sites)
-        findings += check_node_logs(cluster)
+        findings += check_node_logs(cluster, injector.corrupted_sites)
     return _create_report(recorder, injector.faults, findings, options)
 
 
