@@ -1,0 +1,54 @@
+# The baseline commit
+
+The tag `baseline` is `076beeae0c58979ad4856fa67e421235fa60e43b`.
+
+`bb04d64` first served the main job end to end, but its synthetic model failed two stand-in checks:
+draft agreement and the top-five expert share. The tag is therefore on the first commit with the
+frozen model. `engine/` and `experts/` are identical in the two commits. Other packages changed
+between them, including the attention kernels, whose scores were widened to int32.
+
+## Comparison at 100 dialogues per core: every run timed out
+
+The candidate was `ae44fed751f63b7d55ee35ebfcd0ac7abedbd6a3`. **No run finished its history load, so
+this comparison has no serving figures for either commit.**
+
+### Method
+
+An otherwise idle virtual machine with 32 cores and 126 GiB: AMD EPYC (family 25, model 1), with
+AVX2 and without VNNI. Python 3.11.7, Numba 0.68.1, NumPy 2.4.6. Each commit had its own checkout,
+virtual environment and cache. The builds took 90 s (baseline) and 93 s (candidate):
+
+```sh
+export STICKYMOE_CACHE_DIR=$PWD/.cache
+python3 -m venv .venv && .venv/bin/pip install . && .venv/bin/stickymoe prepare
+```
+
+The commits ran alternately, the baseline first, without warm-up runs, with `SEED` 7101 to 7103:
+
+```sh
+timeout 590 .venv/bin/python benchmarks/short_run.py --topology scenarios/two-metros.toml \
+    --dialogues-per-core 100 --lead-in 45 --duration 60 --drain 5 --verify-fraction 0.05 \
+    --seed "$SEED" --output "report-$SEED.json"
+```
+
+### Results
+
+Histories and retries are from the last progress line before the timeout. Wall time and CPU time
+were measured outside the virtual machine, and CPU time covers all of its processes.
+
+| Seed | Commit | Result | Wall time (s) | CPU time (s) | Histories loaded, of 2,400 | Retries |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7101 | baseline | Timeout | 592.0 | 11,907 | 1,462 | 8,868 |
+| 7101 | candidate | Timeout | 592.2 | 11,980 | 1,423 | 8,895 |
+| 7102 | baseline | Timeout | 592.3 | 11,880 | 1,577 | 8,828 |
+| 7102 | candidate | Timeout | 592.3 | 12,091 | 1,467 | 8,815 |
+| 7103 | baseline | Timeout | 592.9 | 11,801 | 1,611 | 8,904 |
+| 7103 | candidate | No output: stopped at the comparison's 60-minute limit | | | | |
+
+- The wrong guess: the timeout assumed a history load of about 5 minutes, which had not been
+  measured on this machine. After almost 10 minutes, 59% to 67% of the histories were loaded, with
+  about 20 cores busy on average. The lack of VNNI is the probable cause; it was not isolated.
+- In the two complete pairs, the candidate loaded 2.7% and 7.0% fewer histories than the baseline.
+  These are counts of dialogues of different lengths, not of tokens, so they do not establish a
+  prefill regression.
+- A comparison on this CPU needs a lower load or a longer timeout.
