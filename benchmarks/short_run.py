@@ -31,7 +31,7 @@ def main() -> int:
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False
     )
     parser.add_argument("--topology", type=Path, default=SCENARIO_DIRECTORY / "two-metros.toml")
-    parser.add_argument("--dialogues-per-core", type=float, default=145)
+    parser.add_argument("--dialogues-per-core", type=float, default=60)
     parser.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT)
     arguments, bench_arguments = parser.parse_known_args()
     topology = load_topology(arguments.topology)

@@ -116,6 +116,16 @@ Each row of the table in `docs/guarantees.md` has the check that it describes. T
 | 5. Overload | `Retry-After`. The context limit is exceeded only by `max_tokens`, never by history. Every `busy` came from KV memory, none from the decode limit or the rebuild queues. |
 | Others | Tenant isolation and limits, the purge of KV caches on DELETE, retention, drain, site changes, expert slot limits, and the absence of text in node logs. |
 
+## A run that stopped on two overlapping faults
+
+At 0a5adcf, which limits both corruption exemptions to sites with injected damage, seed 1799381698
+stopped after 3,600 turns: a request got `unavailable` for 180 s. edge-a2's log had been damaged in
+one round, and it found the damage 0.4 s after the next round killed edge-b1. It could not catch up
+without edge-b1, and the round kept edge-b1 down until its probe completed. That is two replicas out
+of service, which the design does not cover, but the round assumed one. A single-site fault now also
+ends when a site reports damage that was injected earlier. The weakness that remains in the product
+is that latent damage can surface during another site's outage.
+
 ## Separate machines
 
 Commit a7a03d5, dialogue API, emulator off: six 4-core VMs with one site each, and 160 clients on a

@@ -48,6 +48,4 @@ With them, replacing the first turn changed 100 of 100 replies at 4,000 tokens o
 stopped within 256 tokens. No 16-character sequence repeated within any of eight 1,000-token greedy
 replies of either model.
 
-The commit tagged `baseline` predates this calibration. It has the first row's values, which fail
-two checks; its shapes are the same, but its routing is less skewed. Golden replies freeze the
-calibrated models.
+Golden replies freeze the calibrated models at the commit tagged `baseline`.

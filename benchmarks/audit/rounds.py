@@ -7,6 +7,7 @@ from collections.abc import Collection, Sequence
 
 from benchmarks.audit.clients import DialogueClient
 from benchmarks.audit.injector import DATA_LOSS_ACTIONS, KILL_ACTIONS, SITE_ACTIONS, FaultInjector
+from benchmarks.audit.nodes import CORRUPTION_MESSAGE
 from benchmarks.audit.record import Fault, Finding
 from benchmarks.audit.recorder import Recorder
 from stickymoe.config.topology import Topology
@@ -146,9 +147,15 @@ class RoundRunner:
     async def _end_fault(
         self, fault: Fault, injected: asyncio.Event, probe: asyncio.Task[None] | None
     ) -> None:
+        corruption_count = self._count_corruption_reports()
         await injected.wait()
         limit_s = MAX_RESTART_DELAY_S if fault.action in KILL_ACTIONS else MAX_FAULT_DURATION_S
         await asyncio.sleep(self._rng.uniform(0, limit_s))
-        if probe is not None:
-            await probe
+        # Damage from an earlier round that is found now takes a second replica out of service.
+        while probe and not probe.done() and self._count_corruption_reports() == corruption_count:
+            await asyncio.wait([probe], timeout=1)
         await self._injector.revert_fault(fault)
+
+    def _count_corruption_reports(self) -> int:
+        logs = map(self._cluster.read_log, self._injector.corrupted_sites)
+        return sum(log.count(CORRUPTION_MESSAGE) for log in logs)
