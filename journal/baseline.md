@@ -52,3 +52,10 @@ were measured outside the virtual machine, and CPU time covers all of its proces
   These are counts of dialogues of different lengths, not of tokens, so they do not establish a
   prefill regression.
 - A comparison on this CPU needs a lower load or a longer timeout.
+
+## The baseline at 60 dialogues per core
+
+One run on `two-metros.toml`, on the shared Zen 5 machine of `docs/benchmarks.md`, with
+`--dialogues 1440 --lead-in 45 --duration 45 --drain 3 --verify-fraction 0.05 --seed 7101`: 95.1% of
+568 turns were good, at 3.58 CPU ms per token. First token p50/p95/p99 was 126/294/1,639 ms and the
+token gap 78/99/111 ms. 115 of 2,283 saved turns were verified, with no violation.
