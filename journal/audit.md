@@ -126,6 +126,29 @@ of service, which the design does not cover, but the round assumed one. A single
 ends when a site reports damage that was injected earlier. The weakness that remains in the product
 is that latent damage can surface during another site's outage.
 
+**Independent review.** One run of the same seed at 6154123, on six cores: **20,118 turns, 46,349
+requests, 123 faults (116 in the planned phase), no findings.** The seed repeats neither the timing nor
+the target sites, so this run does not reproduce the stall or show recovery from it.
+
+- **The diagnosis holds.** In the failed run's record, all 83 `unavailable` responses to the probe
+  report no quorum among edge-b1-1, edge-a2-0 and edge-c1-0. edge-a2 logged the damage, then failed to
+  sync with edge-b1, which was never restarted. One correction: it logged the damage 0.6 s after the
+  kill, which is 0.4 s after it detected the kill. That run ended before the final checks, so it is no
+  evidence of correctness.
+- **0a5adcf is stricter.** It only removes exemptions. A site stays in `corrupted_sites` after its
+  repair, however; by the end of this run that was four of six sites.
+- **3d6f003 is as strict for true single faults.** Without a new corruption report from a site with
+  injected damage, the fault still lasts until its probe completes. The 180 s timeout and the checks of
+  replies and disks are unchanged.
+- **Its condition is broader than necessary.** It does not check that the reporting node is a replica of
+  the probe's shard, and `faults.jsonl` does not mark a fault that ended early. Such a round could miss
+  a failover bug. The node logs show the condition in one of this run's 20 single-site rounds
+  (`old_disk`, replica, prefill). That probe completed 1.3 s after the kill, saved on two other sites,
+  and the restart completed at 4.9 s.
+
+Verdict: both changes are accepted. The product's weakness remains, and is listed under "Limits" in
+`docs/guarantees.md`.
+
 ## Separate machines
 
 Commit a7a03d5, dialogue API, emulator off: six 4-core VMs with one site each, and 160 clients on a
