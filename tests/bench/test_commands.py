@@ -20,6 +20,7 @@ from tests.support.mock_cluster import create_cluster_file
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 
+REPOSITORY_ROOT = Path(__file__).parents[2]
 WORKLOAD = """
 duration_s = 4
 turn_count = { mean = 6, sigma = 0.5, max = 20 }
@@ -85,7 +86,7 @@ def test_the_short_run_starts_its_own_cluster(tmp_path):
     _, *bench_arguments = build_arguments(tmp_path, cluster_file=None)
     command = [
         sys.executable,
-        Path(__file__).parents[2] / "benchmarks" / "short_run.py",
+        REPOSITORY_ROOT / "benchmarks" / "short_run.py",
         f"--topology={write_topology_file(tmp_path / 'topology.toml', topology)}",
         f"--base-port={reserve_ports(count_ports(topology))}",
         "--dialogues-per-core=1",
@@ -95,6 +96,32 @@ def test_the_short_run_starts_its_own_cluster(tmp_path):
     ]
     result = subprocess.run(command, capture_output=True, text=True)
     assert read_report(tmp_path, result)["dialogues"] == 3
+
+
+def test_a_sequence_runs_each_workload_on_one_population(tmp_path, cluster):
+    workloads = {
+        "plain": WORKLOAD,
+        "other": WORKLOAD.replace("mean = 6", "mean = 7"),
+        "loss": WORKLOAD + FAULT.format(2, "kill"),
+    }
+    lines = ["missing.toml 3"]
+    for index, (name, text) in enumerate(workloads.items()):
+        (tmp_path / f"{name}.toml").write_text(text)
+        lines.append(f"{tmp_path / name}.toml {6 - index} --lead-in 1")
+    command = [sys.executable, "-m", "benchmarks.workload_sequence", "--seed=5"]
+    command += [f"--cluster={cluster.cluster_file}", f"--output-directory={tmp_path}"]
+    result = subprocess.run(
+        command, input="\n".join(lines), capture_output=True, text=True, cwd=REPOSITORY_ROOT
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "missing.toml" in result.stderr and "turn_count" in result.stderr
+    plain, loss = (
+        json.loads((tmp_path / name).read_text()) for name in ("1-plain.json", "3-loss.json")
+    )
+    assert (plain["dialogues"], plain["run"]["seed"], plain["faults"]) == (6, 5, [])
+    assert (loss["dialogues"], len(loss["faults"]), loss["violations"]) == (4, 1, 0)
+    assert plain["verified_turns"] == loss["verified_turns"] == loss["saved_turns"] > 0
+    assert plain["live_kv_over_memory"] > 0
 
 
 @pytest.mark.parametrize("action", ["kill", "wipe", "pause", "partition"])

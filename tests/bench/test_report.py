@@ -103,8 +103,29 @@ def test_displaced_dialogues_are_those_whose_home_was_the_failed_site():
     assert (fault.recovered_fraction, fault.recovered_within_15_s_fraction) == (1, 0.5)
     assert (fault.displaced.good_fraction, fault.not_displaced.good_fraction) == (0.5, 0.5)
     assert fault.not_displaced_same_zone.good_fraction == 0
+    assert fault.unaffected.offered_turns == 0 and fault.after_return.offered_turns == 1
     assert report.breakdowns.displaced.offered_turns == 3
     assert "Fault: kill a1" in render_html(report)
+
+
+def test_fair_shares_follow_the_cores_of_the_surviving_homes():
+    homes = ["a2", "b1", "b1", "b1", "a1"]
+    turns = [
+        create_turn(dialogue_id=str(index), due_s=30.0, home=home)
+        for index, home in enumerate(homes)
+    ]
+    step = create_step(turns, faults=[FaultEvent("kill", "a1", 20, 50)])
+    step.server.nodes = [
+        NodeUsage(f"{site}-0", site, core_count, has_failed=site != "b1")
+        for site, core_count in {"a1": 2, "a2": 6, "b1": 2}.items()
+    ]
+    (fault,) = build_report(create_run(step)).faults
+    assert (fault.max_fair_share_ratio, fault.other_failed_nodes) == (3, ["a2-0"])
+
+
+def test_refusals_are_counted_by_message_without_its_numbers():
+    turns = [create_turn(Outcome.BUSY, refusal_message=f"{size} s queued") for size in (4.5, 12)]
+    assert build_report(create_run(create_step(turns))).refusal_reasons == {"N s queued": 2}
 
 
 @pytest.mark.parametrize(
@@ -169,5 +190,6 @@ def test_burst_report_covers_the_burst_and_the_second_half_minute_after_it():
     burst, burst_after_window = report.bursts
     assert (burst.good_turns_per_s, burst.turns.good_fraction) == (0.1, 0.5)
     assert burst.long_context.good_fraction == burst.after_30_s.good_fraction == 1
-    assert report.refusal_ms.p99 == 20
+    assert report.refusal_ms.p99 == burst.refusal_ms.p99 == 20
+    assert (burst.good_turns_per_s_before, burst.good_turns_per_s_in_second_half) == (0.1, 0)
     assert burst_after_window.good_turns_per_s is None

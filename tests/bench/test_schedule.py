@@ -61,8 +61,10 @@ def test_seeds_are_distinct(due_turns):
 
 
 def test_sites_and_topics_follow_zipf(due_turns):
-    for attribute, count, exponent in ("entry_site", 10, 0.65), ("topic_rank", 16, 1.0):
-        counts = Counter(getattr(turn.dialogue, attribute) for _, turn in due_turns)
+    schedule, dialogues = create_schedule(), [turn.dialogue for _, turn in due_turns]
+    sites = Counter(dialogue.entry_site for dialogue in dialogues)
+    topics = Counter(schedule.get_topic_index(item.topic_quantile, 0) for item in dialogues)
+    for counts, count, exponent in (sites, 10, 0.65), (topics, 16, 1.0):
         shares = [value / len(due_turns) for _, value in counts.most_common()]
         assert shares == pytest.approx(compute_zipf_weights(count, exponent), abs=0.015)
 
@@ -96,11 +98,20 @@ def test_overlapping_bursts_multiply():
 
 def test_topic_popularity_is_reshuffled_once_per_period():
     def list_topics(period_s, time_s):
-        schedule = create_schedule(topic_shift_s=period_s)
-        return [schedule.get_topic_index(rank, time_s) for rank in range(16)]
+        schedule = create_schedule(topic_shift_s=period_s, topic_zipf=0)
+        return [schedule.get_topic_index((rank + 0.5) / 16, time_s) for rank in range(16)]
 
     assert list_topics(0, -1) == list_topics(0, 1000) == sorted(list_topics(60, 0))
     assert list_topics(60, -1) != list_topics(60, 0) == list_topics(60, 59) != list_topics(60, 60)
+
+
+def test_a_later_workload_changes_topics_and_bursts_but_not_the_turns():
+    schedule = create_schedule()
+    expected_turns = list(itertools.islice(schedule.plan_slot(7).turns, 50))
+    assert schedule.get_topic_index(0.5, 0) > 0
+    schedule.set_workload(load_standard_workload(seed=9, topic_zipf=2, bursts=(Burst(0, 9, 2, 1),)))
+    assert list(itertools.islice(schedule.plan_slot(7).turns, 50)) == expected_turns
+    assert (schedule.get_topic_index(0.5, 0), schedule.advance_time(0, 8, SITES[0])) == (0, 4)
 
 
 def test_a_workload_without_a_fitting_turn_is_refused():

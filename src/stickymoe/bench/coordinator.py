@@ -45,6 +45,11 @@ class Coordinator:
         self._session = session
         self._workers = workers
 
+    async def set_workload(self, options: BenchOptions, config: generator.GeneratorConfig) -> None:
+        self._options, self._config = options, config
+        command = generator.SetWorkload(config.workload, config.judge_partial_turns)
+        await self._broadcast(command, NoneType)
+
     async def run_step(self, dialogue_count: int) -> StepResult:
         """Measure one window. Dialogues of earlier steps continue, and are not loaded again."""
         cluster, workload = self._config.cluster, self._config.workload

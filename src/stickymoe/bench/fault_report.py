@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from stickymoe.bench import statistics
-from stickymoe.bench.results import FaultEvent, RunDescription, TurnRecord
+from stickymoe.bench.results import FaultEvent, NodeUsage, RunDescription, TurnRecord
 from stickymoe.bench.statistics import Percentiles, TimelineBin, TurnGroup, summarize_turns
 
 TIMELINE_MARGIN_S = 60.0
@@ -26,10 +26,18 @@ class FaultReport(Struct):
     displaced: TurnGroup
     not_displaced: TurnGroup
     not_displaced_same_zone: TurnGroup
+    unaffected: TurnGroup
+    """The part of `not_displaced` that did not enter at the site either."""
+    after_return: TurnGroup
+    """All turns that were due in the 60 s after the fault."""
+    rebuilds_after_return: int
+    other_failed_nodes: list[str]
     recovery_ms: Percentiles
     recovered_fraction: float | None
     recovered_within_15_s_fraction: float | None
     new_homes: dict[str, int]
+    max_fair_share_ratio: float | None
+    """The largest share of the moved dialogues, over that site's share of the homes' cores."""
     displaced_timeline: list[TimelineBin]
     not_displaced_timeline: list[TimelineBin]
 
@@ -52,7 +60,10 @@ def find_displaced_turns(turns: Sequence[TurnRecord], fault: FaultEvent) -> dict
 
 
 def build_fault_report(
-    description: RunDescription, turns: Sequence[TurnRecord], fault: FaultEvent
+    description: RunDescription,
+    turns: Sequence[TurnRecord],
+    fault: FaultEvent,
+    nodes: Sequence[NodeUsage],
 ) -> FaultReport:
     first_turns = find_displaced_turns(turns, fault)
     displaced = [turn for turn in turns if turn.dialogue_id in first_turns]
@@ -65,6 +76,8 @@ def build_fault_report(
     recoveries = [turn for turn in first_turns.values() if turn.due_s < description.duration_s]
     start_s = max(fault.start_s - TIMELINE_MARGIN_S, -description.lead_in_s)
     end_s = max(min(fault.end_s + TIMELINE_MARGIN_S, description.duration_s), fault.start_s + 1)
+    later_turns = [turn for turn in turns if fault.end_s <= turn.due_s < end_s]
+    new_homes = dict(Counter(turn.home for turn in recoveries if turn.home).most_common())
 
     def summarize_outage(group: Sequence[TurnRecord]) -> TurnGroup:
         return summarize_turns(
@@ -80,15 +93,36 @@ def build_fault_report(
         displaced=summarize_outage(displaced),
         not_displaced=summarize_outage(others),
         not_displaced_same_zone=summarize_outage(same_zone),
+        unaffected=summarize_outage([turn for turn in others if turn.entry_site != fault.site]),
+        after_return=summarize_turns(later_turns),
+        rebuilds_after_return=sum(turn.is_rebuilt for turn in later_turns),
+        other_failed_nodes=[
+            node.name for node in nodes if node.has_failed and node.site != fault.site
+        ],
         recovery_ms=statistics.summarize_durations(turn.recovery_s for turn in recoveries),
         recovered_fraction=_compute_recovered_fraction(recoveries, math.inf),
         recovered_within_15_s_fraction=_compute_recovered_fraction(recoveries, RECOVERY_TARGET_S),
-        new_homes=dict(Counter(turn.home for turn in recoveries if turn.home).most_common()),
+        new_homes=new_homes,
+        max_fair_share_ratio=_compute_max_fair_share_ratio(new_homes, turns, fault, nodes),
         displaced_timeline=statistics.build_timeline(displaced, start_s, end_s, TIMELINE_BIN_COUNT),
         not_displaced_timeline=statistics.build_timeline(
             others, start_s, end_s, TIMELINE_BIN_COUNT
         ),
     )
+
+
+def _compute_max_fair_share_ratio(
+    new_homes: dict[str, int],
+    turns: Sequence[TurnRecord],
+    fault: FaultEvent,
+    nodes: Sequence[NodeUsage],
+) -> float | None:
+    """A site that was home to no turn of the run has no fair share."""
+    sites = {turn.home for turn in turns if turn.home} - {fault.site}
+    cores = {site: sum(node.core_count for node in nodes if node.site == site) for site in sites}
+    densities = [new_homes.get(site, 0) / count for site, count in cores.items() if count]
+    moved_count = sum(new_homes.get(site, 0) for site in sites)
+    return statistics.compute_ratio(max(densities, default=0) * sum(cores.values()), moved_count)
 
 
 def _get_expected_home(turn: TurnRecord) -> str:

@@ -49,6 +49,12 @@ def plan_faults(
     return events
 
 
+def revert_faults_on_stop_signals() -> None:
+    """Map SIGTERM to SIGINT, which asyncio turns into a cancellation of the active faults."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+
+
 class FaultInjector:
     """Finds a node's process by the lock on its `data_dir`, so a stale pid is never signalled."""
 

@@ -14,7 +14,7 @@ from stickymoe.bench.messages import RequestFactory, count_framing_tokens
 from stickymoe.bench.recorder import StepRecorder, Window
 from stickymoe.bench.results import Audit, ProcessResult, Totals
 from stickymoe.bench.schedule import Schedule
-from stickymoe.bench.sender import TurnSender
+from stickymoe.bench.sender import LiveDialogue, TurnSender
 from stickymoe.bench.slot import DialogueSlot, SlotContext
 from stickymoe.bench.workload import Workload
 from stickymoe.config.cluster_file import ClusterFile
@@ -42,6 +42,13 @@ class GeneratorConfig(Struct, frozen=True):
         return Schedule(self.workload, sites, self.context_limit, framing_tokens)
 
 
+class SetWorkload(Struct, tag=True):
+    """Run later steps with `workload`, on the dialogues of the first one."""
+
+    workload: Workload
+    judge_partial_turns: bool
+
+
 class LoadHistory(Struct, tag=True):
     """Activate the slots below `dialogue_count` and load their history. Returns home counts."""
 
@@ -67,7 +74,7 @@ class GetProgress(Struct, tag=True):
     """Returns a Progress, also while another command runs."""
 
 
-Command = LoadHistory | StartStep | StopStep | CheckHistories | GetProgress
+Command = SetWorkload | LoadHistory | StartStep | StopStep | CheckHistories | GetProgress
 
 
 class Progress(Totals):
@@ -105,6 +112,12 @@ class LoadGenerator:
 
     async def execute_command(self, command: Command) -> object:
         match command:
+            case SetWorkload():
+                self._context.schedule.set_workload(command.workload)
+                self._context.judge_partial_turns = command.judge_partial_turns
+                for slot in self._slots:
+                    slot.restore_entry_site()
+                return None
             case LoadHistory():
                 return await self._load_history(command.dialogue_count)
             case StartStep():
@@ -147,7 +160,8 @@ class LoadGenerator:
         (recorder, task), self._step = self._step, None
         task.cancel()
         await asyncio.wait([task])
-        return recorder.get_result(self._count_homes())
+        context_tokens = sum(dialogue.context_tokens for dialogue in self._list_live_dialogues())
+        return recorder.get_result(self._count_homes(), context_tokens)
 
     async def _check_histories(self, command: CheckHistories) -> Audit:
         return await audit_dialogues(
@@ -159,8 +173,11 @@ class LoadGenerator:
             self._config.request_concurrency,
         )
 
+    def _list_live_dialogues(self) -> list[LiveDialogue]:
+        return [dialogue for slot in self._active_slots if (dialogue := slot.get_live_dialogue())]
+
     def _count_homes(self) -> dict[str, int]:
-        return dict(Counter(filter(None, (slot.get_home() for slot in self._active_slots))))
+        return dict(Counter(item.home for item in self._list_live_dialogues() if item.home))
 
     def _get_progress(self) -> Progress:
         sender = self._context.sender

@@ -181,9 +181,11 @@ def _render_fault(fault: FaultReport) -> str:
         "Displaced dialogues": fault.displaced,
         "Other dialogues": fault.not_displaced,
         "Other dialogues in the site's zone": fault.not_displaced_same_zone,
+        "Other dialogues that entered elsewhere": fault.unaffected,
     }
     recovery = {
         "Next first token, p50/p95/p99 (ms)": format_percentiles(fault.recovery_ms),
+        "Largest new home, over its fair share": format_number(fault.max_fair_share_ratio, ".2f"),
         "Within 15 s": format_percent(fault.recovered_within_15_s_fraction),
         "Before the run ended": format_percent(fault.recovered_fraction),
     }

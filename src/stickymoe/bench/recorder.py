@@ -73,7 +73,7 @@ class StepRecorder:
             probe_s += LOOP_PROBE_INTERVAL_S
             self._cpu_seconds = time.process_time() - start_cpu_s
 
-    def get_result(self, home_counts: dict[str, int]) -> ProcessResult:
+    def get_result(self, home_counts: dict[str, int], live_context_tokens: int) -> ProcessResult:
         return ProcessResult(
             self._turns,
             self._measured_token_count,
@@ -81,4 +81,5 @@ class StepRecorder:
             self._loop_lag_histogram.tolist(),
             self._cpu_seconds,
             home_counts,
+            live_context_tokens,
         )

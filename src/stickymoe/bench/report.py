@@ -1,5 +1,6 @@
 """The JSON report. `docs/load-testing.md` describes its fields."""
 
+import re
 from collections import Counter
 from collections.abc import Sequence
 
@@ -11,7 +12,14 @@ from stickymoe.bench import statistics
 from stickymoe.bench.burst_report import BurstReport, build_burst_report
 from stickymoe.bench.fault_report import FaultReport, build_fault_report, find_displaced_turns
 from stickymoe.bench.history import Violation
-from stickymoe.bench.results import ProcessResult, RunDescription, RunResult, StepResult, TurnRecord
+from stickymoe.bench.results import (
+    CachePeaks,
+    ProcessResult,
+    RunDescription,
+    RunResult,
+    StepResult,
+    TurnRecord,
+)
 from stickymoe.bench.statistics import (
     Percentiles,
     TimelineBin,
@@ -38,6 +46,8 @@ class NodeReport(Struct):
     site: str
     cpu_utilization: float | None
     max_resident_bytes: int
+    kv_cache: CachePeaks
+    has_failed: bool
     statistics: dict[str, int]
 
 
@@ -82,12 +92,14 @@ class StepReport(Struct, kw_only=True):
     slowest_tenth_gap_ms: Percentiles
     turn_ms: Percentiles
     refusal_ms: Percentiles
+    refusal_reasons: dict[str, int]
     short_message_ttft_ms: Percentiles
     tokens_per_core_s: float | None
     cpu_ms_per_token: float | None
     remote_call_fraction: float | None
     remote_waits_per_token: float | None
     top5_expert_share: float | None
+    live_kv_over_memory: float | None
     history_load_s: float
     generator: GeneratorReport
     breakdowns: Breakdowns
@@ -165,6 +177,7 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
         slowest_tenth_gap_ms=summarize_durations(turn.slowest_tenth_gap_s for turn in turns),
         turn_ms=summarize_durations(turn.duration_s for turn in turns),
         refusal_ms=summarize_durations(turn.refusal_s for turn in turns),
+        refusal_reasons=_count_refusal_reasons(turns),
         short_message_ttft_ms=summarize_durations(
             turn.ttft_s for turn in turns if turn.message_tokens <= SHORT_MESSAGE_TOKENS
         ),
@@ -175,13 +188,21 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
         ),
         remote_waits_per_token=compute_ratio(counters["remote_waits"], counters["decode_tokens"]),
         top5_expert_share=compute_top5_expert_share(step.server.routing_counts),
+        live_kv_over_memory=compute_ratio(
+            description.kv_bytes_per_token
+            * sum(item.live_context_tokens for item in step.processes),
+            sum(node.kv_cache.memory_bytes for node in step.server.nodes),
+        ),
         history_load_s=step.history_load_s,
         generator=_summarize_generator(step.processes, duration_s),
         breakdowns=breakdowns,
         homes=dict(sorted(_sum_counts([item.home_counts for item in step.processes]).items())),
         nodes=_summarize_nodes(step, duration_s),
         bursts=[build_burst_report(turns, burst, duration_s) for burst in description.bursts],
-        faults=[build_fault_report(description, all_turns, fault) for fault in step.faults],
+        faults=[
+            build_fault_report(description, all_turns, fault, step.server.nodes)
+            for fault in step.faults
+        ],
         timeline=statistics.build_timeline(
             all_turns, -description.lead_in_s, duration_s, TIMELINE_BIN_COUNT
         ),
@@ -196,6 +217,12 @@ def compute_top5_expert_share(routing_counts: Sequence[Sequence[int]]) -> float 
 
 def _sum_counts(counts: Sequence[dict[str, int]]) -> Counter[str]:
     return sum(map(Counter, counts), Counter())
+
+
+def _count_refusal_reasons(turns: Sequence[TurnRecord]) -> dict[str, int]:
+    """Count the refusals of first attempts by message, with each number replaced by N."""
+    messages = (turn.refusal_message for turn in turns if turn.refusal_message)
+    return dict(Counter(re.sub(r"\b\d[\d.]*", "N", text) for text in messages).most_common())
 
 
 def _build_breakdowns(turns: Sequence[TurnRecord], displaced_ids: set[str]) -> Breakdowns:
@@ -232,6 +259,8 @@ def _summarize_nodes(step: StepResult, duration_s: float) -> list[NodeReport]:
             node.site,
             compute_ratio(node.cpu_seconds, node.core_count * duration_s),
             node.max_resident_bytes,
+            node.kv_cache,
+            node.has_failed,
             node.statistics,
         )
         for node in step.server.nodes

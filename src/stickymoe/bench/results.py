@@ -50,6 +50,16 @@ class ProcessResult(Struct):
     loop_lag_histogram: list[int]
     cpu_seconds: float
     home_counts: dict[str, int]
+    live_context_tokens: int = 0
+
+
+class CachePeaks(Struct):
+    """The largest sampled values of the fields of the same names in `/admin/status`."""
+
+    memory_bytes: int = 0
+    leased_bytes: int = 0
+    disk_bytes: int = 0
+    disk_used_bytes: int = 0
 
 
 class NodeUsage(Struct):
@@ -61,6 +71,9 @@ class NodeUsage(Struct):
     cpu_seconds: float = 0.0
     statistics: dict[str, int] = field(default_factory=dict)
     max_resident_bytes: int = 0
+    kv_cache: CachePeaks = field(default_factory=CachePeaks)
+    has_failed: bool = False
+    """Whether the node restarted, or did not answer a sample."""
 
 
 class ServerUsage(Struct):
@@ -116,6 +129,7 @@ class RunDescription(Struct, frozen=True):
     zones_by_site: dict[str, str]
     shard_count: int
     contract_deviations: tuple[str, ...]
+    kv_bytes_per_token: int = 0
 
 
 class RunResult(Struct):

@@ -1,11 +1,12 @@
 """A whole benchmark run: checks the cluster, measures one or more loads, and audits the result."""
 
+import contextlib
 import hashlib
 import math
 import os
 import secrets
 import tempfile
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import aiohttp
@@ -22,7 +23,7 @@ from stickymoe.bench.results import Audit, RunDescription, RunResult
 from stickymoe.bench.server_usage import fetch_counters
 from stickymoe.bench.verification import read_dialogues, verify_dialogues
 from stickymoe.bench.worker import start_workers
-from stickymoe.bench.workload import TraceWorkload, Workload
+from stickymoe.bench.workload import TraceWorkload, Workload, check_same_population
 from stickymoe.client import create_session
 from stickymoe.config.cluster_file import ClusterFile, load_cluster_file
 from stickymoe.errors import ServiceError, UsageError
@@ -40,42 +41,84 @@ async def run_benchmark(
     on_step: Callable[[RunResult, StepReport], object] = lambda run, report: None,
 ) -> RunResult:
     """Call `on_step` after each step, with the results so far and that step's report."""
-    cluster = load_cluster_file(options.cluster_path)
-    description = _describe_run(options, workload, cluster)
-    run = RunResult(description, options.shard_index, [], Audit(), [])
-    cpu_ids = find_spare_cpu_ids(cluster)
-    if not cpu_ids:
-        cpu_ids = os.sched_getaffinity(0)
-        run.warnings.append("the load generator shares its cores with the nodes")
     expected_peak = min(load_steps.maximum, EXPECTED_SEARCH_GROWTH * load_steps.start)
+    async with open_population(options, workload, expected_peak) as population:
+        run = await population.start_run(options, workload)
+        verdicts: dict[int, bool] = {}
+        while (dialogue_count := load_steps.choose_next_load(verdicts)) is not None:
+            run.steps.append(await population.run_step(dialogue_count))
+            report = build_step_report(run.description, run.steps[-1])
+            verdicts[dialogue_count] = report.meets_slo
+            on_step(run, report)
+        await population.audit_runs(max(filter(verdicts.get, verdicts), default=min(verdicts)))
+    return run
+
+
+class Population:
+    """The dialogues of one set of generator processes. They continue from run to run."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        cluster: ClusterFile,
+        coordinator: Coordinator,
+        workload: Workload,
+    ) -> None:
+        self.run_step = coordinator.run_step
+        self._session = session
+        self._cluster = cluster
+        self._coordinator = coordinator
+        self._workload = workload
+        self._runs: list[tuple[RunResult, BenchOptions, Workload]] = []
+
+    async def start_run(self, options: BenchOptions, workload: Workload) -> RunResult:
+        """Select the workload of the next steps, and return the result that collects them."""
+        check_same_population(self._workload, workload)
+        cluster = self._cluster
+        description = _describe_run(options, workload, cluster)
+        run = RunResult(description, options.shard_index, [], Audit(), [])
+        if not find_spare_cpu_ids(cluster):
+            run.warnings.append("the load generator shares its cores with the nodes")
+        config = await _configure_generator(self._session, options, workload, cluster, run.warnings)
+        await self._coordinator.set_workload(options, config)
+        self._runs.append((run, options, workload))
+        return run
+
+    async def audit_runs(self, dialogue_count: int) -> None:
+        """Check every history and verify the replies once, and add the result to each run."""
+        verify_fraction = self._runs[0][1].get_verify_fraction(dialogue_count)
+        audit = await _audit_run(self._coordinator, self._cluster.model, verify_fraction)
+        for run, options, workload in self._runs:
+            deviations = options.list_deviations(workload, self._cluster, dialogue_count)
+            run.audit = audit
+            run.description = replace(run.description, contract_deviations=deviations)
+
+
+@contextlib.asynccontextmanager
+async def open_population(
+    options: BenchOptions, workload: Workload, expected_peak: int
+) -> AsyncIterator[Population]:
+    """Start enough generator processes for `expected_peak` dialogues of `workload`."""
+    cluster = load_cluster_file(options.cluster_path)
+    cpu_ids = find_spare_cpu_ids(cluster) or os.sched_getaffinity(0)
     process_count = options.get_process_count(expected_peak, len(cpu_ids))
     async with create_session() as session:
-        config = await _configure_generator(session, options, workload, cluster, run.warnings)
+        config = await _configure_generator(session, options, workload, cluster, [])
         cluster = await _fetch_cpu_affinities(session, cluster)
-        configs = _divide_slots(config, options, process_count)
-        async with start_workers(configs, cpu_ids) as workers:
+        async with start_workers(_divide_slots(config, options, process_count), cpu_ids) as workers:
             coordinator = Coordinator(options, config, session, workers)
-            verdicts: dict[int, bool] = {}
-            while (dialogue_count := load_steps.choose_next_load(verdicts)) is not None:
-                run.steps.append(await coordinator.run_step(dialogue_count))
-                report = build_step_report(description, run.steps[-1])
-                verdicts[dialogue_count] = report.meets_slo
-                on_step(run, report)
-            reported_count = max(filter(verdicts.get, verdicts), default=min(verdicts))
-            verify_fraction = options.get_verify_fraction(reported_count)
-            run.audit = await _audit_run(coordinator, cluster.model, verify_fraction)
-    deviations = options.list_deviations(workload, cluster, reported_count)
-    run.description = replace(description, contract_deviations=deviations)
-    return run
+            yield Population(session, cluster, coordinator, workload)
 
 
 def _describe_run(
     options: BenchOptions, workload: Workload, cluster: ClusterFile
 ) -> RunDescription:
     workload = options.override_workload(workload)
+    model = load_model(cluster.model)
     return RunDescription(
         model=cluster.model,
-        model_fingerprint=load_model(cluster.model).fingerprint,
+        model_fingerprint=model.fingerprint,
+        kv_bytes_per_token=model.config.kv_bytes_per_token,
         workload=options.workload_path.name,
         workload_digest=hashlib.blake2b(msgspec.json.encode(workload), digest_size=8).hexdigest(),
         seed=workload.seed,

@@ -36,7 +36,7 @@ def create_rng(seed: int, stream: RandomStream, index: int = 0) -> np.random.Gen
 class DialoguePlan:
     sequence_number: int
     entry_site: str
-    topic_rank: int
+    topic_quantile: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,13 +66,19 @@ class Schedule:
         context_limit: int,
         framing_tokens: int,
     ) -> None:
-        self.workload = workload
+        self._population = workload
         self.framing_tokens = framing_tokens
         self.entry_sites = sorted(entry_sites)
         create_rng(workload.seed, RandomStream.SITE_ORDER).shuffle(self.entry_sites)
         self._context_limit = context_limit
         self._site_weights = compute_zipf_weights(len(self.entry_sites), workload.site_zipf)
-        self._topic_weights = compute_zipf_weights(workload.topic_count, workload.topic_zipf)
+        self.set_workload(workload)
+
+    def set_workload(self, workload: Workload) -> None:
+        """Use the topics, bursts and client behaviour of `workload`. Slots keep their turns."""
+        self.workload = workload
+        weights = compute_zipf_weights(workload.topic_count, workload.topic_zipf)
+        self._topic_boundaries = np.cumsum(weights)[:-1]
         self._bursts_by_site: dict[str, list[Burst]] = {site: [] for site in self.entry_sites}
         for index, burst in enumerate(workload.bursts):
             rng = create_rng(workload.seed, RandomStream.BURST_SITES, index)
@@ -81,17 +87,18 @@ class Schedule:
                 self._bursts_by_site[site].append(burst)
 
     def plan_slot(self, slot_index: int) -> SlotPlan:
-        rng = create_rng(self.workload.seed, RandomStream.SLOT, slot_index)
+        population = self._population
+        rng = create_rng(population.seed, RandomStream.SLOT, slot_index)
         # Replacements keep the site: a burst ends dialogues sooner, and would deplete its sites.
         site = self.entry_sites[rng.choice(len(self.entry_sites), p=self._site_weights)]
-        if isinstance(self.workload, TraceWorkload):
-            dialogue = self.workload.dialogues[slot_index]
+        if isinstance(population, TraceWorkload):
+            dialogue = population.dialogues[slot_index]
             turns = self._plan_dialogue(0, site, self.truncate_dialogue(dialogue.turns), rng)
             return SlotPlan(None, dialogue.start_s, turns)
-        shapes, turn_index, delay_s = self._draw_steady_state(self.workload, rng)
+        shapes, turn_index, delay_s = self._draw_steady_state(population, rng)
         turns = itertools.chain(
             itertools.islice(self._plan_dialogue(0, site, shapes, rng), turn_index, None),
-            self._plan_replacement_dialogues(self.workload, site, rng),
+            self._plan_replacement_dialogues(population, site, rng),
         )
         return SlotPlan(next(turns), delay_s, turns)
 
@@ -123,8 +130,9 @@ class Schedule:
         think_s = float(self.workload.think_time_s.sample(rng, 1)[0])
         return self.advance_time(now_s, think_s, turn.dialogue.entry_site)
 
-    def get_topic_index(self, topic_rank: int, time_s: float) -> int:
-        """Return the topic that has popularity rank `topic_rank` at `time_s`."""
+    def get_topic_index(self, topic_quantile: float, time_s: float) -> int:
+        """Return the topic at `topic_quantile` of the popularity distribution at `time_s`."""
+        topic_rank = int(self._topic_boundaries.searchsorted(topic_quantile, side="right"))
         if not self.workload.topic_shift_s:
             return topic_rank
         period_index = math.floor(time_s / self.workload.topic_shift_s)
@@ -149,8 +157,7 @@ class Schedule:
     def _plan_dialogue(
         self, sequence_number: int, site: str, shapes: Sequence[TurnShape], rng: np.random.Generator
     ) -> Iterator[PlannedTurn]:
-        topic_rank = rng.choice(self.workload.topic_count, p=self._topic_weights)
-        dialogue = DialoguePlan(sequence_number, site, int(topic_rank))
+        dialogue = DialoguePlan(sequence_number, site, rng.random())
         context_tokens = 0
         for shape in shapes:
             context_tokens += self.framing_tokens + shape.message_tokens

@@ -7,10 +7,11 @@ from collections.abc import Sequence
 import aiohttp
 import msgspec
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from stickymoe.bench.recorder import WindowClock
-from stickymoe.bench.results import NodeUsage, ServerUsage
+from stickymoe.bench.results import CachePeaks, NodeUsage, ServerUsage
 from stickymoe.client import ConnectionFailedError, NodeClient
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.errors import RetryableError
@@ -28,6 +29,7 @@ class NodeCounters(msgspec.Struct):
     routing_counts: list[list[int]]
     resident_bytes: int = 0
     cpu_ids: tuple[int, ...] = ()
+    kv_cache: CachePeaks = msgspec.field(default_factory=CachePeaks)
 
 
 async def fetch_counters(
@@ -53,7 +55,12 @@ class UsageAccumulator:
         self.routing_counts: NDArray[np.int64] = np.zeros((1, 1), np.int64)
         self._previous: NodeCounters | None = None
 
-    def add_sample(self, sample: NodeCounters) -> None:
+    def add_sample(self, sample: NodeCounters | None) -> None:
+        if sample is None:
+            self.usage.has_failed = True
+            return
+        peaks = map(max, astuple(self.usage.kv_cache), astuple(sample.kv_cache))
+        self.usage.kv_cache = CachePeaks(*peaks)
         self.usage.max_resident_bytes = max(self.usage.max_resident_bytes, sample.resident_bytes)
         previous, self._previous = self._previous, sample
         if previous is None:
@@ -62,6 +69,7 @@ class UsageAccumulator:
             value < previous.statistics.get(name, 0) for name, value in sample.statistics.items()
         ):
             previous = NodeCounters(0, 0.0, {}, [[0]])
+            self.usage.has_failed = True
         self.usage.cpu_seconds += sample.cpu_seconds - previous.cpu_seconds
         totals = self.usage.statistics
         for name, value in sample.statistics.items():
@@ -80,7 +88,6 @@ async def measure_server_usage(
         await clock.sleep_until(time_s)
         samples = await fetch_counters(session, cluster)
         for accumulator, sample in zip(accumulators, samples, strict=True):
-            if sample is not None:
-                accumulator.add_sample(sample)
+            accumulator.add_sample(sample)
     routing_counts = np.asarray(sum(accumulator.routing_counts for accumulator in accumulators))
     return ServerUsage([accumulator.usage for accumulator in accumulators], routing_counts.tolist())

@@ -21,7 +21,7 @@ from stickymoe.slo import Outcome
 HISTORY_SILENCE_TIMEOUT_S = 120.0
 
 
-@dataclass(frozen=True)
+@dataclass
 class SlotContext:
     run_id: str
     schedule: Schedule
@@ -46,8 +46,13 @@ class DialogueSlot:
         self._postponed_count = 0
         self._call: TurnCall | None = None
 
-    def get_home(self) -> str | None:
-        return self.dialogues[max(self.dialogues)].home if self.dialogues else None
+    def get_live_dialogue(self) -> LiveDialogue | None:
+        return self.dialogues[max(self.dialogues)] if self.dialogues else None
+
+    def restore_entry_site(self) -> None:
+        """Undo the move to another entry site that followed a failure."""
+        if self._next_turn is not None and (dialogue := self.get_live_dialogue()):
+            dialogue.entry_site = self._next_turn.dialogue.entry_site
 
     def has_turn_due_before(self, time_s: float) -> bool:
         return self._next_turn is not None and self._due_s < time_s
@@ -65,7 +70,7 @@ class DialogueSlot:
             return
         missing_tokens = turn.prompt_tokens + turn.shape.reply_tokens - dialogue.context_tokens
         request = self._context.requests.create_request(
-            self._context.schedule.get_topic_index(turn.dialogue.topic_rank, -1),
+            self._context.schedule.get_topic_index(turn.dialogue.topic_quantile, -1),
             message_tokens=max(1, missing_tokens - self._context.schedule.framing_tokens - 1),
             reply_tokens=1,
             rng=np.random.default_rng(turn.seed + 1),
@@ -135,7 +140,7 @@ class DialogueSlot:
         self, turn: PlannedTurn, recorder: StepRecorder, rng: np.random.Generator
     ) -> TurnCall:
         schedule, shape, dialogue = self._context.schedule, turn.shape, self._get_dialogue(turn)
-        topic_index = schedule.get_topic_index(turn.dialogue.topic_rank, self._due_s)
+        topic_index = schedule.get_topic_index(turn.dialogue.topic_quantile, self._due_s)
         request = self._context.requests.create_request(
             topic_index, shape.message_tokens, shape.reply_tokens, rng
         )

@@ -23,9 +23,10 @@ from stickymoe.schema import Dialogue
 
 
 def read_dialogues(paths: Iterable[Path]) -> Iterator[Dialogue]:
-    for path in paths:
-        with path.open("rb") as file:
-            yield from (msgspec.json.decode(line, type=Dialogue) for line in file)
+    """Yield the longest first: cost grows with the square of the length, so short ones end last."""
+    lines = [line for path in paths for line in path.read_bytes().splitlines()]
+    for line in sorted(lines, key=len, reverse=True):
+        yield msgspec.json.decode(line, type=Dialogue)
 
 
 async def verify_dialogues(model: Model, dialogues: Iterable[Dialogue], turn_count: int) -> Audit:

@@ -13,6 +13,14 @@ from stickymoe.config.files import load_file, read_text_file
 from stickymoe.errors import UsageError
 
 SCHEDULED_SECONDS_PER_TOKEN = 0.05
+_POPULATION_FIELDS = (
+    "turn_count",
+    "message_tokens",
+    "reply_tokens",
+    "think_time_s",
+    "site_zipf",
+    "dialogues",
+)
 
 NonNegative = Annotated[float, Meta(ge=0, le=1e7)]
 Positive = Annotated[float, Meta(gt=0, le=1e7)]
@@ -110,6 +118,13 @@ class TraceWorkload(_WorkloadBase, frozen=True, kw_only=True):
 
 
 Workload = SyntheticWorkload | TraceWorkload
+
+
+def check_same_population(expected: Workload, workload: Workload) -> None:
+    """Raise UsageError unless `workload` can continue the dialogues of `expected`."""
+    for name in _POPULATION_FIELDS:
+        if (value := getattr(workload, name, None)) != getattr(expected, name, None):
+            raise UsageError(f"{name}={value!r:.80} differs from that of the loaded dialogues")
 
 
 def load_workload(path: Path) -> Workload:

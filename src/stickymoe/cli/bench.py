@@ -2,7 +2,6 @@
 
 import math
 import re
-import signal
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -250,6 +249,7 @@ def _execute_run(
     import msgspec
     import uvloop
 
+    from stickymoe.bench.faults import revert_faults_on_stop_signals
     from stickymoe.bench.output import prepare_output_path, write_report
     from stickymoe.bench.report import StepReport, build_report
     from stickymoe.bench.runner import run_benchmark
@@ -262,9 +262,7 @@ def _execute_run(
             write_report(build_report(run), output_path)
 
     prepare_output_path(output_path)
-    # asyncio turns SIGINT into a cancellation, during which the active faults are reverted.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    revert_faults_on_stop_signals()
     run = uvloop.run(run_benchmark(options, workload, load_steps, publish_step))
     if options.shard_count == 1:
         _publish_report(run, output_path)
