@@ -25,6 +25,7 @@ from stickymoe.errors import UsageError
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.transfer import CacheTransfer
 from stickymoe.model.registry import load_model
+from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.service import PlacementService
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
@@ -57,7 +58,7 @@ class Node:
             config.site.kv_disk_mib << 20,
             config.data_dir / "kv-cache",
         )
-        self._engine = Engine(config, model, transport, self._kv_cache)
+        self._engine = Engine(config, model, transport, self._kv_cache, self._get_forecast)
         self._placement = PlacementService(
             config, model.config, transport, membership, self._engine.dispatcher
         )
@@ -142,6 +143,9 @@ class Node:
         if includes_routing_counts:
             status["routing_counts"] = self._engine.dispatcher.get_routing_counts().tolist()
         return status
+
+    def _get_forecast(self) -> Forecast | None:
+        return self._placement.get_forecast()
 
     def _get_state(self) -> str:
         if not self.is_ready():

@@ -3,14 +3,17 @@ from types import SimpleNamespace
 
 import pytest
 
-from stickymoe.engine.admission import AdmissionController, PrefillClass
+from stickymoe.engine.admission import AdmissionController
+from stickymoe.engine.prefill_planning import PrefillClass, PrefillPlanner
+from stickymoe.engine.prefill_split import PrefillNode
 from stickymoe.errors import BusyError
 from tests.support.engines import MODEL, create_request
 
 
 def create_controller(leased_fraction=0.0):
-    monitor = SimpleNamespace(utilization=0.0, slowdown=1.0)
-    return AdmissionController(MODEL.config, 2, monitor, lambda: leased_fraction)
+    monitor = SimpleNamespace(utilization=0.0)
+    planner = PrefillPlanner(MODEL.config, lambda: PrefillNode("home", 2.0, 0.1), list)
+    return AdmissionController(MODEL.config, 2, monitor, planner, lambda: leased_fraction)
 
 
 def reserve_until_busy(controller, request, num_cached_tokens):
@@ -83,7 +86,7 @@ def test_a_retry_whose_cache_is_incomplete_loses_its_interactive_deadlines():
     controller, request = create_controller(), create_request("key", 30_000)
     reservation = controller.reserve(request, 29_990)
     assert reservation.prefill.prefill_class is PrefillClass.INTERACTIVE
-    controller.update_prefill(reservation, request, 10_000)
+    controller.replan_prefill(reservation, request, 10_000)
     assert reservation.prefill.prefill_class is PrefillClass.LONG
     assert controller.get_load().prefill_backlog_s > 2
 

@@ -63,7 +63,7 @@ def create_engine_node(transport):
     kv_cache = KvCacheManager(
         MODEL.config, MODEL.fingerprint, memory_bytes, disk_bytes, config.data_dir / "kv"
     )
-    return EngineNode(Engine(config, MODEL, transport, kv_cache), transport, kv_cache)
+    return EngineNode(Engine(config, MODEL, transport, kv_cache, lambda: None), transport, kv_cache)
 
 
 @contextlib.asynccontextmanager

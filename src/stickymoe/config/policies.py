@@ -26,6 +26,7 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # its own connection: journal/hot-experts.md.
     lossy_link_connections: Annotated[int, msgspec.Meta(ge=1, le=MAX_CONNECTIONS_PER_PEER)] = 8
     pacing: bool = True
+    parallel_prefill: bool = True
     # "auto" drafts less as passes lengthen, unless they are paced. "always" ignores their length,
     # which shortens turns on a quiet home but can lengthen their slowest gaps. Select it for long
     # links, or where turn time outweighs the gap SLO: journal/speculative-decoding.md.

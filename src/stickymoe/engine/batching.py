@@ -104,14 +104,12 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
             position += 1
             continue
         token_count = sequence.prompt_length - sequence.num_scheduled_tokens
-        row_count = min(token_count, MAX_BATCH_ROWS)
-        if MAX_BATCH_ROWS < token_count < 2 * MAX_BATCH_ROWS:
-            row_count = token_count // 2
+        row_count = min(token_count, sequence.chunk_row_count)
         batch = _create_batch(scheduler, row_count, False)
         _add_rows(batch, 0, row_count, sequence)
         batch.deadline_ns = sequence.deadline_ns
         batch.layer_budget_ns = sequence.layer_budget_ns
-        sequence.deadline_ns += sequence.layer_budget_ns
+        sequence.deadline_ns += sequence.chunk_budget_ns
         scheduler.prefill_batch_count += 1
         scheduler.statistics.prefill_tokens += row_count
         if row_count == token_count:

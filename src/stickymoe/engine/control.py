@@ -7,7 +7,7 @@ from stickymoe.engine.state import FINISHED_ABORTED, Scheduler, Sequence
 from stickymoe.experts.sockets import lock_exchange
 from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
-from stickymoe.native.index_list import append_index
+from stickymoe.native.index_list import append_index, remove_index
 from stickymoe.native.libc import eventfd_write
 from stickymoe.native.pointer import Pointer
 
@@ -32,6 +32,16 @@ def add_sequence(scheduler: Scheduler, sequence: Sequence) -> None:
 def abort_sequence(scheduler: Scheduler, sequence: Sequence) -> None:
     lock_exchange(scheduler.exchange)
     finish_sequence(scheduler, sequence, FINISHED_ABORTED)
+    _unlock_and_wake(scheduler)
+
+
+@kernel
+def set_kv_stream_open(scheduler: Scheduler, stream_index: int, is_open: bool) -> None:
+    lock_exchange(scheduler.exchange)
+    if is_open:
+        append_index(scheduler.exchange.open_kv_streams, stream_index)
+    else:
+        remove_index(scheduler.exchange.open_kv_streams, stream_index)
     _unlock_and_wake(scheduler)
 
 

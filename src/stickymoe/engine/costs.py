@@ -41,10 +41,12 @@ class TurnCosts:
         self._prefill_position_s = costs.prefill_position_ns * scale
         self._decode_position_s = costs.decode_position_ns * scale
 
+    def estimate_attention_s(self, start_position: int, end_position: int) -> float:
+        return (end_position**2 - start_position**2) / 2 * self._prefill_position_s
+
     def estimate_prefill_s(self, start_position: int, end_position: int) -> float:
-        position_count = (end_position**2 - start_position**2) / 2
-        token_count = end_position - start_position
-        return token_count * self._token_s + position_count * self._prefill_position_s
+        attention_s = self.estimate_attention_s(start_position, end_position)
+        return (end_position - start_position) * self._token_s + attention_s
 
     def estimate_decode_token_s(self, position: int) -> float:
         return self._token_s + position * self._decode_position_s

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from collections.abc import Callable
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.engine.admission import AdmissionController
@@ -19,12 +20,17 @@ from stickymoe.engine.interface import (
 )
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 from stickymoe.engine.pacing import configure_pacing
+from stickymoe.engine.prefill_planning import PrefillPlanner
+from stickymoe.engine.prefill_split import PrefillNode
+from stickymoe.engine.segment_client import SegmentClient
+from stickymoe.engine.segment_server import SegmentServer
 from stickymoe.engine.speculation_policy import choose_speculation
 from stickymoe.engine.warmup import prepare_engine
 from stickymoe.errors import UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.registry import Model
+from stickymoe.placement.forecast import Forecast
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.transport import Transport
 
@@ -33,7 +39,12 @@ class Engine:
     """Implements `interface.InferenceEngine`."""
 
     def __init__(
-        self, config: NodeConfig, model: Model, transport: Transport, kv_cache: KvCacheManager
+        self,
+        config: NodeConfig,
+        model: Model,
+        transport: Transport,
+        kv_cache: KvCacheManager,
+        get_forecast: Callable[[], Forecast | None],
     ) -> None:
         packed_model = prepare_engine(model)
         core_count = config.site.cores_per_node
@@ -42,11 +53,29 @@ class Engine:
         self._scheduler = create_scheduler(
             packed_model.decoder, self.dispatcher.exchange, costs, kv_cache.pool
         )
-        self._executor = Executor(self._scheduler, create_workers(packed_model, core_count))
+        workers = create_workers(packed_model, core_count)
+        self._executor = Executor(self._scheduler, workers, kv_cache.pool)
         self._monitor = LoadMonitor(self.get_statistics, core_count, costs.prefill_position_ns)
-        self._admission = AdmissionController(
-            model.config, core_count, self._monitor, kv_cache.get_leased_fraction
+        self.segment_client = SegmentClient(
+            transport, self.dispatcher, self._executor, model.config.kv_bytes_per_token
         )
+        list_peers = (
+            self.segment_client.list_peers if config.topology.policies.parallel_prefill else list
+        )
+        planner = PrefillPlanner(model.config, self._get_prefill_node, list_peers)
+        SegmentServer(
+            transport,
+            self._executor,
+            planner,
+            kv_cache,
+            self._get_prefill_node,
+            self._can_serve_segments,
+        )
+        self._admission = AdmissionController(
+            model.config, core_count, self._monitor, planner, kv_cache.get_leased_fraction
+        )
+        self._node_name = config.name
+        self._get_forecast = get_forecast
         self._kv_cache = kv_cache
         self._model_config = model.config
         self._core_count = core_count
@@ -62,6 +91,7 @@ class Engine:
     async def close(self) -> None:
         self._executor.close()
         await self._tasks.cancel_tasks()
+        await self.segment_client.close()
         await self.dispatcher.close()
 
     def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
@@ -74,6 +104,7 @@ class Engine:
             self._executor,
             self._admission,
             self._kv_cache,
+            self.segment_client,
             self.dispatcher.list_sites,
             predecessor,
         )
@@ -97,6 +128,14 @@ class Engine:
     def get_statistics(self) -> dict[str, int]:
         expert_statistics = self.dispatcher.exchange.statistics
         return self._scheduler.statistics.get_fields() | expert_statistics.get_fields()
+
+    def _get_prefill_node(self) -> PrefillNode:
+        forecast = self._get_forecast()
+        expert_wait_s = max(forecast.prefill_s if forecast else 0.0, self._monitor.expert_wait_s)
+        return PrefillNode(self._node_name, self._monitor.prefill_speed, expert_wait_s)
+
+    def _can_serve_segments(self) -> bool:
+        return self.dispatcher.has_full_coverage and not self.get_load().is_overloaded
 
     def _remove_task(self, cache_key: str, task: asyncio.Task[GenerationResult]) -> None:
         if self._last_tasks.get(cache_key) is task:

@@ -1,22 +1,27 @@
 """Runs the worker threads, and connects their sequences to the event loop."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import threading
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from stickymoe.engine.admission import PrefillSchedule
 from stickymoe.engine.allocation import MAX_NUM_SEQS
-from stickymoe.engine.control import add_sequence
+from stickymoe.engine.control import add_sequence, set_kv_stream_open
 from stickymoe.engine.drafting import create_draft
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
 from stickymoe.engine.pacing import UPDATE_FIELD_COUNT, collect_updates
+from stickymoe.engine.prefill_planning import PrefillSchedule
 from stickymoe.engine.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
 from stickymoe.engine.worker import run_worker
+from stickymoe.errors import BusyError
+from stickymoe.experts.allocation import KV_STREAM_COUNT
+from stickymoe.experts.state import NO_PEER, KvRange
 from stickymoe.kernels.structs import Row
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
@@ -31,16 +36,23 @@ class RunningSequence:
     state: Sequence
     token_ids: NDArray[np.int32]
     state_hashes: NDArray[np.uint64]
+    block_table: NDArray[np.int32]
     kv_lengths: NDArray[np.int64]
     length: int
     on_tokens: TokenCallback
+    first_update: asyncio.Future[None]
+    """Done at the first token, or at the end if there is none."""
     status: asyncio.Future[int]
     used_peers: int = 0
 
 
 class Executor:
-    def __init__(self, scheduler: Scheduler, workers: list[Worker]) -> None:
+    def __init__(
+        self, scheduler: Scheduler, workers: list[Worker], kv_pool: NDArray[np.uint8]
+    ) -> None:
         self.scheduler = scheduler
+        self._kv_pool = kv_pool
+        self._free_stream_indices = list(range(KV_STREAM_COUNT))
         self._threads = [
             threading.Thread(target=self._run_worker, args=[worker], name="worker", daemon=True)
             for worker in workers
@@ -72,7 +84,6 @@ class Executor:
         self,
         request: GenerationRequest,
         block_table: NDArray[np.int32],
-        num_cached_tokens: int,
         schedule: PrefillSchedule,
         on_tokens: TokenCallback,
     ) -> RunningSequence:
@@ -91,10 +102,12 @@ class Executor:
             state=self.scheduler.sequences[index],
             token_ids=np.concatenate([request.prompt_token_ids, output_token_ids], dtype=np.int32),
             state_hashes=np.zeros(sampling.max_tokens, np.uint64),
+            block_table=block_table,
             kv_lengths=np.zeros(self.scheduler.decoder.num_layers, np.int64),
             length=prompt_length,
             on_tokens=on_tokens,
-            status=asyncio.get_running_loop().create_future(),
+            first_update=asyncio.Future(),
+            status=asyncio.Future(),
         )
         sequence.state.set_fields(
             index=index,
@@ -109,13 +122,48 @@ class Executor:
             released_length=prompt_length,
             release_ns=0,
             draft=create_draft(self.scheduler.drafter, self.scheduler.decoder),
-            num_scheduled_tokens=num_cached_tokens,
             kv_lengths=sequence.kv_lengths,
-            deadline_ns=schedule.deadline_ns,
-            layer_budget_ns=schedule.layer_budget_ns,
+            **schedule._asdict(),
         )
         add_sequence(self.scheduler, sequence.state)
         return sequence
+
+    @contextlib.contextmanager
+    def open_kv_stream(
+        self,
+        sequence: RunningSequence,
+        stream_id: int,
+        sent_positions: range,
+        received_positions: range,
+        peer_index: int = NO_PEER,
+    ) -> Iterator[None]:
+        """Exchange KV of `sequence` with a peer; by default, with the one that sends to it."""
+        if not self._free_stream_indices:
+            raise BusyError(f"all {KV_STREAM_COUNT} KV streams are in use")
+        exchange, index = self.scheduler.exchange, self._free_stream_indices.pop()
+        input_range, output_range = (
+            KvRange(start_position=item.start, end_position=item.stop, frame_id=stream_id)
+            for item in (received_positions, sent_positions)
+        )
+        input_range.is_input = True
+        exchange.kv_streams[index].set_fields(
+            kv_pool=self._kv_pool,
+            layer_bytes=self._kv_pool.strides[0],
+            block_bytes=self._kv_pool.strides[1],
+            block_table=sequence.block_table,
+            kv_lengths=sequence.kv_lengths,
+            input=input_range,
+            output=output_range,
+            channel=exchange.channels[peer_index],
+            channel_generation=exchange.channels[peer_index].generation,
+            send_ns=0,
+        )
+        set_kv_stream_open(self.scheduler, index, True)
+        try:
+            yield
+        finally:
+            set_kv_stream_open(self.scheduler, index, False)
+            self._free_stream_indices.append(index)
 
     def _run_worker(self, worker: Worker) -> None:
         try:
@@ -132,6 +180,8 @@ class Executor:
             sequence = self._running[index]
             token_ids = sequence.token_ids[sequence.length : length - (status == FINISHED_STOPPED)]
             sequence.length = length
+            if not sequence.first_update.done():
+                sequence.first_update.set_result(None)
             if status != RUNNING:
                 sequence.used_peers = sequence.state.used_peers
                 del self._running[index]

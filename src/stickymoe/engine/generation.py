@@ -8,6 +8,7 @@ from stickymoe.engine.control import abort_sequence, mark_layers_loaded
 from stickymoe.engine.executor import Executor, RunningSequence
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, TokenCallback
 from stickymoe.engine.prefix_copy import copy_prefix
+from stickymoe.engine.segment_client import SegmentClient
 from stickymoe.engine.state import FINISHED_ABORTED, FINISHED_STOPPED, FINISHED_UNAVAILABLE
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.kv_cache.manager import CacheLease, KvCacheManager
@@ -29,6 +30,7 @@ class EngineGeneration:
         executor: Executor,
         admission: AdmissionController,
         kv_cache: KvCacheManager,
+        segment_client: SegmentClient,
         list_sites: Callable[[int], tuple[str, ...]],
         predecessor: asyncio.Task[GenerationResult] | None,
     ) -> None:
@@ -37,6 +39,7 @@ class EngineGeneration:
         self._executor = executor
         self._admission = admission
         self._kv_cache = kv_cache
+        self._segment_client = segment_client
         self._list_sites = list_sites
         self._sequence: RunningSequence | None = None
         self._is_aborted = False
@@ -96,13 +99,14 @@ class EngineGeneration:
             lease.num_cached_tokens = await copy_prefix(
                 self._kv_cache, parent_key, lease, prompt_ids
             )
-        num_cached_tokens = lease.num_cached_tokens
-        sequence = self._start_sequence(lease, num_cached_tokens)
-        if not await self._load_cache(lease, sequence):
+        if lease.num_cached_tokens != self._reservation.prefill.num_cached_tokens:
+            self._replan_prefill(lease)
+        sequence = self._start_sequence(lease)
+        while not await self._receive_prefix(lease, sequence):
             self._abort_sequence()
             await sequence.status
-            num_cached_tokens = 0
-            sequence = self._start_sequence(lease, 0)
+            self._replan_prefill(lease)
+            sequence = self._start_sequence(lease)
         status = await sequence.status
 
         prompt_length = len(self._request.prompt_token_ids)
@@ -122,24 +126,37 @@ class EngineGeneration:
             output_token_ids=output_token_ids.tolist(),
             finish_reason="stop" if status == FINISHED_STOPPED else "length",
             state_digest=compute_state_digest(sequence.state_hashes[:sampled_count]),
-            num_cached_tokens=num_cached_tokens,
+            num_cached_tokens=lease.num_cached_tokens,
             expert_sites=self._list_sites(sequence.used_peers),
         )
 
-    def _start_sequence(self, lease: CacheLease, num_cached_tokens: int) -> RunningSequence:
+    def _replan_prefill(self, lease: CacheLease) -> None:
+        self._admission.replan_prefill(self._reservation, self._request, lease.num_cached_tokens)
+
+    def _start_sequence(self, lease: CacheLease) -> RunningSequence:
         def on_first_tokens(token_ids: list[int]) -> None:
             self._admission.finish_prefill(self._reservation)
             sequence.on_tokens = self._on_tokens
             self._on_tokens(token_ids)
 
-        self._admission.update_prefill(self._reservation, self._request, num_cached_tokens)
         schedule = self._reservation.prefill.schedule
         sequence = self._sequence = self._executor.start_sequence(
-            self._request, lease.block_table, num_cached_tokens, schedule, on_first_tokens
+            self._request, lease.block_table, schedule, on_first_tokens
         )
         if self._is_aborted:
             self._abort_sequence()
         return sequence
+
+    async def _receive_prefix(self, lease: CacheLease, sequence: RunningSequence) -> bool:
+        """Get the KV before this node's rows from disk and from peers. False: either has failed."""
+        segments = self._reservation.prefill.segments
+        if not segments:
+            return await self._load_cache(lease, sequence)
+        results = await asyncio.gather(
+            self._segment_client.compute_segments(sequence, segments),
+            self._load_cache(lease, sequence),
+        )
+        return all(results)
 
     async def _load_cache(self, lease: CacheLease, sequence: RunningSequence) -> bool:
         """Open each layer to prefill as its cached KV arrives. Return False if it is damaged."""

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 SAMPLE_INTERVAL_S = 0.25
 _SMOOTHING = 0.25
+_MAX_SERVING_FRACTION = 0.5
 _MIN_CALIBRATION_NS = 20_000_000
 
 
@@ -27,6 +28,12 @@ class LoadMonitor:
         """The part of a decode pass that is spent waiting for experts."""
         self.slowdown = 1.0
         """Measured prefill time over the cost model's estimate."""
+        self._serving_fraction = 0.0
+
+    @property
+    def prefill_speed(self) -> float:
+        """Estimated core-seconds of prefill per second. Experts and their I/O take precedence."""
+        return self._core_count * (1 - self._serving_fraction) / self.slowdown
 
     def record_sample(self) -> None:
         current = self._read_counters()
@@ -39,6 +46,11 @@ class LoadMonitor:
         token_gap_s = change["decode_latency_ns"] / max(1, token_count) / 1e9
         self.utilization += _SMOOTHING * (utilization - self.utilization)
         self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
+        serving_ns = change["expert_ns"] + change["send_ns"] + change["receive_ns"]
+        serving_fraction = min(
+            serving_ns / change["wall_ns"] / self._core_count, _MAX_SERVING_FRACTION
+        )
+        self._serving_fraction += _SMOOTHING * (serving_fraction - self._serving_fraction)
         if change["decode_rows"]:
             row_count = change["decode_rows"] + change["drafted_tokens"]
             wait_s = change["decode_expert_wait_ns"] / row_count / 1e9

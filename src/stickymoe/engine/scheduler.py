@@ -4,9 +4,15 @@ Each batch has a deadline for its current layer, derived from the token-gap or f
 of its sequences. A batch that is ahead of its budget yields to one that is behind.
 """
 
-from stickymoe.engine.batching import enqueue_stage, record_used_peers, retire_batch
+from stickymoe.engine.batching import (
+    enqueue_stage,
+    finish_sequence,
+    record_used_peers,
+    retire_batch,
+)
 from stickymoe.engine.state import (
     ATTEND,
+    FINISHED_LENGTH,
     PROJECT,
     ROUTE,
     RUNNING,
@@ -106,7 +112,9 @@ def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
         sequence.kv_lengths[layer] += batch.experts.calls.row_count
         # Once the last layer's KV is written, only the prompt's last row has any further effect.
         if layer == scheduler.decoder.num_layers - 1:
-            if sequence.kv_lengths[layer] < sequence.prompt_length:
+            if sequence.kv_lengths[layer] == sequence.max_length:
+                finish_sequence(scheduler, sequence, FINISHED_LENGTH)
+            if sequence.status != RUNNING or sequence.kv_lengths[layer] < sequence.prompt_length:
                 retire_batch(scheduler, batch)
                 return
             _keep_last_row(scheduler, batch)

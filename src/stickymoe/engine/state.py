@@ -28,13 +28,16 @@ class Sequence(Struct):
     state_hashes: Pointer[np.uint64]
     prompt_length: int
     max_length: int
+    """Equal to `prompt_length` if the sequence only computes KV."""
     length: int
     num_scheduled_tokens: int
     kv_lengths: Pointer[np.int64]
     """Prompt tokens whose KV is present, per layer. A chunk waits here for its predecessor."""
     batch_count: int
+    chunk_row_count: int
     deadline_ns: int
     """When the next prefill chunk should finish its first layer."""
+    chunk_budget_ns: int
     layer_budget_ns: int
     is_updated: bool
     used_peers: int
@@ -73,6 +76,8 @@ class CostModel(Struct):
 
 class EngineStatistics(Struct):
     prefill_tokens: int
+    parallel_prefills: int
+    failed_parallel_prefills: int
     decode_tokens: int
     decode_batches: int
     decode_rows: int

@@ -5,7 +5,12 @@ from typing import Any
 import numba
 import numpy as np
 
-from stickymoe.engine.control import abort_sequence, add_sequence, mark_layers_loaded
+from stickymoe.engine.control import (
+    abort_sequence,
+    add_sequence,
+    mark_layers_loaded,
+    set_kv_stream_open,
+)
 from stickymoe.engine.pacing import collect_updates
 from stickymoe.engine.state import Scheduler, Sequence, Worker
 from stickymoe.engine.worker import run_worker
@@ -26,6 +31,7 @@ def prepare_engine(model: Model) -> PackedModel:
         add_sequence: (Scheduler(), Sequence()),
         abort_sequence: (Scheduler(), Sequence()),
         mark_layers_loaded: (Scheduler(), integers, 0, 0),
+        set_kv_stream_open: (Scheduler(), 0, True),
         collect_updates: (Scheduler(), integers),
         attach_channel: (Exchange(), Channel()),
         detach_channel: (Exchange(), Channel()),

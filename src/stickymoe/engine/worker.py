@@ -17,6 +17,7 @@ from stickymoe.engine.state import ATTEND, Batch, Scheduler, Worker
 from stickymoe.experts.delivery import deliver_frames
 from stickymoe.experts.dispatch import combine_sums, free_request, is_request_stale
 from stickymoe.experts.frames import pack_request
+from stickymoe.experts.kv_streams import send_fragments
 from stickymoe.experts.sockets import flush_channels, lock_exchange, poll_channels
 from stickymoe.experts.state import NEVER_NS
 from stickymoe.experts.timers import run_timers
@@ -127,6 +128,7 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
         exchange.next_delivery_ns,
         exchange.next_timer_ns,
         exchange.next_flush_ns,
+        exchange.next_fragment_ns,
         scheduler.cohort_deadline_ns,
         scheduler.notification_ns,
     )
@@ -151,6 +153,7 @@ def _process_events(scheduler: Scheduler) -> None:
         deliver_frames(exchange)
     if exchange.now_ns >= exchange.next_timer_ns:
         run_timers(exchange)
+    send_fragments(exchange)
     has_last_response = exchange.has_responses and exchange.local_requests.count == 0
     if exchange.now_ns >= exchange.next_flush_ns or has_last_response:
         start_ns = exchange.now_ns

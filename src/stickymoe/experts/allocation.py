@@ -12,6 +12,7 @@ from stickymoe.experts.state import (
     Exchange,
     ExpertBatch,
     ExpertStatistics,
+    KvStream,
     Peer,
     Request,
 )
@@ -25,6 +26,7 @@ HOME_BATCH_COUNT = 384
 """Batches 0 to this count belong to the scheduler; the others serve peers."""
 SERVED_BATCH_COUNT = 512
 REQUEST_COUNT = 4096
+KV_STREAM_COUNT = 256
 OUTBOUND_CHANNEL_COUNT = PEER_SLOT_COUNT * MAX_CONNECTIONS_PER_PEER
 CHANNEL_COUNT = OUTBOUND_CHANNEL_COUNT + 448 * MAX_CONNECTIONS_PER_PEER
 _HEDGE_FRACTION = 0.05
@@ -95,6 +97,9 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
         local_requests=create_index_list(REQUEST_COUNT),
         next_timer_ns=NEVER_NS,
         hedge_credit_per_request=_HEDGE_FRACTION if policies.hedging else 0.0,
+        kv_streams=allocate_array(KvStream, KV_STREAM_COUNT),
+        open_kv_streams=create_index_list(KV_STREAM_COUNT),
+        next_fragment_ns=NEVER_NS,
         channels=channels,
         open_channels=create_index_list(CHANNEL_COUNT),
         frame_calls=Calls(),

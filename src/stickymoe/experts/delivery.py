@@ -5,6 +5,7 @@ import numpy as np
 from stickymoe.experts.channel import HEADER_BYTES, Channel, FrameHeader
 from stickymoe.experts.dispatch import combine_sums, free_request, start_batch
 from stickymoe.experts.frames import (
+    KV_FRAGMENT,
     PROBE,
     PROBE_RESPONSE,
     REFUSAL,
@@ -15,6 +16,7 @@ from stickymoe.experts.frames import (
     queue_empty_frame,
     unpack_request,
 )
+from stickymoe.experts.kv_streams import receive_fragment
 from stickymoe.experts.sockets import close_channel
 from stickymoe.experts.state import LOCAL_PEER, NEVER_NS, PEER_SLOT_COUNT, Exchange
 from stickymoe.experts.timers import record_latency, reissue_request
@@ -80,7 +82,7 @@ def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> b
         peer = exchange.peers[channel.index % PEER_SLOT_COUNT]
         record_latency(exchange, peer, exchange.now_ns - frame.request_id, _PROBE_SMOOTHING)
         return True
-    return False
+    return frame.kind == KV_FRAGMENT and receive_fragment(exchange, channel, frame)
 
 
 @kernel

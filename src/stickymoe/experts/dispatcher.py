@@ -120,6 +120,19 @@ class ExpertDispatcher:
         peer: Peer = self.exchange.peers[self._slots[node_name].index]
         return peer.latency_ns / 1e9 if peer.last_response_ns else None
 
+    def get_peer_index(self, node_name: str) -> int:
+        return self._slots[node_name].index if node_name in self._slots else NO_PEER
+
+    def list_nearest_peers(self) -> list[tuple[str, float]]:
+        """Return the name and the latency in seconds of each connected peer, nearest first."""
+        peers = self.exchange.peers
+        latencies_s = {
+            name: (peers[slot.index].latency_ns + peers[slot.index].overdue_ns) / 1e9
+            for name, slot in self._slots.items()
+            if self.exchange.channels[slot.index].is_open
+        }
+        return sorted(latencies_s.items(), key=lambda item: item[1])
+
     def list_sites(self, peer_mask: int) -> tuple[str, ...]:
         """Return the sites of the peers in `peer_mask`, also of peers that have been removed."""
         sites = {site for index, site in self._slot_sites.items() if peer_mask >> index & 1}

@@ -29,6 +29,9 @@ REFUSAL = np.uint8(4)
 PROBE = np.uint8(5)
 """Measures a peer that gets no requests. `request_id` is the time at which it was sent."""
 PROBE_RESPONSE = np.uint8(6)
+KV_FRAGMENT = np.uint8(7)
+"""The next bytes of a `KvStream`, in rows of `KV_ROW_BYTES`."""
+KV_ROW_BYTES = 1024
 
 
 @kernel
@@ -38,6 +41,8 @@ def get_frame_bytes(exchange: Exchange, kind: np.uint8, row_count: int) -> int:
         row_bytes = exchange.input_row_bytes + 6 * exchange.top_k
     elif kind == RESPONSE:
         row_bytes = 4 * exchange.hidden_size
+    elif kind == KV_FRAGMENT:
+        row_bytes = KV_ROW_BYTES
     return (HEADER_BYTES + row_count * row_bytes + 7) & -8
 
 

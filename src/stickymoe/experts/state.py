@@ -100,6 +100,32 @@ class Peer(Struct):
     next_hop_index: int
 
 
+class KvRange(Struct):
+    """The blocks that hold a range of positions in every layer, and a cursor over their bytes."""
+
+    is_input: bool
+    start_position: int
+    end_position: int
+    layer: int
+    offset: int
+    frame_id: int
+
+
+class KvStream(Struct):
+    kv_pool: Pointer[np.uint8]
+    layer_bytes: int
+    block_bytes: int
+    block_table: Pointer[np.int32]
+    kv_lengths: Pointer[np.int64]
+    """The sequence's valid positions per layer."""
+    input: KvRange
+    output: KvRange
+    channel: Channel
+    """Output goes to the channel of the latest input."""
+    channel_generation: int
+    send_ns: int
+
+
 class ExpertStatistics(Struct):
     expert_calls: int
     remote_expert_calls: int
@@ -161,6 +187,10 @@ class Exchange(Struct):
     next_timer_ns: int
     hedge_credit: float
     hedge_credit_per_request: float
+
+    kv_streams: Pointer[KvStream]
+    open_kv_streams: IndexList
+    next_fragment_ns: int
 
     channels: Pointer[Channel]
     open_channels: IndexList

@@ -1,0 +1,154 @@
+"""Chooses the class, the chunk size, the deadlines and the peers of each prefill.
+
+A prefill that can meet the first-token SLO is *interactive*: it precedes decode, shortest first.
+A longer one, such as a rebuild, runs in the *background*: it gets idle time, and a guaranteed share
+of the cores in arrival order. Short and long background prefills queue separately, because the
+longest costs 25 times the mean.
+"""
+
+import enum
+import math
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from stickymoe.engine.costs import TurnCosts
+from stickymoe.engine.interface import GenerationRequest
+from stickymoe.engine.prefill_split import MAX_CHUNK_S, PrefillNode, Segment, split_prefill
+from stickymoe.kernels.structs import MAX_BATCH_ROWS
+from stickymoe.model.config import ModelConfig
+
+
+class PrefillClass(enum.Enum):
+    INTERACTIVE = enum.auto()
+    SHORT = enum.auto()
+    LONG = enum.auto()
+
+
+_PREFILL_PASS_S = 0.12
+_MAX_DECODE_DELAY_S = 0.3
+"""How far interactive prefills may push decode back; the jitter buffer hides most of it."""
+_MAX_INTERACTIVE_PREFILL_S = 0.26
+_MAX_INTERACTIVE_BACKLOG_S = 0.5
+_MAX_SHORT_PREFILL_S = 2.0
+_CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
+_MIN_CHUNK_ROWS = 16
+
+
+class PrefillSchedule(NamedTuple):
+    """Fields of the same names in `Sequence`."""
+
+    num_scheduled_tokens: int
+    chunk_row_count: int
+    deadline_ns: int
+    chunk_budget_ns: int
+    layer_budget_ns: int
+
+
+@dataclass(frozen=True, eq=False)
+class PrefillPlan:
+    schedule: PrefillSchedule
+    prefill_class: PrefillClass
+    duration_s: float
+    """The time for all of this node's cores to compute its own part."""
+    num_cached_tokens: int
+    segments: tuple[Segment, ...]
+    """The parts that peers compute, between the cached tokens and this node's part."""
+
+
+class PrefillPlanner:
+    """`active_plans` has the admitted plans that have not finished."""
+
+    def __init__(
+        self,
+        config: ModelConfig,
+        get_home: Callable[[], PrefillNode],
+        list_peers: Callable[[], Sequence[PrefillNode]],
+    ) -> None:
+        self.active_plans: set[PrefillPlan] = set()
+        self._layer_count = config.num_layers
+        self._costs = TurnCosts(config)
+        self._get_home = get_home
+        self._list_peers = list_peers
+
+    def plan_turn(
+        self, request: GenerationRequest, num_cached_tokens: int, may_use_peers: bool
+    ) -> PrefillPlan:
+        prompt_length, has_waiting_user = len(request.prompt_token_ids), request.new_token_count > 0
+        peers = self._list_peers() if may_use_peers and has_waiting_user else ()
+        segments = split_prefill(
+            self._costs, num_cached_tokens, prompt_length, self._get_home(), peers
+        )
+        plan = self.plan_range(num_cached_tokens, prompt_length, has_waiting_user, segments)
+        if segments and plan.prefill_class is not PrefillClass.INTERACTIVE:
+            return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user)
+        return plan
+
+    def plan_range(
+        self,
+        num_cached_tokens: int,
+        end_position: int,
+        has_waiting_user: bool,
+        segments: tuple[Segment, ...] = (),
+    ) -> PrefillPlan:
+        positions = range(
+            segments[-1].end_position if segments else num_cached_tokens, end_position
+        )
+        work_s = self._costs.estimate_prefill_s(positions.start, end_position)
+        duration_s = work_s / self._get_home().speed
+        prefill_class = self._classify_prefill(duration_s, has_waiting_user)
+        if prefill_class is PrefillClass.INTERACTIVE:
+            schedule = self._schedule_interactive(positions, duration_s)
+        else:
+            schedule = self._schedule_background(positions, duration_s, prefill_class)
+        return PrefillPlan(schedule, prefill_class, duration_s, num_cached_tokens, segments)
+
+    def get_backlog_s(self, *prefill_classes: PrefillClass) -> float:
+        plans = self.active_plans
+        return sum(plan.duration_s for plan in plans if plan.prefill_class in prefill_classes)
+
+    def _classify_prefill(self, duration_s: float, has_waiting_user: bool) -> PrefillClass:
+        interactive_backlog_s = self.get_backlog_s(PrefillClass.INTERACTIVE)
+        if (
+            has_waiting_user
+            and duration_s <= _MAX_INTERACTIVE_PREFILL_S
+            and duration_s + interactive_backlog_s <= _MAX_INTERACTIVE_BACKLOG_S
+        ):
+            return PrefillClass.INTERACTIVE
+        return PrefillClass.SHORT if duration_s <= _MAX_SHORT_PREFILL_S else PrefillClass.LONG
+
+    def _schedule_interactive(self, positions: range, duration_s: float) -> PrefillSchedule:
+        """All chunks finish a layer before any starts the next, so the last one is never behind.
+
+        Each chunk reads the experts' weights again, so only attention justifies smaller ones.
+        """
+        attention_s = self._costs.estimate_attention_s(positions.start, positions.stop)
+        chunk_count = math.ceil(attention_s / self._get_home().speed / MAX_CHUNK_S)
+        return PrefillSchedule(
+            num_scheduled_tokens=positions.start,
+            chunk_row_count=_count_chunk_rows(len(positions), chunk_count),
+            deadline_ns=time.monotonic_ns() + int((duration_s / 2 - _MAX_DECODE_DELAY_S) * 1e9),
+            chunk_budget_ns=1,
+            layer_budget_ns=int(_PREFILL_PASS_S / self._layer_count * 1e9),
+        )
+
+    def _schedule_background(
+        self, positions: range, duration_s: float, prefill_class: PrefillClass
+    ) -> PrefillSchedule:
+        core_share = _CORE_SHARES[prefill_class]
+        delay_s = self.get_backlog_s(prefill_class) / core_share
+        step_count = self._layer_count + len(positions) // MAX_BATCH_ROWS
+        step_budget_ns = int((_PREFILL_PASS_S + duration_s / core_share) / step_count * 1e9)
+        return PrefillSchedule(
+            num_scheduled_tokens=positions.start,
+            chunk_row_count=_count_chunk_rows(len(positions), 1),
+            deadline_ns=time.monotonic_ns() + int(delay_s * 1e9),
+            chunk_budget_ns=step_budget_ns,
+            layer_budget_ns=step_budget_ns,
+        )
+
+
+def _count_chunk_rows(token_count: int, min_chunk_count: int) -> int:
+    chunk_count = max(min_chunk_count, math.ceil(token_count / MAX_BATCH_ROWS))
+    return max(math.ceil(token_count / chunk_count), _MIN_CHUNK_ROWS)

@@ -1,0 +1,29 @@
+"""The peer methods of parallel prefill. The KV itself travels in `experts.kv_streams`."""
+
+from typing import Annotated
+
+import msgspec
+
+from stickymoe.transport.rpc import Method
+
+SEGMENT_TIMEOUT_S = 0.8
+"""After this time a home computes the segments itself."""
+STREAM_ID_BITS = 62
+
+
+class PrefillOffer(msgspec.Struct, frozen=True):
+    """Fields of the same names in `PrefillNode`."""
+
+    speed: Annotated[float, msgspec.Meta(gt=0)]
+    expert_wait_s: float
+
+
+class SegmentRequest(msgspec.Struct, frozen=True):
+    stream_id: Annotated[int, msgspec.Meta(ge=0, lt=2**STREAM_ID_BITS)]
+    start_position: Annotated[int, msgspec.Meta(ge=0)]
+    token_ids: Annotated[list[int], msgspec.Meta(min_length=1)]
+
+
+GET_OFFER = Method("prefill.offer", type(None), PrefillOffer)
+COMPUTE_SEGMENT = Method("prefill.segment", SegmentRequest, type(None), type(None))
+"""Its one item says that the peer's stream is open. The home cancels it once it has the KV."""
