@@ -120,6 +120,15 @@ async def test_home_is_replaced_only_if_it_alone_cannot_reach_an_expert(cluster)
     assert (await home.put_turn("d", 1)).home != home.site
 
 
+async def test_home_without_experts_is_replaced_despite_a_stale_report(cluster, monkeypatch):
+    home, entry, _ = cluster.nodes
+    await home.put_turn("d", 0)
+    monkeypatch.setattr(home.membership, "publish", lambda *_arguments: None)
+    home.engine.refusal, home.forecast = UnavailableError("no replica"), None
+    await wait_until(lambda: not home.dialogues.balancer.report.has_expert_coverage)
+    assert (await entry.put_turn("d", 1)).home != home.site
+
+
 async def test_cache_of_an_unreachable_home_is_purged_when_it_returns(cluster):
     home, entry, _ = cluster.nodes
     await home.put_turn("d", 0)

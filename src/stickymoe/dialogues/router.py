@@ -26,6 +26,10 @@ class RelayResponse(msgspec.Struct, array_like=True):
     redirect_home: str | None = None
     quorum_error: str | None = None
     """Replaces the outcome if the turn failed at a home that is cut off from the log replicas."""
+    coverage_error: str | None = None
+    """The same for a home that cannot reach an expert. Its gossiped report may be stale: a node
+    that restarts is alive, with its previous process's report, before it has loaded its experts.
+    """
 
 
 RUN_TURN = Method("dialogues.run_turn", TurnCall, RelayResponse, tuple[str, int])
@@ -161,6 +165,9 @@ class TurnRouter:
         if response.quorum_error is not None:
             has_quorum = self._turn_log.can_reach_quorum(call.key)
             raise (PeerUnavailableError if has_quorum else UnavailableError)(response.quorum_error)
+        if response.coverage_error is not None:
+            can_move = self._balancer.has_admitting_node({node})
+            raise (PeerUnavailableError if can_move else UnavailableError)(response.coverage_error)
         return response.event or Redirect(response.redirect_home)
 
     async def _serve_relayed_turn(
@@ -172,9 +179,11 @@ class TurnRouter:
         try:
             outcome = await self._home.run_turn(call, relay_text if call.is_streamed else None)
         except UnavailableError as error:
-            if self._turn_log.can_reach_quorum(call.key):
-                raise
-            return RelayResponse(quorum_error=error.message)
+            if not self._turn_log.can_reach_quorum(call.key):
+                return RelayResponse(quorum_error=error.message)
+            if not self._balancer.report.has_expert_coverage:
+                return RelayResponse(coverage_error=error.message)
+            raise
         if isinstance(outcome, Redirect):
             return RelayResponse(redirect_home=outcome.home)
         return RelayResponse(event=outcome)
