@@ -4,7 +4,6 @@ import json
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -157,7 +156,8 @@ async def test_sigterm_reverts_the_active_fault(tmp_path, cluster):
 
 def test_shard_files_merge_into_one_report(tmp_path, cluster):
     arguments = build_arguments(tmp_path, cluster.cluster_file)
-    command = build_command("bench", *arguments, "--dialogues=3", f"--start-at={time.time() + 15}")
+    barrier = f"--barrier=127.0.0.1:{reserve_ports(1)}"
+    command = build_command("bench", *arguments, "--dialogues=3", barrier)
     paths = [tmp_path / f"shard-{index}.json" for index in range(2)]
     processes = [
         subprocess.Popen([*command, f"--shard={index}/2", f"--output={path}"])
@@ -176,7 +176,9 @@ def test_shard_files_merge_into_one_report(tmp_path, cluster):
         ([], "--dialogues is required"),
         (["--dialogues=1"], "no node answers"),
         (["--dialogues=1", "--shard=2/2"], "--shard='2/2'"),
-        (["--dialogues=1", "--shard=0/2"], "needs --start-at"),
+        (["--dialogues=1", "--shard=0/2"], "needs --barrier or --start-at"),
+        (["--dialogues=1", "--barrier=127.0.0.1:65536"], "is not HOST:PORT"),
+        (["--dialogues=1", "--barrier=127.0.0.1:65536", "--start-at=60"], "mutually exclusive"),
         (["--dialogues=1", "--start-at=60"], "in the past"),
         (["--dialogues=1", "--output=report.html"], "JSON report"),
     ],

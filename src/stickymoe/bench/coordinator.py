@@ -12,6 +12,7 @@ from typing import TypeVar
 import aiohttp
 
 from stickymoe.bench import generator
+from stickymoe.bench.barrier import ShardBarrier
 from stickymoe.bench.faults import FaultInjector, plan_faults
 from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.progress import print_status, show_progress
@@ -39,11 +40,13 @@ class Coordinator:
         config: generator.GeneratorConfig,
         session: aiohttp.ClientSession,
         workers: Sequence[WorkerProcess],
+        barrier: ShardBarrier,
     ) -> None:
         self._options = options
         self._config = config
         self._session = session
         self._workers = workers
+        self.barrier = barrier
 
     async def set_workload(self, options: BenchOptions, config: generator.GeneratorConfig) -> None:
         self._options, self._config = options, config
@@ -58,6 +61,7 @@ class Coordinator:
         history_load_s = time.monotonic() - load_start_time
         print_status(f"Loaded the history of {dialogue_count} dialogues in {history_load_s:.1f} s")
         faults = plan_faults(workload, cluster, home_counts)
+        await self.barrier.wait_for_shards()
         clock = WindowClock(self._plan_window())
         await self._broadcast(generator.StartStep(clock.window), NoneType)
         async with self._schedule_faults(faults, clock):
@@ -65,6 +69,7 @@ class Coordinator:
                 measure_server_usage(self._session, cluster, clock), self._wait_for_window(clock)
             )
             await self._wait_for_measured_turns(clock)
+            await self.barrier.wait_for_shards()  # Keep the load on other shards' measured turns.
             processes = await self._broadcast(generator.StopStep(), ProcessResult)
         applied_faults = [fault for fault in faults if fault.start_s < clock.get_time()]
         return StepResult(dialogue_count, history_load_s, processes, server_usage, applied_faults)

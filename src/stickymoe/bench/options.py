@@ -33,6 +33,7 @@ class BenchOptions:
     history_concurrency: int | None = None
     shard_index: int = 0
     shard_count: int = 1
+    barrier_address: tuple[str, int] | None = None
     start_at: float | None = None
     external_faults: bool = False
 

@@ -124,6 +124,7 @@ class RunDescription(Struct, frozen=True):
     duration_s: float
     lead_in_s: float
     start_at: float | None
+    """Identifies a sharded run: `--start-at`, or when its shards connected to `--barrier`."""
     bursts: tuple[Burst, ...]
     server_cores: int
     zones_by_site: dict[str, str]

@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from stickymoe.bench.barrier import open_barrier
 from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.coordinator import Coordinator
 from stickymoe.bench.faults import FaultInjector, plan_faults
@@ -76,6 +77,9 @@ class Population:
         check_same_population(self._workload, workload)
         cluster = self._cluster
         description = _describe_run(options, workload, cluster)
+        if options.barrier_address:
+            start_at = await self._coordinator.barrier.wait_for_shards()
+            description = replace(description, start_at=start_at)
         run = RunResult(description, options.shard_index, [], Audit(), [])
         if not find_spare_cpu_ids(cluster):
             run.warnings.append("the load generator shares its cores with the nodes")
@@ -102,11 +106,14 @@ async def open_population(
     cluster = load_cluster_file(options.cluster_path)
     cpu_ids = find_spare_cpu_ids(cluster) or os.sched_getaffinity(0)
     process_count = options.get_process_count(expected_peak, len(cpu_ids))
-    async with create_session() as session:
+    async with (
+        create_session() as session,
+        open_barrier(options.barrier_address, options.shard_index, options.shard_count) as barrier,
+    ):
         config = await _configure_generator(session, options, workload, cluster, [])
         cluster = await _fetch_cpu_affinities(session, cluster)
         async with start_workers(_divide_slots(config, options, process_count), cpu_ids) as workers:
-            coordinator = Coordinator(options, config, session, workers)
+            coordinator = Coordinator(options, config, session, workers, barrier)
             yield Population(session, cluster, coordinator, workload)
 
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from stickymoe.cli.options import DEFAULT_CLUSTER_FILE, ClusterFileOption
+from stickymoe.cluster.addresses import MAX_PORT
 from stickymoe.config.cluster_file import CLUSTER_FILE_NAME
 from stickymoe.errors import UsageError
 
@@ -120,10 +121,18 @@ def run_bench(
             rich_help_panel=SCALING_PANEL,
         ),
     ] = "0/1",
+    barrier: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST:PORT",
+            help="Shard 0 listens here, and starts all shards once they have loaded their history.",
+            rich_help_panel=SCALING_PANEL,
+        ),
+    ] = None,
     start_at: Annotated[
         float | None,
         _create_number_option(
-            "--start-at", "Unix time at which the lead-in starts.", SCALING_PANEL
+            "--start-at", "Start the lead-in at this Unix time instead.", SCALING_PANEL
         ),
     ] = None,
     external_faults: Annotated[
@@ -140,7 +149,7 @@ def run_bench(
     from stickymoe.bench.options import BenchOptions
     from stickymoe.bench.workload import TraceWorkload, load_workload
 
-    shard_index, shard_count = _parse_shard(shard, start_at)
+    shard_index, shard_count = _parse_shard(shard, barrier, start_at)
     workload = load_workload(workload_path)
     if isinstance(workload, TraceWorkload):
         dialogue_count = len(workload.dialogues)
@@ -158,6 +167,7 @@ def run_bench(
         history_concurrency=history_concurrency,
         shard_index=shard_index,
         shard_count=shard_count,
+        barrier_address=None if barrier is None else _parse_barrier(barrier),
         start_at=start_at,
         external_faults=external_faults,
     )
@@ -232,12 +242,21 @@ def _resolve_cluster_path(path: Path) -> Path:
     return path / CLUSTER_FILE_NAME if path.is_dir() else path
 
 
-def _parse_shard(text: str, start_at: float | None) -> tuple[int, int]:
+def _parse_barrier(text: str) -> tuple[str, int]:
+    match = re.fullmatch(r"\[?([\w.:-]+)]?:([1-9]\d{0,4})", text, re.ASCII)
+    if match is None or int(match[2]) > MAX_PORT:
+        raise UsageError(f"--barrier={text!r} is not HOST:PORT")
+    return match[1], int(match[2])
+
+
+def _parse_shard(text: str, barrier: str | None, start_at: float | None) -> tuple[int, int]:
     match = re.fullmatch(r"(\d{1,4})/(\d{1,4})", text)
     if match is None or int(match[1]) >= int(match[2]):
         raise UsageError(f"--shard={text!r} is not I/N with 0 <= I < N")
-    if int(match[2]) > 1 and start_at is None:
-        raise UsageError(f"--shard={text} needs --start-at, with the same value on every shard")
+    if barrier is not None and start_at is not None:
+        raise UsageError("--barrier and --start-at are mutually exclusive")
+    if int(match[2]) > 1 and barrier is None and start_at is None:
+        raise UsageError(f"--shard={text} needs --barrier or --start-at, the same on every shard")
     if start_at is not None and start_at < time.time():
         raise UsageError(f"--start-at={start_at:.0f} is a Unix time in the past")
     return int(match[1]), int(match[2])
