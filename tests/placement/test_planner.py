@@ -6,7 +6,12 @@ import pytest
 from stickymoe.placement.coverage import add_replicas, cover_experts
 from stickymoe.placement.forecast import compute_forecast, compute_shares
 from stickymoe.placement.network import Network
-from stickymoe.placement.planner import QUICK_MOVE_COUNT, plan_placement, replan_placement
+from stickymoe.placement.planner import (
+    QUICK_MOVE_COUNT,
+    create_prior_popularity,
+    plan_placement,
+    replan_placement,
+)
 from stickymoe.placement.search import optimize_placement
 from stickymoe.placement.transition import plan_step
 from tests.support.configs import create_topology
@@ -141,6 +146,19 @@ def test_sampling_noise_does_not_change_the_placement(policy):
     sampled = np.random.default_rng(0).multinomial(20_000, POPULARITY) / 20_000
     noisy_problem = dataclasses.replace(problem, popularity=sampled)
     assert replan_placement(noisy_problem, policy, current, QUICK_MOVE_COUNT) is current
+
+
+@pytest.mark.parametrize("policy", ["latency", "eplb"])
+def test_first_traffic_moves_the_hottest_experts_to_a_distant_cloud(policy):
+    network = create_network(load_scenario("two-metros"), [5, 6, 7, 8, 9, 11])
+    prior_problem = network.create_problem(create_prior_popularity(MODEL_CONFIG), has_backup=True)
+    current = plan_placement(prior_problem, policy)
+    problem = network.create_problem(POPULARITY, has_backup=True)
+    target = replan_placement(problem, policy, current, QUICK_MOVE_COUNT)
+    final = run_transition(problem, current, target)[-1]
+    assert np.array_equal(final[5], np.sort(POPULARITY)[:, [-48]] <= POPULARITY)
+    if policy == "eplb":
+        assert final[:, POPULARITY.max() == POPULARITY].all()
 
 
 def test_topic_shift_never_leaves_an_expert_only_on_a_distant_site():

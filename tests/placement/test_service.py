@@ -90,6 +90,24 @@ async def test_hot_experts_are_replicated_within_the_limits_of_multi_node_sites(
         await wait_until(cluster.has_current_tables)
 
 
+async def test_steady_traffic_causes_no_search(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.placement.telemetry._MIN_RTT_DEVIATION_S", np.inf)
+    move_counts = []
+
+    def record_search(_problem, _policy, current, move_count, _seed):
+        move_counts.append(move_count)
+        dispatcher.routing_counts += (popularity * 1e6).astype(np.int64)
+        return current
+
+    async with start_placement_cluster(tmp_path, METRO) as cluster:
+        dispatcher, popularity = cluster.dispatchers["edge-3-0"], create_skewed_popularity()
+        monkeypatch.setattr("stickymoe.placement.coordinator.replan_placement", record_search)
+        await wait_until(lambda: any(move_counts) and not any(move_counts[-3:]))
+        popularity = create_skewed_popularity(seed=1)
+        move_counts.clear()
+        await wait_until(lambda: any(move_counts))
+
+
 async def test_node_calls_the_peer_with_its_index_and_fails_over(tmp_path):
     topology = create_topology(3, {"node_count": 2})
     async with start_placement_cluster(tmp_path, topology) as cluster:

@@ -40,6 +40,11 @@ def test_only_a_large_deviation_overrides_the_configured_round_trip(telemetry):
     assert telemetry.rtts_s == {"edge-4": 0.02}
 
 
+def test_slow_pings_are_ignored_while_expert_calls_are_fast(telemetry, dispatcher):
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.004])
+    assert telemetry.rtts_s == {}
+
+
 def test_single_stall_and_uniform_slowdown_are_ignored(telemetry, dispatcher):
     record_latencies(telemetry, dispatcher, [1.0, 0.004, 0.02])
     record_latencies(telemetry, dispatcher, [0.054, 0.054, 0.07], sample_count=5)

@@ -45,6 +45,8 @@ logger = logging.getLogger(__name__)
 _MIN_MEAN_COUNT = 16
 # The weight of a uniform prior, which keeps experts that the next topic may need nearby.
 _UNIFORM_WEIGHT = 0.05
+# The share of the calls that must move to other experts before a converged group searches again.
+_MIN_POPULARITY_DRIFT = 0.05
 _DISCOVERY_TIME_S = 1.0
 _MAX_STEP_COUNT = 200
 _ASSIGNMENT_TIMEOUT_S = 8.0
@@ -63,11 +65,11 @@ class Coordinator:
         self._neighborhood, self._transport = neighborhood, transport
         self._flap_detector = flap_detector
         self._model_config, self._settling_time_s = neighborhood.model_config, settling_time_s
-        self._popularity = create_prior_popularity(self._model_config)
+        self._popularity = self._planned_popularity = create_prior_popularity(self._model_config)
         self._planned_sites: Group = ()
         self._live_since: dict[str, float] = {}
         self._unresponsive_nodes: set[str] = set()
-        self._is_converged = False
+        self._is_converged = self._had_slow_links = False
         self._encoded_popularity = b""
         self._slow_sites: frozenset[str] = frozenset()
 
@@ -88,14 +90,15 @@ class Coordinator:
         self._slow_sites = excluded_sites | _find_slow_sites(node_reports)
         if not count_model_copies(sites, self._model_config):
             return True
-        has_traffic = self._update_popularity(node_reports)
+        self._update_popularity(node_reports)
         has_slow_links = any(report.rtts_s or report.queue_delays_s for report in node_reports)
-        move_count = self._choose_move_count(sites, has_traffic or has_slow_links)
+        move_count = self._choose_move_count(sites, has_slow_links)
         has_backup = bool(self._neighborhood.find_backup_sites())
         problem, current, target = await asyncio.to_thread(
             self._plan_target, sites, reports, has_backup, move_count
         )
-        self._is_converged |= move_count > 0
+        if move_count > 0:
+            self._is_converged, self._planned_popularity = True, self._popularity
         masks = {node: r.served for nodes in reports.values() for node, r in nodes.items()}
         is_complete = await self._move_experts(sites, problem, current, target, masks)
         return is_complete and self._slow_sites == announced_slow_sites
@@ -138,17 +141,15 @@ class Coordinator:
         uptimes_s = [report.uptime_s for report in reports]
         return max(uptimes_s) < self._settling_time_s or uptimes_s[0] < _DISCOVERY_TIME_S
 
-    def _update_popularity(self, reports: list[NodeReport]) -> bool:
-        """Return whether the group had enough recent traffic to update the popularity."""
+    def _update_popularity(self, reports: list[NodeReport]) -> None:
         counts = np.sum([decode_counts(r.routing_counts, self._model_config) for r in reports], 0)
         if counts.mean(1).min() < _MIN_MEAN_COUNT:
-            return False
+            return
         shares = counts / counts.sum(1, keepdims=True)
         self._popularity = shares + _UNIFORM_WEIGHT * (1 / self._model_config.num_experts - shares)
         self._encoded_popularity = encode_counts(self._popularity)
-        return True
 
-    def _choose_move_count(self, sites: Group, has_new_measurements: bool) -> int:
+    def _choose_move_count(self, sites: Group, has_slow_links: bool) -> int:
         """Return the search budget. Zero permits only a repair of coverage."""
         now = time.monotonic()
         self._live_since = {site.name: self._live_since.get(site.name, now) for site in sites}
@@ -158,7 +159,9 @@ class Coordinator:
             return 0
         if not self._is_converged:
             return THOROUGH_MOVE_COUNT
-        return QUICK_MOVE_COUNT if has_new_measurements else 0
+        drift = np.maximum(self._popularity - self._planned_popularity, 0).sum(1).mean()
+        has_new_delays, self._had_slow_links = has_slow_links | self._had_slow_links, has_slow_links
+        return QUICK_MOVE_COUNT if has_new_delays or drift > _MIN_POPULARITY_DRIFT else 0
 
     def _plan_target(
         self,

@@ -53,6 +53,15 @@ def add_replicas(
     return placement
 
 
+def replace_replicas(
+    problem: PlacementProblem, current: Placement, is_selected: BoolArray
+) -> Placement:
+    """Keep only the last copies of experts on the `is_selected` sites, and refill those sites."""
+    placement = current & ~is_selected[:, None, None]
+    _reuse_copies(problem, placement, current)
+    return add_replicas(problem, placement, np.zeros_like(current), is_selected)
+
+
 def _rank_experts(priorities: FloatArray) -> IntArray:
     """Return each expert's rank in its layer; the highest priority has rank 0."""
     return np.argsort(np.argsort(-priorities, kind="stable"))

@@ -5,10 +5,10 @@ import numpy as np
 from stickymoe.config.policies import PlacementPolicy
 from stickymoe.config.topology import Topology
 from stickymoe.model.config import ModelConfig
-from stickymoe.placement.coverage import add_replicas, cover_experts
+from stickymoe.placement.coverage import add_replicas, cover_experts, replace_replicas
 from stickymoe.placement.groups import Group
 from stickymoe.placement.network import Network
-from stickymoe.placement.problem import FloatArray, Placement, PlacementProblem
+from stickymoe.placement.problem import BoolArray, FloatArray, Placement, PlacementProblem
 from stickymoe.placement.search import optimize_placement
 
 _INITIAL_MOVE_COUNT = 300_000
@@ -16,6 +16,8 @@ THOROUGH_MOVE_COUNT = 150_000
 QUICK_MOVE_COUNT = 20_000
 # Hysteresis: the fraction of the cost that a new placement must save.
 _MIN_IMPROVEMENT = 0.01
+# The same where the objective is the share of remote calls.
+_MIN_REMOTE_CALL_REDUCTION = 0.05
 
 
 def create_prior_popularity(model_config: ModelConfig, zipf_exponent: float = 0.0) -> FloatArray:
@@ -62,7 +64,8 @@ def replan_placement(
     A repair moves as few experts as it can, because optional moves would delay it by many steps.
     A `move_count` of zero permits only a repair.
     """
-    if policy == "striped":
+    is_covered = current[problem.is_central].any(0).all()
+    if policy == "striped" or (move_count == 0 and is_covered):
         return current
     _, current_cost = optimize_placement(problem, current, current, 0)
     max_cost = current_cost * (1 - _MIN_IMPROVEMENT)
@@ -77,7 +80,31 @@ def replan_placement(
         initial = target if cost < current_cost else current
         target, cost = optimize_placement(problem, initial, current, move_count, seed)
         target = add_replicas(problem, target, current, np.ones_like(problem.is_central))
-    return target if cost < max_cost else current
+        is_better = cost < max_cost
+    else:
+        target = plan_placement(problem, policy)
+        is_better = _reduces_remote_calls(problem, target, current, problem.is_central)
+    return _update_distant_sites(problem, target if is_better else current)
+
+
+def _update_distant_sites(problem: PlacementProblem, current: Placement) -> Placement:
+    """Give the hottest experts to the distant sites that hold most, or return `current`.
+
+    Such a site serves only its own rows. The objective stresses the worst central home, so it
+    would not pay for these loads.
+    """
+    is_selected = problem.holds_most_experts & ~problem.is_central
+    target = replace_replicas(problem, current, is_selected)
+    if problem.needs_second_copy and (target.sum(0) < 2).sum() > (current.sum(0) < 2).sum():
+        return current
+    return target if _reduces_remote_calls(problem, target, current, is_selected) else current
+
+
+def _reduces_remote_calls(
+    problem: PlacementProblem, target: Placement, current: Placement, is_home: BoolArray
+) -> bool:
+    old_share, new_share = ((problem.popularity * ~p[is_home]).sum() for p in (current, target))
+    return bool(new_share < old_share * (1 - _MIN_REMOTE_CALL_REDUCTION))
 
 
 def _covers_more(target: Placement, current: Placement) -> bool:

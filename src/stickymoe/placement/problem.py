@@ -17,7 +17,7 @@ IntArray: TypeAlias = NDArray[np.int64]
 Placement: TypeAlias = NDArray[np.bool_]
 """The experts of several sites, with shape [site, layer, expert]."""
 
-COHORT_ROW_COUNT = 16
+COHORT_ROW_COUNT = 64
 PREFILL_ROW_COUNT = 256
 _INELIGIBLE_HOME_WEIGHT = 1e-4
 _CENTRAL_DELAY_RATIO = 1.2
@@ -62,10 +62,13 @@ class PlacementProblem:
         return np.asarray(weights / weights.sum())
 
     @property
+    def holds_most_experts(self) -> BoolArray:
+        return self.slot_limits >= _MOSTLY_LOCAL_FRACTION * self.popularity.size
+
+    @property
     def cohort_sizes(self) -> IntArray:
         """Decode rows per batch under load. They travel alone at a home with most experts."""
-        holds_most = self.slot_limits >= _MOSTLY_LOCAL_FRACTION * self.popularity.size
-        return np.where(holds_most, 1, COHORT_ROW_COUNT)
+        return np.where(self.holds_most_experts, 1, COHORT_ROW_COUNT)
 
     def _get_nearest_delays_s(self, axis: int) -> FloatArray:
         is_local = np.eye(len(self.slot_limits), dtype=bool)

@@ -43,9 +43,10 @@ class Telemetry:
         self.rtts_s = {}
         for site, node in peers.items():
             link = self._neighborhood.topology.get_link(self._neighborhood.site.name, site)
-            deviation_s = abs(self._get_rtt_s(node) - link.rtt_ms / 1000)
-            if deviation_s > _MIN_RTT_DEVIATION_S + link.jitter_ms / 1000:
-                self.rtts_s[site] = self._get_rtt_s(node)
+            # Both are upper bounds, and a busy event loop delays only pings.
+            rtt_s = min(self._get_rtt_s(node), self._dispatcher.get_peer_latency_s(node) or np.inf)
+            if abs(rtt_s - link.rtt_ms / 1000) > _MIN_RTT_DEVIATION_S + link.jitter_ms / 1000:
+                self.rtts_s[site] = rtt_s
         self._smooth_queue_delays(self._measure_excesses(peers), elapsed_s)
 
     def _measure_excesses(self, peers: Mapping[str, str]) -> dict[str, float]:
