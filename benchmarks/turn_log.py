@@ -2,6 +2,8 @@
 
     python -m benchmarks.turn_log operations
     python -m benchmarks.turn_log catch-up --turns 100000 1000000
+    python -m benchmarks.turn_log scan --turns 1000000
+    python -m benchmarks.turn_log repair --turns 100000
     python -m benchmarks.turn_log start --sites 7 12
     python -m benchmarks.turn_log simulated-start --sites 7 43 172 1000
 
@@ -13,7 +15,6 @@ import argparse
 import asyncio
 import os
 import random
-import resource
 import tempfile
 import time
 from contextlib import asynccontextmanager
@@ -23,7 +24,9 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
+from stickymoe.cluster.process import raise_open_file_limit
 from stickymoe.turn_log.core.catch_up import sync_from_peer
+from stickymoe.turn_log.core.messages import Read
 from stickymoe.turn_log.core.records import Ballot, Head, create_entry, get_last_digest
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LOG_FILE_NAME
@@ -37,6 +40,7 @@ from tests.turn_log.simulation.scheduler import Scheduler
 PAYLOAD_BYTES = 2000
 TURNS_PER_DIALOGUE = 10
 DIALOGUES_PER_COMMIT = 1000
+SETTLE_S_PER_TURN = 2e-4  # Exceeds the duration of the first scan.
 
 
 @asynccontextmanager
@@ -106,15 +110,74 @@ async def time_start(label, cluster, nodes):
     print(f"{label}: caught up in {wall_s:.2f} s, CPU {cpu_s:.2f} s", flush=True)
 
 
+async def fill_log(node, turn_count):
+    dialogues = range(turn_count // TURNS_PER_DIALOGUE)
+    await node.start()
+    for first in dialogues[::DIALOGUES_PER_COMMIT]:
+        batch = dialogues[first : first + DIALOGUES_PER_COMMIT]
+        await node.run_on_store(partial(store_dialogues, batch))
+    await node.stop()
+
+
+async def time_responses(label, node, is_finished, requires_vote):
+    """Read an undamaged key from the replica every 5 ms until `is_finished()`."""
+    read_key = partial(node.log._environment.call, node.name, Read("tenant/undamaged", None))
+    latencies_ms = []
+    start, start_cpu = time.perf_counter(), time.process_time()
+    while not latencies_ms or not is_finished():
+        request_start = time.perf_counter()
+        while not (await read_key()).incarnations and requires_vote:
+            await asyncio.sleep(0.001)
+        latencies_ms.append(1000 * (time.perf_counter() - request_start))
+        await asyncio.sleep(0.005)
+    wall_s, cpu_s = time.perf_counter() - start, time.process_time() - start_cpu
+    p50, p99, maximum = np.percentile(latencies_ms, [50, 99, 100])
+    print(
+        f"{label}: {wall_s:.1f} s, CPU {cpu_s:.1f} s; "
+        f"other keys p50 {p50:.2f} ms  p99 {p99:.2f} ms  max {maximum:.0f} ms"
+    )
+
+
+async def benchmark_scan(turn_count):
+    async with create_cluster(3) as cluster:
+        node = cluster.nodes[0]
+        await fill_log(node, turn_count)
+        start = time.perf_counter()
+        await node.start()
+        print(f"{turn_count} turns: started in {time.perf_counter() - start:.1f} s")
+        is_finished = node.log._scrubber.first_scan_ended.is_set
+        await time_responses("rest of the first scan", node, is_finished, requires_vote=False)
+
+
+async def benchmark_repair(turn_count):
+    async with create_cluster(3) as cluster:
+        for node in cluster.nodes:
+            await fill_log(node, turn_count)
+        await cluster.start()
+        await asyncio.sleep(SETTLE_S_PER_TURN * turn_count)
+        path = node.config.data_dir / LOG_FILE_NAME
+        old_inode = path.stat().st_ino
+        statement = "UPDATE entries SET payload = x'00' WHERE id = (SELECT min(id) FROM entries)"
+        await node.run_on_store(lambda store: store.connection.execute(statement).rowcount)
+
+        async def time_dialogue_repair():
+            start, key = time.perf_counter(), "tenant/dialogue-0"
+            await node.wait_until_stored(key, await cluster.nodes[0].get_stored_payloads(key))
+            print(f"{turn_count} turns: dialogue restored in {time.perf_counter() - start:.3f} s")
+
+        def is_file_replaced():
+            return path.exists() and path.stat().st_ino != old_inode
+
+        await asyncio.gather(
+            time_dialogue_repair(),
+            time_responses("file replaced", node, is_file_replaced, requires_vote=True),
+        )
+
+
 async def benchmark_catch_up(turn_count):
     async with create_cluster(3) as cluster:
-        dialogues = range(turn_count // TURNS_PER_DIALOGUE)
         for node in cluster.nodes:
-            await node.start()
-            for first in dialogues[::DIALOGUES_PER_COMMIT]:
-                batch = dialogues[first : first + DIALOGUES_PER_COMMIT]
-                await node.run_on_store(partial(store_dialogues, batch))
-            await node.stop()
+            await fill_log(node, turn_count)
         await cluster.start()
         expected_digests = await node.run_on_store(lambda store: dict(store.digests.shards))
         await node.stop()
@@ -149,18 +212,24 @@ def simulate_start(site_count):
 
 
 def main():
+    sized_benchmarks = {
+        "catch-up": benchmark_catch_up,
+        "scan": benchmark_scan,
+        "repair": benchmark_repair,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("benchmark", choices=["operations", "catch-up", "start", "simulated-start"])
+    parser.add_argument(
+        "benchmark", choices=["operations", *sized_benchmarks, "start", "simulated-start"]
+    )
     parser.add_argument("--turns", type=int, nargs="+", default=[100_000, 1_000_000])
     parser.add_argument("--sites", type=int, nargs="+", default=[7, 12])
     options = parser.parse_args()
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    raise_open_file_limit()
     if options.benchmark == "operations":
         uvloop.run(benchmark_operations())
-    elif options.benchmark == "catch-up":
+    elif options.benchmark in sized_benchmarks:
         for turn_count in options.turns:
-            uvloop.run(benchmark_catch_up(turn_count))
+            uvloop.run(sized_benchmarks[options.benchmark](turn_count))
     elif options.benchmark == "start":
         for site_count in options.sites:
             uvloop.run(benchmark_start(site_count))

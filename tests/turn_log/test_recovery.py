@@ -19,12 +19,6 @@ async def set_page_limit(node, page_count):
     await node.run_on_store(lambda store: store.connection.execute(statement).fetchall())
 
 
-def corrupt_payload(node, payload):
-    with (node.config.data_dir / LOG_FILE_NAME).open("r+b") as file:
-        file.seek(file.read().index(payload))
-        file.write(b"?")
-
-
 @pytest.mark.parametrize("crashed_index", [0, -1])
 async def test_crash_right_after_start_leaves_every_shard_available(stopped_cluster, crashed_index):
     nodes = stopped_cluster.nodes
@@ -90,33 +84,6 @@ async def test_replica_catches_up_after_disk_fault(cluster, tmp_path, monkeypatc
     assert await node.run_on_store(lambda store: store.get_head(deleted_key).is_purged)
     await wait_until(lambda: not (node.config.data_dir / QUARANTINE_FILE_NAME).exists())
     assert b"confidential" not in node.read_disk_bytes()
-
-
-async def test_scrub_finds_and_repairs_a_corrupt_idle_dialogue(cluster, caplog):
-    node = cluster.get_replicas(KEY)[0]
-    await node.append_payloads(KEY, [b"intact payload"])
-    await node.stop()
-    corrupt_payload(node, b"intact payload")
-    await node.start()
-
-    await wait_until(lambda: "turn log is corrupt" in caplog.text)
-    await node.wait_until_stored(KEY, [b"intact payload"])
-
-
-async def test_different_corrupt_records_on_every_replica_lose_nothing(cluster):
-    replicas = cluster.get_replicas(KEY)
-    keys = [f"key-{index}" for index in range(200)]
-    keys = [key for key in keys if cluster.get_replicas(key) == replicas][:3]
-    payloads = {key: f"<payload of {key}>".encode() for key in keys}
-    for node, key in zip(replicas, keys, strict=True):
-        await node.append_payloads(key, [payloads[key]])
-    await cluster.stop()
-    for node, key in zip(replicas, keys, strict=True):
-        corrupt_payload(node, payloads[key])
-    await cluster.start()
-
-    for key in keys:
-        await asyncio.gather(*(node.wait_until_stored(key, [payloads[key]]) for node in replicas))
 
 
 async def test_isolated_replica_is_unavailable_and_later_repaired(cluster):

@@ -18,6 +18,7 @@ from stickymoe.turn_log.core.records import (
     get_last_digest,
 )
 from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
+from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME, LogFile
 from stickymoe.turn_log.sqlite_store import CorruptLogError, translate_errors
 from tests.turn_log.simulation.memory_store import DiskImage, MemoryStore
@@ -140,7 +141,11 @@ def test_bit_flip_is_harmless_or_detected(log_file, seed):
         contents[offset] ^= 1 << rng.randrange(8)
         log_file.delete_quarantined_file()
         log_file.path.write_bytes(contents)
-        with closing(log_file.open_store()) as store, suppress(CorruptLogError), translate_errors():
+        with (
+            closing(log_file.open_store()) as store,
+            suppress(CorruptLogError, DamagedEntriesError),
+            translate_errors(),
+        ):
             is_quarantined = log_file.path.with_name(QUARANTINE_FILE_NAME).exists()
             for key, log in dump_logs(store, keys).items():
                 assert log == expected[key] or (is_quarantined and log == (EMPTY_HEAD, [])), offset
@@ -155,7 +160,7 @@ def test_interrupted_salvage_resumes_and_keeps_later_writes(log_file, monkeypatc
             write_payload(store, key, b"payload")
         store.commit()
         expected = dump_logs(store, keys)
-    log_file.quarantine_file(CorruptLogError("injected"))
+    log_file.quarantine_file()
     with monkeypatch.context() as patch, pytest.raises(SystemExit):
         patch.setattr(sqlite_store.SqliteStore, "put_head", lambda *_: sys.exit())
         log_file.open_store()

@@ -1,6 +1,8 @@
 """Opens a node's log file, and replaces it when it is corrupt."""
 
 import logging
+import os
+import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -8,12 +10,14 @@ from pathlib import Path
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import EMPTY_HEAD
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
 logger = logging.getLogger(__name__)
 
 LOG_FILE_NAME = "turn-log.sqlite"
 QUARANTINE_FILE_NAME = "turn-log.corrupt"
+COPY_FILE_NAME = "turn-log.copy"
 _FILE_SUFFIXES = ("-wal", "")
 _SALVAGE_KEYS_PER_COMMIT = 256
 
@@ -26,6 +30,7 @@ class LogFile:
     ) -> None:
         self.path = directory / LOG_FILE_NAME
         self._quarantine_path = directory / QUARANTINE_FILE_NAME
+        self._copy_path = directory / COPY_FILE_NAME
         self._fingerprint = fingerprint
         self._create_initial_map = create_initial_map
 
@@ -34,12 +39,15 @@ class LogFile:
         try:
             return self._open_verified_store()
         except CorruptLogError as error:
-            self.quarantine_file(error)
+            self.report_damage(str(error))
+            self.quarantine_file()
             return self._open_verified_store()
 
-    def quarantine_file(self, error: CorruptLogError) -> None:
+    def report_damage(self, reason: str) -> None:
+        logger.error("turn log is corrupt", extra={"path": str(self.path), "reason": reason})
+
+    def quarantine_file(self) -> None:
         """Move the closed file aside. The next `open_store` salvages its intact dialogues."""
-        logger.error("turn log is corrupt", extra={"path": str(self.path), "reason": str(error)})
         self.delete_quarantined_file()
         for suffix in _FILE_SUFFIXES:
             with suppress(FileNotFoundError):
@@ -47,11 +55,46 @@ class LogFile:
 
     def delete_quarantined_file(self) -> None:
         """Call once every shard has caught up: deletions cannot purge text from that file."""
-        for suffix in _FILE_SUFFIXES:
-            Path(f"{self._quarantine_path}{suffix}").unlink(missing_ok=True)
+        _delete_database(self._quarantine_path)
+
+    def check_free_space(self) -> None:
+        """Raise UnavailableError if a second file of this size would fill the disk."""
+        with suppress(FileNotFoundError):
+            if shutil.disk_usage(self.path).free < (file_bytes := self.path.stat().st_size):
+                raise UnavailableError(f"a copy of {self.path} needs {file_bytes} free bytes")
+
+    @contextmanager
+    def open_copy(self) -> Iterator[SqliteStore]:
+        """Yield an empty store, whose file is deleted unless `install_copy` has renamed it."""
+        self.check_free_space()
+        try:
+            with closing(SqliteStore(self._copy_path)) as copy:
+                self._copy_path.chmod(0o600)
+                copy.load_metadata(self._fingerprint)
+                yield copy
+        finally:
+            _delete_database(self._copy_path)
+
+    def install_copy(self, store: SqliteStore, copy: SqliteStore) -> SqliteStore:
+        """Close both stores, replace the file atomically with the equal `copy`, and open it."""
+        copy.commit_shard_map(store.shard_map)
+        for closed_store in (copy, store):
+            closed_store.truncate_wal()
+            closed_store.close()
+        _sync_directory(self.path.parent)  # The old file's WAL must never apply to the new file.
+        self._copy_path.replace(self.path)
+        _sync_directory(self.path.parent)
+        with ExitStack() as cleanup:
+            installed = cleanup.enter_context(closing(SqliteStore(self.path)))
+            installed.load_metadata(self._fingerprint)
+            installed.digests = copy.digests
+            cleanup.pop_all()
+        return installed
 
     def _open_verified_store(self) -> SqliteStore:
         self.path.parent.mkdir(parents=True, exist_ok=True)
+        if self._copy_path.exists():
+            _delete_database(self._copy_path)
         with translate_errors(), ExitStack() as cleanup:
             store = cleanup.enter_context(closing(SqliteStore(self.path)))
             self.path.chmod(0o600)
@@ -73,15 +116,30 @@ class LogFile:
             damaged.load_metadata(self._fingerprint)
             if damaged.shard_map.version >= store.shard_map.version:
                 store.commit_shard_map(damaged.shard_map)
-            last_id = 0
-            while (rows := damaged.list_keys(last_id, _SALVAGE_KEYS_PER_COMMIT)) and (
-                rows[-1][0] > last_id
-            ):
-                last_id = rows[-1][0]
-                for _, key in rows:
-                    _copy_dialogue(damaged, store, key)
-                store.commit()
+            for key_count, key in enumerate(_iterate_readable_keys(damaged), 1):
+                _copy_dialogue(damaged, store, key)
+                if key_count % _SALVAGE_KEYS_PER_COMMIT == 0:
+                    store.commit()
+            store.commit()
         store.roll_back()
+
+
+def _iterate_readable_keys(store: SqliteStore) -> Iterator[str]:
+    with _ignore_damage():
+        yield from store.iterate_keys()
+
+
+def _delete_database(path: Path) -> None:
+    for suffix in _FILE_SUFFIXES:
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _copy_dialogue(source: SqliteStore, destination: SqliteStore, key: str) -> None:
@@ -90,7 +148,7 @@ def _copy_dialogue(source: SqliteStore, destination: SqliteStore, key: str) -> N
     try:
         with translate_errors():
             head, entries = source.get_head(key), source.get_entries(key, 0)
-    except CorruptLogError:
+    except (CorruptLogError, DamagedEntriesError):
         return
     if head != EMPTY_HEAD:
         destination.put_head(key, head, entries)

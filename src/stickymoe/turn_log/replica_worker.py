@@ -5,18 +5,19 @@ import secrets
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import Entry
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
 MAX_QUEUED_JOBS = 4096
 MAX_BATCH_JOBS = 128
-SCRUB_KEY_COUNT = 8
 SCAN_KEY_COUNT = 32
 
 ResultT = TypeVar("ResultT")
@@ -30,6 +31,9 @@ class ReplicaStatus(NamedTuple):
     shard_map: ShardMap = UNKNOWN_SHARD_MAP
     peers: tuple[str, ...] = ()
     catching_up_shards: int = 0
+    is_damaged: bool = False
+    damaged_key_count: int = 0
+    has_orphaned_entries: bool = False
 
 
 def create_incarnation() -> int:
@@ -53,15 +57,15 @@ class ReplicaWorker:
         self._queue: list[tuple[Job, asyncio.Future[Any]]] = []
         self._drain_task: asyncio.Task[None] | None = None
         self._is_closed = False
+        self._captured_status = self.status
         # Only the executor's thread uses these.
         self._replica: Replica | None = None
-        self._store: SqliteStore
-        self._last_scrubbed_id = 0
+        self.store: SqliteStore
+        self.structural_damage: str | None = None  # Describes damage outside any key's entries.
 
     async def run_job(self, job: Callable[[Replica], ResultT]) -> ResultT:
         """Run an idempotent `job`. The first call opens the file."""
-        if self._is_closed:
-            raise UnavailableError(f"the turn log of {self._name} is closed")
+        self._check_open()
         if len(self._queue) >= MAX_QUEUED_JOBS:
             raise UnavailableError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
@@ -70,15 +74,35 @@ class ReplicaWorker:
             self._drain_task = asyncio.create_task(self._drain_queue())
         return await future
 
-    async def scrub_entries(self) -> None:
-        """Verify the next few dialogues, so that damage to idle ones is found and repaired."""
-        await self.run_job(lambda _: self._verify_next_keys())
+    async def run_between_batches(self, function: Callable[[], ResultT]) -> ResultT:
+        """Call `function` on the storage thread, while `store` has no uncommitted writes."""
+
+        def run_function() -> ResultT:
+            return self._run_transaction([lambda _: function()])[0]
+
+        self._check_open()
+        return await self._run_on_thread(run_function)
+
+    def install_copy(self, copy: SqliteStore) -> None:
+        """Continue on an equal file, as the same incarnation. Needs `run_between_batches`."""
+        replica, self._replica = self._replica, None  # After an error, the next batch reopens.
+        assert replica is not None
+        with closing(self.store):
+            self.store = replica.store = self._log_file.install_copy(self.store, copy)
+        self._replica = replica
+
+    def salvage_file(self) -> None:
+        """Drop the damaged records, as a new incarnation. Needs `run_between_batches`."""
+        self._log_file.check_free_space()
+        self._close_replica()
+        self._log_file.quarantine_file()
+        self._open_replica()
 
     async def list_last_entries(self, after_id: int) -> list[tuple[int, str, list[Entry]]]:
         """Return the row id, the key and the last entry, if any, of the next few keys."""
 
         def read_page(_replica: Replica) -> list[tuple[int, str, list[Entry]]]:
-            store = self._store
+            store = self.store
             return [
                 (row_id, key, store.get_entries(key, store.get_head(key).decided_length))
                 for row_id, key in store.list_keys(after_id, SCAN_KEY_COUNT)
@@ -102,14 +126,15 @@ class ReplicaWorker:
         await asyncio.get_running_loop().run_in_executor(self._executor, self._close_replica)
         self._executor.shutdown()
 
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise UnavailableError(f"the turn log of {self._name} is closed")
+
     async def _drain_queue(self) -> None:
-        loop = asyncio.get_running_loop()
         while self._queue:
             batch, self._queue = self._queue[:MAX_BATCH_JOBS], self._queue[MAX_BATCH_JOBS:]
-            previous = self.status
-            outcomes, self.status = await loop.run_in_executor(
-                self._executor, self._run_batch, [job for job, _ in batch]
-            )
+            jobs = [job for job, _ in batch]
+            outcomes = await self._run_on_thread(partial(self._run_batch, jobs))
             for (_, future), outcome in zip(batch, outcomes, strict=True):
                 if future.cancelled():
                     continue
@@ -117,20 +142,47 @@ class ReplicaWorker:
                     future.set_exception(outcome)
                 else:
                     future.set_result(outcome)
-            if self.status != previous:
-                self.on_status_change(previous)
         self._drain_task = None
 
-    def _run_batch(self, jobs: list[Job]) -> tuple[list[Any], ReplicaStatus]:
+    async def _run_on_thread(self, function: Callable[[], ResultT]) -> ResultT:
+        """Also publishes the status that follows the call."""
+
+        def run_function() -> ResultT:
+            try:
+                return function()
+            finally:
+                self._capture_status()
+
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, run_function)
+        finally:
+            previous, self.status = self.status, self._captured_status
+            if self.status != previous:
+                self.on_status_change(previous)
+
+    def _capture_status(self) -> None:
+        if (replica := self._replica) is None:
+            return
+        damaged_shards = frozenset(map(get_shard, self.store.damaged_keys))
+        is_damaged = bool(damaged_shards or self.structural_damage)
+        if is_damaged and not self._captured_status.is_damaged:
+            self._log_file.report_damage(self.structural_damage or "a dialogue has damaged entries")
+        self._captured_status = ReplicaStatus(
+            replica.incarnation,
+            self.store.shard_map,
+            replica.peers,
+            max(len(replica.catching_up | damaged_shards), int(is_damaged)),
+            is_damaged,
+            len(self.store.damaged_keys),
+            self.store.has_orphaned_entries,
+        )
+
+    def _run_batch(self, jobs: list[Job]) -> list[Any]:
         start_s = time.monotonic()
         outcomes = self._collect_outcomes(jobs)
         self.batch_count += 1
         self.batch_time_s += time.monotonic() - start_s
-        if (replica := self._replica) is None:
-            return outcomes, self.status
-        return outcomes, ReplicaStatus(
-            replica.incarnation, replica.store.shard_map, replica.peers, len(replica.catching_up)
-        )
+        return outcomes
 
     def _collect_outcomes(self, jobs: list[Job]) -> list[Any]:
         """Return each job's result or exception. On a full disk, reads still succeed."""
@@ -141,38 +193,32 @@ class ReplicaWorker:
                 return [error]
         return [outcome for job in jobs for outcome in self._collect_outcomes([job])]
 
-    def _run_transaction(self, jobs: list[Job]) -> list[Any]:
-        replica = self._replica or self._open_replica()
+    def _run_transaction(self, jobs: list[Callable[[Replica], ResultT]]) -> list[ResultT]:
+        """Damage fails only the transactions that read it. `Scrubber` repairs the file."""
         try:
+            replica = self._replica or self._open_replica()
             with translate_errors():
                 try:
                     results = [job(replica) for job in jobs]
-                    self._store.commit()
+                    self.store.commit()
                 except Exception:
-                    self._store.roll_back()
+                    if self._replica is not None:
+                        self.store.roll_back()
                     raise
+        except OSError as error:
+            raise UnavailableError(f"turn log storage failed: {error}") from error
         except CorruptLogError as error:
-            self._close_replica()
-            self._log_file.quarantine_file(error)
-            self._open_replica()
-            raise UnavailableError(f"the turn log of {self._name} was corrupt: {error}") from error
+            self.structural_damage = str(error)
+            raise UnavailableError(f"the turn log of {self._name} is corrupt: {error}") from error
         return results
 
     def _open_replica(self) -> Replica:
-        try:
-            self._store = self._log_file.open_store()
-        except OSError as error:
-            raise UnavailableError(f"turn log storage failed: {error}") from error
-        self._replica = Replica(self._name, create_incarnation(), self._store)
+        self.store = self._log_file.open_store()
+        self.structural_damage = None
+        self._replica = Replica(self._name, create_incarnation(), self.store)
         return self._replica
 
     def _close_replica(self) -> None:
         if self._replica is not None:
             self._replica = None
-            self._store.close()
-
-    def _verify_next_keys(self) -> None:
-        rows = self._store.list_keys(self._last_scrubbed_id, SCRUB_KEY_COUNT)
-        self._last_scrubbed_id = rows[-1][0] if len(rows) == SCRUB_KEY_COUNT else 0
-        for _, key in rows:
-            self._store.get_entries(key, 0)
+            self.store.close()

@@ -24,6 +24,7 @@ from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
+from stickymoe.turn_log.scrubber import Scrubber
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from stickymoe.turn_log.synchronizer import Synchronizer
 
@@ -153,12 +154,13 @@ class TurnLog:
         self._worker = ReplicaWorker(config.name, self._log_file)
         self._environment = NodeEnvironment(config.name, transport, self._worker)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
+        self._scrubber = Scrubber(self._environment, self._worker, self._log_file)
         for method in METHODS.values():
             transport.register(method, self._handle_request)
 
     @property
     def catching_up_shards(self) -> int:
-        """A node that has yet to obtain the shard map counts every shard."""
+        """Includes shards with damaged entries. A node without the shard map counts every shard."""
         status = self._worker.status
         return status.catching_up_shards if status.shard_map.shards else SHARD_COUNT
 
@@ -173,9 +175,10 @@ class TurnLog:
         except UnavailableError as error:
             raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
         self._membership.subscribe_liveness(self._handle_liveness_change)
-        await self._synchronizer.start()
+        await asyncio.gather(self._synchronizer.start(), self._scrubber.start())
 
     async def close(self) -> None:
+        await self._scrubber.close()
         await self._worker.close()
         await self._environment.tasks.cancel_tasks()
 

@@ -4,6 +4,9 @@ import sqlite3
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import reduce
+from itertools import starmap
+from operator import xor
 from pathlib import Path
 
 import msgspec
@@ -15,7 +18,7 @@ from stickymoe.turn_log.core.records import (
     Entry,
     Head,
     compute_head_checksum,
-    create_entry,
+    is_valid_chain,
 )
 from stickymoe.turn_log.core.shard_map import (
     UNKNOWN_SHARD_MAP,
@@ -24,11 +27,12 @@ from stickymoe.turn_log.core.shard_map import (
     encode_shard_map,
     get_bucket,
 )
-from stickymoe.turn_log.core.store import RangeDigests
+from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
 
 FORMAT_VERSION = 1
 MAX_ENTRY_COUNT = 1 << 16
 
+_KEYS_PER_QUERY = 256
 _PAGE_BYTES = 1024
 # From "Cell Payload Overflow Pages" and "B-tree Pages" in SQLite's file format specification.
 _OVERFLOW_PAGE_BYTES = _PAGE_BYTES - 4
@@ -92,9 +96,13 @@ class SqliteStore:
     def __init__(self, path: Path) -> None:
         self.shard_map = UNKNOWN_SHARD_MAP
         self.digests = RangeDigests()
+        self.damaged_keys: set[str] = set()
+        # Damaged rows that no deletion can purge. The file stores this flag as its user_version.
+        self.has_orphaned_entries = False
         self.connection = sqlite3.connect(path)
         self._path = path
         self._uncommitted_checksums: list[tuple[int, int]] = []
+        self._uncommitted_repairs: set[str] = set()
         self._wal_has_erased_entries = True
 
     def load_metadata(self, fingerprint: str) -> None:
@@ -116,6 +124,8 @@ class SqliteStore:
                 "use the model and release that wrote it, or another data directory"
             )
         self.shard_map = decode_shard_map(encoded_map)
+        (user_version,) = self.connection.execute("PRAGMA user_version").fetchone()
+        self.has_orphaned_entries = bool(user_version)
 
     def load_digests(self) -> None:
         """Verify every head and its index entry, so that a later lookup cannot miss a key."""
@@ -133,19 +143,29 @@ class SqliteStore:
         return self._find_head(key)[1]
 
     def _find_head(self, key: str) -> tuple[int | None, Head]:
+        bucket = get_bucket(key)
         row = self.connection.execute(
-            "SELECT id, head, checksum FROM heads WHERE bucket = ? AND key = ?",
-            (get_bucket(key), key),
+            "SELECT id, head, checksum FROM heads WHERE bucket = ? AND key = ?", (bucket, key)
         ).fetchone()
-        return (row[0], _decode_head(key, *row[1:])[1]) if row else (None, EMPTY_HEAD)
+        if row:
+            return row[0], _decode_head(key, *row[1:])[1]
+        if self.digests.get_bucket_digest(bucket) and key in self.read_bucket(bucket):
+            raise CorruptLogError(f"the index of bucket={bucket} hides a key")
+        return None, EMPTY_HEAD
+
+    def read_bucket(self, bucket: int) -> dict[str, Head]:
+        """Return all heads of `bucket`. The digest in memory proves that none is missing."""
+        rows = self.connection.execute(
+            "SELECT key, head, checksum FROM heads WHERE bucket = ? ORDER BY key", (bucket,)
+        )
+        heads = dict(starmap(_decode_head, rows.fetchall()))
+        digest = reduce(xor, starmap(compute_head_checksum, heads.items()), 0)
+        if digest != self.digests.get_bucket_digest(bucket):
+            raise CorruptLogError(f"the heads of bucket={bucket} do not match its digest")
+        return heads
 
     def list_heads(self, bucket: int, after_key: str, limit: int) -> list[tuple[str, Head]]:
-        rows = self.connection.execute(
-            "SELECT key, head, checksum FROM heads WHERE bucket = ? AND key > ? "
-            "ORDER BY key LIMIT ?",
-            (bucket, after_key, limit),
-        )
-        return [_decode_head(*row) for row in rows]
+        return [item for item in self.read_bucket(bucket).items() if item[0] > after_key][:limit]
 
     def list_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
         """Return (row id, key) pairs in the order of the file."""
@@ -154,22 +174,44 @@ class SqliteStore:
             (after_id, limit),
         ).fetchall()
 
+    def iterate_keys(self) -> Iterator[str]:
+        """Yield the keys in the order of the file. The store may change between items."""
+        last_id = 0
+        while rows := self.list_keys(last_id, _KEYS_PER_QUERY):
+            if rows[-1][0] <= last_id:
+                raise CorruptLogError(f"table heads is out of order after id={last_id}")
+            last_id = rows[-1][0]
+            yield from (key for _, key in rows)
+
     def get_entries(self, key: str, start_index: int) -> list[Entry]:
         head_id, head = self._find_head(key)
         if head_id is None or start_index >= head.length:
             return []
         first_id = head_id * MAX_ENTRY_COUNT
-        rows = self.connection.execute(
-            "SELECT parent_digest, digest, payload FROM entries WHERE id >= ? AND id < ? "
-            "ORDER BY id",
-            (first_id + start_index, first_id + head.length),
-        )
-        entries = msgspec.convert(rows.fetchall(), list[Entry])
-        if len(entries) != head.length - start_index or not _is_valid_chain(entries, head.digest):
-            raise CorruptLogError(f"the entries of head id={head_id} do not match its digest")
+        with self._record_damage(key):
+            rows = self.connection.execute(
+                "SELECT parent_digest, digest, payload FROM entries WHERE id >= ? AND id < ? "
+                "ORDER BY id",
+                (first_id + start_index, first_id + head.length),
+            )
+            entries = msgspec.convert(rows.fetchall(), list[Entry])
+            is_complete = start_index + len(entries) == head.length
+            if not (is_complete and is_valid_chain(entries, head.digest)):
+                raise CorruptLogError(f"the entries of head id={head_id} do not match its digest")
         return entries
 
+    @contextmanager
+    def _record_damage(self, key: str) -> Iterator[None]:
+        try:
+            with translate_errors():
+                yield
+        except CorruptLogError as error:
+            self.damaged_keys.add(key)
+            raise DamagedEntriesError(f"turn log entries are damaged: {error}") from error
+
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
+        if key in self.damaged_keys and len(last_entries) == head.length:
+            self._orphan_entries(key)
         head_id, old_head = self._find_head(key)
         bucket, checksum = get_bucket(key), compute_head_checksum(key, head)
         if head_id is not None:
@@ -184,8 +226,24 @@ class SqliteStore:
                 (head_id, bucket, key, msgspec.msgpack.encode(head), checksum),
             )
             head_id = head_id or cursor.lastrowid
-        assert head_id is not None
-        self._replace_entries(head_id, head.length - len(last_entries), old_head, last_entries)
+        if head_id is not None:
+            start_index = head.length - len(last_entries)
+            with self._record_damage(key):
+                self._replace_entries(head_id, start_index, old_head, last_entries)
+
+    def _orphan_entries(self, key: str) -> None:
+        """Move `key` to an unused range of rows.
+
+        Deleting damaged rows would follow their page pointers, and fail or free other rows' pages.
+        """
+        self.connection.execute(
+            "UPDATE heads SET id = (SELECT max(id) + 1 FROM heads) WHERE bucket = ? AND key = ?",
+            (get_bucket(key), key),
+        )
+        self.connection.execute("PRAGMA user_version = 1")
+        self.has_orphaned_entries = True
+        self.damaged_keys.remove(key)
+        self._uncommitted_repairs.add(key)
 
     def _replace_entries(
         self, head_id: int, start_index: int, old_head: Head, entries: Sequence[Entry]
@@ -218,14 +276,20 @@ class SqliteStore:
         """Make all writes durable with one fsync. Without writes, this does no I/O."""
         self.connection.commit()
         self._uncommitted_checksums.clear()
+        self._uncommitted_repairs.clear()
         if self._wal_has_erased_entries:
             # A full disk can fail the checkpoint; the next commit then repeats it.
             with suppress(UnavailableError), translate_errors():
-                self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
-                self._wal_has_erased_entries = False
+                self.truncate_wal()
+
+    def truncate_wal(self) -> None:
+        self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+        self._wal_has_erased_entries = False
 
     def roll_back(self) -> None:
         self.connection.rollback()
+        self.damaged_keys |= self._uncommitted_repairs
+        self._uncommitted_repairs.clear()
         while self._uncommitted_checksums:
             self.digests.toggle_checksum(*self._uncommitted_checksums.pop())
 
@@ -239,14 +303,6 @@ def _decode_head(key: object, data: object, checksum: object) -> tuple[str, Head
         if compute_head_checksum(key, head) == checksum:
             return key, head
     raise CorruptLogError("a head does not match its checksum")
-
-
-def _is_valid_chain(entries: list[Entry], last_digest: bytes) -> bool:
-    for entry in reversed(entries):
-        if entry.digest != last_digest or entry != create_entry(entry.parent_digest, entry.payload):
-            return False
-        last_digest = entry.parent_digest
-    return True
 
 
 def _count_padding(entry: Entry) -> int:

@@ -84,7 +84,9 @@ class Synchronizer:
         has_new_map = status.shard_map.version != previous.shard_map.version
         # The pass after catch-up copies the writes on which this replica abstained.
         has_caught_up = previous.catching_up_shards > 0 and status.catching_up_shards == 0
-        if has_new_map or has_caught_up or status.incarnation != previous.incarnation:
+        has_new_damage = status.damaged_key_count > previous.damaged_key_count
+        is_reopened = status.incarnation != previous.incarnation
+        if has_new_map or has_caught_up or has_new_damage or is_reopened:
             self._request_all_syncs()
         if has_caught_up:
             logger.info("turn log caught up", extra={"map_version": status.shard_map.version})
@@ -142,7 +144,6 @@ class Synchronizer:
             else:
                 await self._fetch_shard_map()
             with suppress(UnavailableError):
-                await self._worker.scrub_entries()
                 await self._worker.delete_quarantined_file()
                 while await self._worker.run_job(Replica.erase_moved_shards):
                     pass

@@ -16,13 +16,15 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--mutation", nargs="+", choices=[*MUTATIONS, "all"], default=[None])
+    parser.add_argument("--damage", action="store_true", help="also damage stored entries")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.schedules)
     has_unexpected_result = False
     with ProcessPoolExecutor(options.processes) as pool:
         for mutation in MUTATIONS if "all" in options.mutation else options.mutation:
             totals, violations = Counter(), []
-            results = pool.map(partial(find_violation, mutation=mutation), seeds, chunksize=20)
+            run_seed = partial(find_violation, mutation=mutation, has_damage=options.damage)
+            results = pool.map(run_seed, seeds, chunksize=20)
             for seed, (violation, counts) in zip(seeds, results, strict=True):
                 totals += counts
                 violations += [(seed, violation)] * (violation is not None)

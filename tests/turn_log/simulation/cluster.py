@@ -1,6 +1,7 @@
 """Simulated nodes with their disks and background repair."""
 
 import random
+from contextlib import suppress
 from functools import cache
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from tests.turn_log.simulation.process import Network, Process
 from tests.turn_log.simulation.scheduler import Scheduler
 
 LIVENESS_TIMEOUT_MS = 10_000
+MAX_SCRUB_DELAY_MS = 200
 
 
 def create_locations(nodes):
@@ -40,6 +42,7 @@ class SimulatedCluster:
         self.nodes = [*initial_nodes, *later_nodes]
         self.checkers = [KeyChecker(key, self.network) for key in keys]
         self.repair_interval_ms = 1000
+        self.salvage_count = 0
         first_map = create_sparse_map(initial_nodes, keys)
         # Per node: the empty disk first, and the image for the next start last.
         self.disk_images = {
@@ -59,7 +62,30 @@ class SimulatedCluster:
         for peer in self.nodes:
             if peer != node:
                 process.spawn_task(self._sync_repeatedly(process, peer))
+        if process.store.unreadable_slots:
+            process.spawn_task(self.scrub_store(process))
         return process
+
+    async def scrub_store(self, process):
+        """Find the damage late, and drop the keys that repair has not restored soon after."""
+        store = process.store
+        await self.scheduler.sleep(self.rng.random() * MAX_SCRUB_DELAY_MS)
+        store.damaged_keys.update(key for key, _ in store.unreadable_slots)
+        for peer in process.replica.peers:
+            with suppress(UnavailableError):
+                await sync_from_peer(process, peer)
+        self.scheduler.call_later(0, self._salvage_store, process)
+
+    def _salvage_store(self, process):
+        node, store = process.name, process.store
+        if self.processes.get(node) is process and store.damaged_keys:
+            self.crash_node(node)
+            image = self.disk_images[node][-1]
+            lost_keys = store.damaged_keys | {key for key, _ in image.unreadable_slots}
+            logs = {key: log for key, log in image.logs.items() if key not in lost_keys}
+            self.disk_images[node].append(DiskImage(image.shard_map, logs))
+            self.salvage_count += 1
+            self.start_node(node)
 
     def crash_node(self, node):
         if node in self.processes:
@@ -68,6 +94,8 @@ class SimulatedCluster:
     def is_caught_up(self, node):
         process = self.processes.get(node)
         if process is None or process.replica.catching_up:
+            return False
+        if process.store.unreadable_slots or process.store.damaged_keys:
             return False
         stores = [*self.processes.values(), *(images[-1] for images in self.disk_images.values())]
         return all(store.shard_map.version <= process.shard_map.version for store in stores)

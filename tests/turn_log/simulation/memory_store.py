@@ -4,12 +4,13 @@ from typing import NamedTuple
 
 from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
 from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
-from stickymoe.turn_log.core.store import RangeDigests
+from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
 
 
 class DiskImage(NamedTuple):
     shard_map: ShardMap
     logs: dict
+    unreadable_slots: frozenset = frozenset()
 
     def get_log(self, key):
         """Return (head, entries)."""
@@ -21,22 +22,41 @@ class MemoryStore:
         self.durable_image = image
         self.shard_map = image.shard_map
         self.digests = RangeDigests()
+        self.damaged_keys = set()
+        self.unreadable_slots = frozenset()
         self._logs = {}
         for key, (head, entries) in image.logs.items():
             self.put_head(key, head, entries)
+        self.unreadable_slots = image.unreadable_slots
+
+    def damage_entry(self, key, index):
+        self.unreadable_slots |= {(key, index)}
 
     def get_head(self, key):
         return self._logs[key][0] if key in self._logs else EMPTY_HEAD
 
     def get_entries(self, key, start_index):
-        return self._logs[key][1][start_index:] if key in self._logs else []
+        if self._find_unreadable_slots(key, start_index):
+            self.damaged_keys.add(key)
+            raise DamagedEntriesError(f"key={key} has an unreadable entry")
+        return self._get_written_entries(key)[start_index:]
+
+    def _get_written_entries(self, key):
+        return self._logs[key][1] if key in self._logs else []
+
+    def _find_unreadable_slots(self, key, start_index):
+        return {slot for slot in self.unreadable_slots if slot[0] == key and slot[1] >= start_index}
 
     def list_heads(self, bucket, after_key, limit):
         keys = sorted(key for key in self._logs if get_bucket(key) == bucket and key > after_key)
         return [(key, self.get_head(key)) for key in keys[:limit]]
 
     def put_head(self, key, head, last_entries=()):
-        entries = [*self.get_entries(key, 0)[: head.length - len(last_entries)], *last_entries]
+        start_index = head.length - len(last_entries)
+        entries = [*self._get_written_entries(key)[:start_index], *last_entries]
+        self.unreadable_slots -= self._find_unreadable_slots(key, start_index)
+        if start_index == 0:
+            self.damaged_keys.discard(key)
         assert len(entries) == head.length, f"the log of key={key} has a gap"
         if key in self._logs:
             old_head, _ = self._logs.pop(key)
@@ -50,7 +70,8 @@ class MemoryStore:
         self.commit()
 
     def commit(self):
-        self.durable_image = DiskImage(self.shard_map, dict(self._logs))
+        self.durable_image = DiskImage(self.shard_map, dict(self._logs), self.unreadable_slots)
 
     def has_uncommitted_writes(self):
-        return self._logs != self.durable_image.logs
+        image = self.durable_image
+        return (self._logs, self.unreadable_slots) != (image.logs, image.unreadable_slots)

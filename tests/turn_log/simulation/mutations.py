@@ -114,6 +114,11 @@ def skip_tombstones_in_catch_up(original, store, suffix):
         original(store, suffix)
 
 
+@register_mutation(acceptor, "is_valid_chain")
+def restore_entries_without_digest_check(original, entries, last_digest):
+    return True
+
+
 @register_mutation(memory_store, "compute_head_checksum")
 def compare_sequence_numbers(original, key, head):
     return original(key, Head(length=head.length, is_purged=head.is_purged))

@@ -138,8 +138,19 @@ async def wipe_replica_during_replacement(cluster):
     await cluster.wait_until_caught_up()
 
 
+async def repair_from_peer_with_superseded_entry(cluster):
+    home = await cluster.abandon_append()
+    with cluster.hold_messages(Prepare, "a"), cluster.hold_messages(Accept, "a"):
+        await cluster.checker.run_append(home)
+    process = cluster.processes["b"]
+    process.store.damage_entry(KEY, 0)
+    await cluster.scrub_store(process)
+    cluster.checker.check_voters()
+
+
 # Each race, and the mutations that it exposes.
 RACES = {
+    repair_from_peer_with_superseded_entry: ["restore_entries_without_digest_check"],
     edit_retry_after_unknown_outcome: ["reuse_ballot_after_unknown_outcome"],
     restart_home_after_partial_accept: ["omit_incarnation_from_ballot"],
     wipe_replica_between_two_accepts: ["ignore_incarnations_in_votes"],

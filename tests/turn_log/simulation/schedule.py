@@ -20,15 +20,16 @@ FAULT_PHASE_MS = 1500
 MAX_REBALANCE_STEPS = 200
 
 
-def run_schedule(seed):
+def run_schedule(seed, has_damage=False):
     """Return counts of what happened. Raises AssertionError on a violation."""
-    schedule = Schedule(seed)
+    schedule = Schedule(seed, has_damage)
     schedule.cluster.run_scenario(schedule.run_phases())
     return schedule.counts + schedule.cluster.network.request_counts
 
 
 class Schedule:
-    def __init__(self, seed):
+    def __init__(self, seed, has_damage):
+        self.has_damage = has_damage
         rng = self.rng = random.Random(f"schedule-{seed}")
         self.has_operators = rng.random() < 0.3
         keys = tuple(f"key-{index}" for index in range(rng.choice([1, 3, 8])))
@@ -56,6 +57,7 @@ class Schedule:
         for checker in self.cluster.checkers:
             checker.check_convergence()
             self.counts["saved turns"] += len(checker.decided)
+        self.counts["salvaged disks"] += self.cluster.salvage_count
         self.counts["map versions"] += self.cluster.processes["a"].shard_map.version
 
     async def _run_fault_phase(self):
@@ -75,6 +77,8 @@ class Schedule:
         interval_ms = rng.choice([100, 400])
         while self.scheduler.now_ms < FAULT_PHASE_MS:
             await self.scheduler.sleep(rng.random() * interval_ms)
+            if self.has_damage:
+                self._damage_entries(rng.choice(self.cluster.nodes))
             rng.choice(faults)(rng.choice(self.cluster.nodes))
         self.is_fault_phase = False
 
@@ -184,10 +188,26 @@ class Schedule:
         for node in self.cluster.nodes:
             self._restart_node(node)
 
+    def _may_lose_writes(self, node):
+        previous = self.node_with_lost_writes
+        is_only_loss = previous in (None, node) or self.cluster.is_caught_up(previous)
+        return is_only_loss and not self.lost_nodes
+
+    def _damage_entries(self, node):
+        """Make one entry of each key unreadable, without notifying the running replica."""
+        process = self.cluster.processes.get(node)
+        if process is None or not self._may_lose_writes(node):
+            return
+        self.node_with_lost_writes = node
+        for key in process.store.durable_image.logs:
+            if length := process.store.get_head(key).length:
+                process.store.damage_entry(key, self.rng.randrange(length))
+                self.counts["damaged entries"] += 1
+        process.spawn_task(self.cluster.scrub_store(process))
+
     def _replace_disk(self, node):
         """Restart `node` with an empty or an older disk."""
-        previous = self.node_with_lost_writes
-        if self.lost_nodes or not (previous in (None, node) or self.cluster.is_caught_up(previous)):
+        if not self._may_lose_writes(node):
             return
         self._restart_node(node)
         self.node_with_lost_writes = node

@@ -1,10 +1,12 @@
 """The Paxos acceptor: state changes of one key."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
 from stickymoe.turn_log.core.messages import Accept, LogSuffix, Prepare
-from stickymoe.turn_log.core.records import ROOT_DIGEST, Head, merge_heads
-from stickymoe.turn_log.core.store import Store
+from stickymoe.turn_log.core.records import ROOT_DIGEST, Head, is_valid_chain, merge_heads
+from stickymoe.turn_log.core.store import DamagedEntriesError, Store
 
 
 def apply_prepare(store: Store, head: Head, request: Prepare) -> bool:
@@ -38,7 +40,23 @@ def apply_accept(store: Store, head: Head, request: Accept) -> bool:
 def merge_suffix(store: Store, suffix: LogSuffix) -> None:
     """Merge a peer's state. `suffix.start_index` must be within the local decided entries."""
     head = store.get_head(suffix.key)
-    _write_suffix(store, head, replace(suffix, head=merge_heads(head, suffix.head)))
+    merged = merge_heads(head, suffix.head)
+    if suffix.key in store.damaged_keys and _try_restore_entries(store, merged, suffix):
+        return
+    _write_suffix(store, head, replace(suffix, head=merged))
+
+
+def _try_restore_entries(store: Store, head: Head, peer_log: LogSuffix) -> bool:
+    """Rewrite the whole log of `head`. Intact local entries complete those of a lagging peer."""
+    for peer_count in (peer_log.head.length, peer_log.head.decided_length):
+        entries = peer_log.entries[: min(peer_count, head.length)]
+        if peer_count < head.length:
+            with suppress(DamagedEntriesError):
+                entries += store.get_entries(peer_log.key, peer_count)
+        if len(entries) == head.length and is_valid_chain(entries, head.digest):
+            store.put_head(peer_log.key, head, entries)
+            return True
+    return False
 
 
 def _write_suffix(store: Store, head: Head, suffix: LogSuffix) -> None:

@@ -1,5 +1,7 @@
 """Copies what a peer has and the local replica lacks. Catch-up and repair are the same pass."""
 
+from contextlib import suppress
+
 from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
@@ -31,6 +33,8 @@ async def sync_from_peer(environment: Environment, peer: str) -> None:
     Raises UnavailableError if interrupted; what was merged is not transferred again.
     """
     session, registration = await _register_at_peer(environment, peer)
+    with suppress(UnavailableError):  # Damage in the peer's copy must not block catch-up.
+        await _copy_suffixes(environment, session, [(key, 0) for key in session.damaged_keys])
     shards = [
         shard
         for shard, digest in registration.shard_digests.items()
@@ -70,13 +74,19 @@ async def _copy_shards(environment: Environment, session: SyncSession, shards: l
         request = ListHeads(session.map_version, digests, after_key)
         page = await environment.call(session.peer, request)
         positions = await environment.run_on_replica(_find_missing_positions, page)
-        while positions:
-            suffixes = await environment.call(session.peer, Fetch(session.map_version, positions))
-            await environment.run_on_replica(Replica.merge_suffixes, session, suffixes)
-            positions = positions[len(suffixes) :]
+        await _copy_suffixes(environment, session, positions)
         if page.is_last:
             return
         after_key, _ = page.heads[-1]
+
+
+async def _copy_suffixes(
+    environment: Environment, session: SyncSession, positions: list[tuple[str, int]]
+) -> None:
+    while positions:
+        suffixes = await environment.call(session.peer, Fetch(session.map_version, positions))
+        await environment.run_on_replica(Replica.merge_suffixes, session, suffixes)
+        positions = positions[len(suffixes) :]
 
 
 def _copy_bucket_digests(replica: Replica, shards: list[int]) -> dict[int, dict[int, int]]:

@@ -16,7 +16,8 @@ class Vote(Record, frozen=True):
     """A replica's answer to a proposer. `head` is its state before the request.
 
     `incarnations` lists those that it knows of the shard's members, including its own. It is
-    empty if the replica abstains, because it is catching up or is not a member.
+    empty if the replica abstains, because it is catching up, has damaged entries for the key,
+    or is not a member.
     """
 
     node: str

@@ -56,6 +56,15 @@ def get_last_digest(entries: Sequence[Entry]) -> bytes:
     return entries[-1].digest if entries else ROOT_DIGEST
 
 
+def is_valid_chain(entries: Sequence[Entry], last_digest: bytes) -> bool:
+    """Return whether `entries` are the end of the history that `last_digest` identifies."""
+    for entry in reversed(entries):
+        if entry.digest != last_digest or entry != create_entry(entry.parent_digest, entry.payload):
+            return False
+        last_digest = entry.parent_digest
+    return True
+
+
 class Head(Record, frozen=True):
     """Acceptor state. `accepted` and `digest` belong to the last of `length` entries.
 

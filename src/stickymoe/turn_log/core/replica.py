@@ -27,6 +27,7 @@ class SyncSession(Record, frozen=True):
     cluster_id: int
     map_version: int
     shard_digests: dict[int, int]
+    damaged_keys: list[str]
 
 
 class Replica:
@@ -83,7 +84,7 @@ class Replica:
         return self._incarnations[node]
 
     def begin_sync(self, peer: str) -> SyncSession:
-        shard_map = self.store.shard_map
+        shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, ())
         return SyncSession(
             peer,
             self._incarnations.get(peer),
@@ -91,6 +92,7 @@ class Replica:
             shard_map.cluster_id,
             shard_map.version,
             self._get_shared_digests(peer),
+            sorted(key for key in self.store.damaged_keys if get_shard(key) in shared_shards),
         )
 
     def merge_suffixes(self, session: SyncSession, suffixes: list[messages.LogSuffix]) -> None:
@@ -163,7 +165,8 @@ class Replica:
     def _cast_vote(self, request: messages.VoteRequest) -> Vote:
         store, key = self.store, request.key
         members = store.shard_map.get_members(key)
-        if self.name not in members or get_shard(key) in self.catching_up:
+        is_incomplete = get_shard(key) in self.catching_up or key in store.damaged_keys
+        if self.name not in members or is_incomplete:
             return Vote(self.name, store.shard_map.version, incarnations={})
         head = store.get_head(key)
         is_granted, start_index = True, None

@@ -4,8 +4,13 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Protocol
 
+from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import Entry, Head
 from stickymoe.turn_log.core.shard_map import BUCKETS_PER_SHARD, ShardMap
+
+
+class DamagedEntriesError(UnavailableError):
+    """The stored entries of one key are unreadable, or do not match the digest in its head."""
 
 
 class RangeDigests:
@@ -22,12 +27,27 @@ class RangeDigests:
             if digest := digests.pop(index, 0) ^ checksum:
                 digests[index] = digest
 
+    def get_bucket_digest(self, bucket: int) -> int:
+        return self.buckets[bucket // BUCKETS_PER_SHARD].get(bucket, 0)
+
+    def find_different_buckets(self, other: "RangeDigests") -> set[int]:
+        return {
+            bucket
+            for shard, _ in self.shards.items() ^ other.shards.items()
+            for bucket, _ in self.buckets[shard].items() ^ other.buckets[shard].items()
+        }
+
 
 class Store(Protocol):
-    """The caller of the replica makes writes durable before it releases any later response."""
+    """The caller of the replica makes writes durable before it releases any later response.
+
+    A method that finds damaged entries adds their key to `damaged_keys`, and raises
+    DamagedEntriesError. The head of that key is intact, so no promise or accept is forgotten.
+    """
 
     shard_map: ShardMap
     digests: RangeDigests
+    damaged_keys: set[str]
 
     def get_head(self, key: str) -> Head:
         """Return EMPTY_HEAD for an unknown `key`."""
@@ -40,7 +60,8 @@ class Store(Protocol):
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
         """Store `head`, and make its log end with `last_entries` at `head.length`.
 
-        Entries past that length are erased. Storing EMPTY_HEAD removes `key`.
+        Entries past that length are erased. Storing EMPTY_HEAD removes `key`. If `last_entries`
+        is the whole log, `key` is removed from `damaged_keys`.
         """
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:

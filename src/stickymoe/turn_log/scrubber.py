@@ -1,0 +1,186 @@
+"""Finds damage in the log file, and removes it while the replica keeps voting.
+
+A sync pass restores a dialogue's damaged entries from any one peer, and the file is then copied
+without the damaged rows. Other damage loses writes, so the replica must salvage the file and catch
+up as after a restart. That needs every peer, and is deferred until all of them respond.
+See journal/turn-log-damage.md.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Generator, Iterator
+from contextlib import suppress
+from functools import partial
+
+from stickymoe.errors import UnavailableError
+from stickymoe.tasks import TaskSet
+from stickymoe.turn_log.core.catch_up import sync_from_peer
+from stickymoe.turn_log.core.messages import GetProgress
+from stickymoe.turn_log.core.records import EMPTY_HEAD
+from stickymoe.turn_log.core.store import DamagedEntriesError
+from stickymoe.turn_log.log_file import LogFile
+from stickymoe.turn_log.node_environment import NodeEnvironment
+from stickymoe.turn_log.replica_worker import ReplicaWorker
+from stickymoe.turn_log.sqlite_store import SqliteStore
+
+logger = logging.getLogger(__name__)
+
+# Fractions of the storage thread's time: for the first scan and for a copy, and for later scans.
+URGENT_DUTY_CYCLE = 0.25
+BACKGROUND_DUTY_CYCLE = 0.01
+TIME_SLICE_S = 0.004
+SCAN_PAUSE_S = 10.0
+START_TIMEOUT_S = 2.0
+REPAIR_INTERVAL_S = 1.0
+# Fewer remaining buckets are copied in one step, so that a copy ends despite concurrent writes.
+BUCKETS_PER_COMMIT = 16
+
+# Yields after each unit of work. A value other than 0 requests a pause of that many seconds.
+Steps = Generator[float, None, None]
+
+
+class Scrubber:
+    def __init__(
+        self, environment: NodeEnvironment, worker: ReplicaWorker, log_file: LogFile
+    ) -> None:
+        self._environment = environment
+        self._worker = worker
+        self._log_file = log_file
+        self._tasks = TaskSet()
+        self.first_scan_ended = asyncio.Event()
+
+    async def start(self) -> None:
+        """A first scan that takes longer than START_TIMEOUT_S continues in the background."""
+        self._tasks.spawn_task(self._scan_repeatedly())
+        self._tasks.spawn_task(self._repair_periodically())
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.first_scan_ended.wait(), START_TIMEOUT_S)
+
+    async def close(self) -> None:
+        await self._tasks.cancel_tasks()
+
+    async def _scan_repeatedly(self) -> None:
+        duty_cycle = URGENT_DUTY_CYCLE
+        while True:
+            with suppress(UnavailableError):
+                await self._run_steps(verify_store, duty_cycle)
+            self.first_scan_ended.set()
+            duty_cycle = BACKGROUND_DUTY_CYCLE
+            await asyncio.sleep(SCAN_PAUSE_S)
+
+    async def _repair_periodically(self) -> None:
+        worker = self._worker
+        copy_task: asyncio.Task[None] | None = None
+        logged_reason = None
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            if worker.status.is_damaged:
+                try:
+                    await self._salvage_unless_restored()
+                except UnavailableError as error:
+                    if error.message != logged_reason:
+                        logged_reason = error.message
+                        logger.warning(
+                            "turn log salvage is deferred", extra={"reason": logged_reason}
+                        )
+            elif worker.status.has_orphaned_entries and (copy_task is None or copy_task.done()):
+                copy_task = self._tasks.spawn_task(self._remove_orphaned_entries())
+
+    async def _salvage_unless_restored(self) -> None:
+        worker = self._worker
+        damaged_keys = await worker.run_job(lambda replica: set(replica.store.damaged_keys))
+
+        def salvage_if_damaged() -> None:
+            if worker.structural_damage or damaged_keys & worker.store.damaged_keys:
+                worker.salvage_file()
+
+        await self._check_peers_respond()
+        for peer in worker.status.peers if damaged_keys else ():
+            with suppress(UnavailableError):
+                await sync_from_peer(self._environment, peer)
+        await self._check_peers_respond()
+        await worker.run_between_batches(salvage_if_damaged)
+
+    async def _check_peers_respond(self) -> None:
+        requests = dict.fromkeys(self._worker.status.peers, GetProgress())
+        responses = await self._environment.broadcast(requests, lambda _: False)
+        if len(responses) < len(requests):
+            raise UnavailableError(f"{len(responses)} of {len(requests)} peers responded")
+
+    async def _remove_orphaned_entries(self) -> None:
+        def replace_file(store: SqliteStore) -> Steps:
+            with self._log_file.open_copy() as copy:
+                yield from copy_store(store, copy)
+                self._worker.install_copy(copy)
+
+        try:
+            await self._run_steps(replace_file, URGENT_DUTY_CYCLE)
+            logger.info("turn log was copied without its damaged rows")
+        except UnavailableError as error:
+            logger.warning("turn log copy failed", extra={"reason": error.message})
+            await asyncio.sleep(SCAN_PAUSE_S)
+
+    async def _run_steps(
+        self, create_steps: Callable[[SqliteStore], Steps], duty_cycle: float
+    ) -> None:
+        """Run the steps on the storage thread, in time slices between its batches."""
+        worker = self._worker
+        store = await worker.run_between_batches(lambda: worker.store)
+        steps = create_steps(store)
+        run_slice = partial(self._run_time_slice, store, steps, duty_cycle)
+        try:
+            while (pause_s := await worker.run_between_batches(run_slice)) is not None:
+                await asyncio.sleep(pause_s)
+        finally:
+            with suppress(UnavailableError):
+                await worker.run_between_batches(steps.close)
+
+    def _run_time_slice(
+        self, store: SqliteStore, steps: Iterator[float], duty_cycle: float
+    ) -> float | None:
+        """Return the pause before the next slice, or None after the last step."""
+        if store is not self._worker.store:
+            raise UnavailableError("the turn log file was replaced")
+        start_s = time.monotonic()
+        for pause_s in steps:
+            elapsed_s = time.monotonic() - start_s
+            if pause_s or elapsed_s >= TIME_SLICE_S:
+                # The limit applies after a suspension of the process, which inflates elapsed_s.
+                return min(pause_s + elapsed_s * (1 / duty_cycle - 1), SCAN_PAUSE_S)
+        return None
+
+
+def verify_store(store: SqliteStore) -> Steps:
+    """Read every record, which fills `store.damaged_keys` or raises CorruptLogError."""
+    for key in store.iterate_keys():
+        with suppress(DamagedEntriesError):
+            store.get_entries(key, 0)
+        yield 0
+    for shard in list(store.digests.shards):
+        for bucket in list(store.digests.buckets[shard]):
+            store.read_bucket(bucket)
+            yield 0
+
+
+def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
+    """End with `copy` equal to `source`, which may change between steps."""
+    while buckets := source.digests.find_different_buckets(copy.digests):
+        for bucket_count, bucket in enumerate(buckets, 1):
+            _copy_bucket(source, copy, bucket)
+            if bucket_count % BUCKETS_PER_COMMIT == 0:
+                copy.commit()
+                yield 0
+        if source.damaged_keys:
+            copy.commit()
+            yield REPAIR_INTERVAL_S
+
+
+def _copy_bucket(source: SqliteStore, copy: SqliteStore, bucket: int) -> None:
+    heads = source.read_bucket(bucket)
+    for key in {key for key, _ in heads.items() ^ copy.read_bucket(bucket).items()}:
+        try:
+            entries = source.get_entries(key, 0)
+        except DamagedEntriesError:
+            continue
+        copy.put_head(key, heads.get(key, EMPTY_HEAD), entries)
