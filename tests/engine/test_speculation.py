@@ -47,7 +47,7 @@ async def test_replies_match_reference_for_all_sampling_options(tmp_path, monkey
 
 
 async def test_prompt_lookup_matches_reference(tmp_path, monkeypatch):
-    monkeypatch.setattr("stickymoe.engine.drafting._MAX_TABLE_VOCAB_SIZE", 0)
+    monkeypatch.setattr("stickymoe.engine.logit_table._MAX_TABLE_VOCAB_SIZE", 0)
     # Every token is followed by the end token, so the end token is drafted and then sampled.
     history = [item for token in range(32, 127) for item in (token, MODEL.config.eos_token_id)]
     requests = [create_request("greedy", 200, max_tokens=150, temperature=0.0)]

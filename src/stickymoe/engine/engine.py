@@ -115,6 +115,7 @@ class Engine:
 
     def drop_cache(self, cache_key: str) -> None:
         self._kv_cache.drop(cache_key)
+        self._executor.drafts.drop_residuals(cache_key)
         if task := self._last_tasks.get(cache_key):
             task.add_done_callback(lambda _task: self._kv_cache.drop(cache_key))
 

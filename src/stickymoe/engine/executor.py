@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from stickymoe.engine.allocation import MAX_NUM_SEQS
 from stickymoe.engine.control import add_sequence, set_kv_stream_open
-from stickymoe.engine.drafting import create_draft
+from stickymoe.engine.draft_pool import DraftPool
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
 from stickymoe.engine.pacing import UPDATE_FIELD_COUNT, collect_updates
 from stickymoe.engine.prefill_planning import PrefillSchedule
@@ -53,6 +53,7 @@ class Executor:
         self.scheduler = scheduler
         self._kv_pool = kv_pool
         self._free_stream_indices = list(range(KV_STREAM_COUNT))
+        self.drafts = DraftPool(scheduler.drafter, scheduler.decoder, len(workers))
         self._threads = [
             threading.Thread(target=self._run_worker, args=[worker], name="worker", daemon=True)
             for worker in workers
@@ -121,7 +122,7 @@ class Executor:
             length=prompt_length,
             released_length=prompt_length,
             release_ns=0,
-            draft=create_draft(self.scheduler.drafter, self.scheduler.decoder),
+            draft=self.drafts.acquire_draft(index, request.cache_key),
             kv_lengths=sequence.kv_lengths,
             **schedule._asdict(),
         )

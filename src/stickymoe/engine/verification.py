@@ -5,7 +5,7 @@ rows have the same position, so each branch rewrites its KV just before it atten
 path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequence's length.
 """
 
-from stickymoe.engine.drafting import draft_from_prompt, draft_from_table, update_logit_table
+from stickymoe.engine.drafting import draft_from_prompt, draft_from_table, learn_from_rows
 from stickymoe.engine.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.projections import project_qkv
@@ -88,7 +88,7 @@ def _accept_rows(
     scheduler: Scheduler, batch: Batch, worker: Worker, first_row: int, end_row: int
 ) -> Row:
     """Store the samples of the path whose inputs equal the sampled tokens; return its last row."""
-    decoder, drafter = scheduler.decoder, scheduler.drafter
+    decoder = scheduler.decoder
     sequence = scheduler.sequences[batch.sequence_indices[first_row]]
     draft = sequence.draft
     parent: Row = batch.rows[first_row]
@@ -104,26 +104,20 @@ def _accept_rows(
         parent = row
         sequence.token_ids[row.position + 1] = row.sampled_token_id
         sequence.state_hashes[row.position + 1 - sequence.prompt_length] = row.state_hash
-        if drafter.is_enabled and drafter.table_size:
-            state = batch.hidden_states + row_index * decoder.hidden_size
-            update_logit_table(drafter, decoder, worker.workspace, draft, row.token_id, state)
     draft.accepted_count = parent.position - batch.rows[first_row].position
     return parent
 
 
 @kernel
-def _replace_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: Row) -> None:
+def _write_draft(scheduler: Scheduler, sequence: Sequence, row: Row) -> None:
     decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
-    draft.token_count = 0
     threshold = drafter.min_probability + row.position * drafter.min_probability_per_position
     held_count = sequence.length + draft.accepted_count - sequence.released_length
     if held_count < scheduler.min_held_tokens:
         threshold *= _REFILL_THRESHOLD_RATIO
     max_position = sequence.max_length - 2  # The row at this position samples the last token.
-    if not drafter.is_enabled:
-        return
-    if drafter.table_size:
-        draft_from_table(drafter, decoder, worker.workspace, draft, row, max_position, threshold)
+    if drafter.table.size:
+        draft_from_table(drafter.table, decoder, draft, row, max_position, threshold)
     else:
         draft_from_prompt(draft, sequence.token_ids, row.position + 1, max_position, threshold)
 
@@ -131,10 +125,17 @@ def _replace_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row
 @kernel
 def verify_drafts(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     """After sampling, write each sequence's new tokens beyond its `length`, and draft again."""
+    decoder, table, workspace = scheduler.decoder, scheduler.drafter.table, worker.workspace
     first_row = worker.first_row
     while first_row < worker.first_row + worker.row_count:
         end_row = find_sequence_end(batch, first_row)
         sequence = scheduler.sequences[batch.sequence_indices[first_row]]
         last_row = _accept_rows(scheduler, batch, worker, first_row, end_row)
-        _replace_draft(scheduler, worker, sequence, last_row)
+        sequence.draft.token_count = 0
+        if scheduler.drafter.is_enabled:
+            if table.size:
+                rows, count = batch.rows + first_row, end_row - first_row
+                states = batch.hidden_states + first_row * decoder.hidden_size
+                learn_from_rows(table, decoder, workspace, sequence.draft, rows, count, states)
+            _write_draft(scheduler, sequence, last_row)
         first_row = end_row

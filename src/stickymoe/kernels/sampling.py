@@ -47,9 +47,8 @@ def _hash_hidden_state(hidden_state: Pointer[np.float32], size: int) -> Tile:
 
 
 @inline_kernel
-def _generate_noise(hash_inputs: Tile) -> Tile:
-    odd_integers = convert_lanes(_hash_uint64(hash_inputs) >> 40, np.int32) | 1
-    bits = view_lanes(convert_lanes(odd_integers, np.float32) * UNIFORM_SCALE, np.int32)
+def _compute_negative_log(values: Tile) -> Tile:
+    bits = view_lanes(values, np.int32)
     exponents = convert_lanes(126 - (bits >> 23), np.float32)
     mantissas = view_lanes((bits & 0x007FFFFF) | 0x3F000000, np.float32)
     ratios = (1 - mantissas) / (1 + mantissas)
@@ -59,18 +58,21 @@ def _generate_noise(hash_inputs: Tile) -> Tile:
 
 
 @inline_kernel
-def _compute_hash_inputs(seed: np.uint64, position: int) -> Tile:
-    """Return the inputs of `_generate_noise` for the first `LANES` token ids."""
-    stream_keys = _hash_uint64(_hash_uint64(fill_tile(seed, 1, LANES)) + position)
-    return stream_keys + get_lane_indices(np.uint64, LANES)
+def _generate_noise(hash_inputs: Tile) -> Tile:
+    odd_integers = convert_lanes(_hash_uint64(hash_inputs) >> 40, np.int32) | 1
+    return _compute_negative_log(convert_lanes(odd_integers, np.float32) * UNIFORM_SCALE)
 
 
-@kernel
-def write_noise(seed: np.uint64, position: int, size: int, noise: Pointer[np.float32]) -> None:
-    """Write the sampling noise of the row at `position`, for `size` ids rounded up to `LANES`."""
-    hash_inputs = _compute_hash_inputs(seed, position)
-    for start in range(0, size, LANES):
-        store_vector(noise + start, _generate_noise(hash_inputs + start))
+@inline_kernel
+def compute_noise_key(seed: np.uint64, position: int) -> Tile:
+    """Return the value that, plus a token id, is the hash input of that token's noise."""
+    return _hash_uint64(_hash_uint64(fill_tile(seed, 1, LANES)) + position)
+
+
+@inline_kernel
+def generate_gumbel_noise(hash_inputs: Tile) -> Tile:
+    """Return the sampling noise as an addend of base-2 logits at temperature 1."""
+    return _compute_negative_log(_generate_noise(hash_inputs)) * (1 / LN_2)
 
 
 @inline_kernel
@@ -105,7 +107,7 @@ def _perturb_logits(row: Row, logits: Pointer[np.float32], size: int) -> None:
         exponents = (load_vector(logits + start, LANES) - max_logit) / row.temperature
         store_vector(masses + start, compute_masses(exponents))
     threshold = _find_mass_threshold(masses, size, row.top_p) if row.top_p < 1 else 1
-    hash_inputs = _compute_hash_inputs(row.seed, row.position)
+    hash_inputs = compute_noise_key(row.seed, row.position) + get_lane_indices(np.uint64, LANES)
     for start in range(0, size, LANES):
         values = load_vector(masses + start, LANES)
         retained = convert_lanes(select_lanes(values, values >= threshold, 0), np.float32)

@@ -1,0 +1,44 @@
+"""Reuses draft buffers, and retains each dialogue's residuals between its turns."""
+
+from collections import OrderedDict, defaultdict
+
+import numpy as np
+
+from stickymoe.engine.drafting import MAX_DRAFT_TOKENS, Draft, Drafter, DraftToken
+from stickymoe.engine.logit_table import Residuals, create_residuals, get_residual_bytes
+from stickymoe.kernels.structs import Decoder
+from stickymoe.native.struct import allocate_array
+
+RESIDUAL_BYTES_PER_CORE = 16 << 20
+
+
+class DraftPool:
+    def __init__(self, drafter: Drafter, decoder: Decoder, core_count: int) -> None:
+        self._table_size, self._decoder = drafter.table.size, decoder
+        max_bytes = core_count * RESIDUAL_BYTES_PER_CORE
+        self._max_dialogue_count = max_bytes // get_residual_bytes(self._table_size)
+        self._residuals: OrderedDict[str, Residuals] = OrderedDict()
+        self._drafts: defaultdict[int, Draft] = defaultdict(self._create_draft)
+
+    def acquire_draft(self, sequence_index: int, cache_key: str) -> Draft:
+        """Return an empty draft, which is valid until the next call with `sequence_index`."""
+        draft = self._drafts[sequence_index]
+        draft.token_count = 0
+        if self._table_size:
+            residuals = self._residuals.pop(cache_key, None) or create_residuals(self._table_size)
+            draft.residuals = self._residuals[cache_key] = residuals
+            if len(self._residuals) > self._max_dialogue_count:
+                self._residuals.popitem(last=False)
+        return draft
+
+    def drop_residuals(self, cache_key: str) -> None:
+        self._residuals.pop(cache_key, None)
+
+    def _create_draft(self) -> Draft:
+        shape = (MAX_DRAFT_TOKENS, self._decoder.num_layers, self._decoder.hidden_size)
+        return Draft(
+            tokens=allocate_array(DraftToken, MAX_DRAFT_TOKENS),
+            scores=np.empty(self._table_size, np.float32),
+            # Prompt lookup never branches, so it overwrites no KV.
+            layer_inputs=np.empty(shape if self._table_size else 0, np.float32),
+        )
