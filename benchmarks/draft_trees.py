@@ -46,7 +46,10 @@ class SpeculativeBackend(FastBackend):
         """Append the reply to `context`, of which `cached_count` tokens have KV."""
         for start in range(cached_count, len(context), MAX_BATCH_ROWS):
             self._run_chunk(np.array(context[start : start + MAX_BATCH_ROWS]), start)
-        draft, table = self._pool.acquire_draft(0, cache_key), self._drafter.table
+        draft, table = (
+            self._pool.acquire_draft(0, cache_key, sampling.max_tokens),
+            self._drafter.table,
+        )
         decoder, rows, states = self._decoder, self._tree_rows, get_pointer(self._tree_states)
         max_length = len(context) + sampling.max_tokens
         while len(context) < max_length:

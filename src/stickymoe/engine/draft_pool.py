@@ -20,13 +20,15 @@ class DraftPool:
         self._residuals: OrderedDict[str, Residuals] = OrderedDict()
         self._drafts: defaultdict[int, Draft] = defaultdict(self._create_draft)
 
-    def acquire_draft(self, sequence_index: int, cache_key: str) -> Draft:
+    def acquire_draft(self, sequence_index: int, cache_key: str, max_tokens: int) -> Draft:
         """Return an empty draft, which is valid until the next call with `sequence_index`."""
         draft = self._drafts[sequence_index]
         draft.token_count = 0
         if self._table_size:
             residuals = self._residuals.pop(cache_key, None) or create_residuals(self._table_size)
-            draft.residuals = self._residuals[cache_key] = residuals
+            draft.residuals = residuals
+            if max_tokens:  # A prefill segment for another home must not evict a dialogue.
+                self._residuals[cache_key] = residuals
             if len(self._residuals) > self._max_dialogue_count:
                 self._residuals.popitem(last=False)
         return draft

@@ -122,7 +122,7 @@ class Executor:
             length=prompt_length,
             released_length=prompt_length,
             release_ns=0,
-            draft=self.drafts.acquire_draft(index, request.cache_key),
+            draft=self.drafts.acquire_draft(index, request.cache_key, sampling.max_tokens),
             kv_lengths=sequence.kv_lengths,
             **schedule._asdict(),
         )
