@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import msgspec
 
 from stickymoe.config.api_keys import Tenant
-from stickymoe.dialogues.lru import LruCache
+from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 

@@ -17,7 +17,6 @@ import numpy as np
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancer import HomeBalancer
-from stickymoe.dialogues.lru import LruCache
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.dialogues.records import (
     HistoryCodec,
@@ -35,6 +34,7 @@ from stickymoe.errors import (
     TurnOutOfOrderError,
     UnavailableError,
 )
+from stickymoe.lru import LruCache
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.prompt import encode_turn_prompt
 from stickymoe.model.sampling import SamplingParams

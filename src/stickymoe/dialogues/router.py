@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.home import Home
-from stickymoe.dialogues.lru import LruCache
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
 from stickymoe.transport.rpc import ItemCallback, Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport

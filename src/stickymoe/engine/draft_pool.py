@@ -1,12 +1,13 @@
 """Reuses draft buffers, and retains each dialogue's residuals between its turns."""
 
-from collections import OrderedDict, defaultdict
+from collections import defaultdict
 
 import numpy as np
 
 from stickymoe.engine.drafting import MAX_DRAFT_TOKENS, Draft, Drafter, DraftToken
 from stickymoe.engine.logit_table import Residuals, create_residuals, get_residual_bytes
 from stickymoe.kernels.structs import Decoder
+from stickymoe.lru import LruCache
 from stickymoe.native.struct import allocate_array
 
 RESIDUAL_BYTES_PER_CORE = 16 << 20
@@ -15,26 +16,21 @@ RESIDUAL_BYTES_PER_CORE = 16 << 20
 class DraftPool:
     def __init__(self, drafter: Drafter, decoder: Decoder, core_count: int) -> None:
         self._table_size, self._decoder = drafter.table.size, decoder
-        max_bytes = core_count * RESIDUAL_BYTES_PER_CORE
-        self._max_dialogue_count = max_bytes // get_residual_bytes(self._table_size)
-        self._residuals: OrderedDict[str, Residuals] = OrderedDict()
+        self._residuals = LruCache[Residuals](core_count * RESIDUAL_BYTES_PER_CORE)
         self._drafts: defaultdict[int, Draft] = defaultdict(self._create_draft)
 
     def acquire_draft(self, sequence_index: int, cache_key: str, max_tokens: int) -> Draft:
         """Return an empty draft, which is valid until the next call with `sequence_index`."""
         draft = self._drafts[sequence_index]
         draft.token_count = 0
-        if self._table_size:
-            residuals = self._residuals.pop(cache_key, None) or create_residuals(self._table_size)
-            draft.residuals = residuals
+        if size := self._table_size:
+            draft.residuals = residuals = self._residuals.get(cache_key) or create_residuals(size)
             if max_tokens:  # A prefill segment for another home must not evict a dialogue.
-                self._residuals[cache_key] = residuals
-            if len(self._residuals) > self._max_dialogue_count:
-                self._residuals.popitem(last=False)
+                self._residuals.put(cache_key, residuals, get_residual_bytes(size))
         return draft
 
     def drop_residuals(self, cache_key: str) -> None:
-        self._residuals.pop(cache_key, None)
+        self._residuals.discard(cache_key)
 
     def _create_draft(self) -> Draft:
         shape = (MAX_DRAFT_TOKENS, self._decoder.num_layers, self._decoder.hidden_size)
