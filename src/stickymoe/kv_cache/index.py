@@ -15,6 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.block_allocator import BlockAllocator
 from stickymoe.kv_cache.entry import (
     CacheEntry,
     CacheLease,
@@ -58,7 +59,7 @@ class CacheIndex:
     ) -> None:
         self.entries: dict[str, CacheEntry] = {}
         self.leases: dict[str, CacheLease] = {}
-        self.free_block_ids = list(reversed(range(block_count)))
+        self.allocator = BlockAllocator(block_count)
         self.leased_block_count = 0
         self.disk_limit_bytes = disk_bytes
         self.disk_used_bytes = 0
@@ -109,7 +110,7 @@ class CacheIndex:
             self._limit_write(entry, round_down_to_block(len(computed_token_ids)))
             entry.token_ids = computed_token_ids
             entry.block_ids = lease.block_table[: count_blocks(len(computed_token_ids))].tolist()
-        self.free_block_ids += lease.block_table[len(entry.block_ids) :][::-1].tolist()
+        self.allocator.free_blocks(lease.block_table[len(entry.block_ids) :].tolist())
         entry.last_used_s = now_s
         if lease.is_dropped:
             self.drop(entry.key)
@@ -194,7 +195,7 @@ class CacheIndex:
         return None
 
     def _count_reusable_blocks(self) -> int:
-        return len(self.free_block_ids) + _count_held_blocks(self._clean_entries)
+        return self.allocator.free_count + _count_held_blocks(self._clean_entries)
 
     def _has_capacity(self, entry: CacheEntry, block_count: int) -> bool:
         own_dirty_count = len(entry.block_ids) if entry.is_dirty else 0
@@ -207,16 +208,16 @@ class CacheIndex:
 
     def _allocate_blocks(self, block_count: int, now_s: float) -> list[int]:
         """Take blocks from the free list, then from the ends of clean and of dirty entries."""
-        while (missing_count := block_count - len(self.free_block_ids)) > 0:
+        while (missing_count := block_count - self.allocator.free_count) > 0:
             victim = next(iter(self._clean_entries.values()), None)
             victim = victim or _select_victim(self._dirty_entries.values(), now_s)
             self._free_blocks(victim, max(0, len(victim.block_ids) - missing_count))
             self._requeue_entry(victim)
-        return [self.free_block_ids.pop() for _ in range(block_count)]
+        return self.allocator.allocate_blocks(block_count)
 
     def _free_blocks(self, entry: CacheEntry, kept_count: int) -> None:
         self._limit_write(entry, kept_count * BLOCK_SIZE)
-        self.free_block_ids += reversed(entry.block_ids[kept_count:])
+        self.allocator.free_blocks(entry.block_ids[kept_count:])
         del entry.block_ids[kept_count:]
 
     def _limit_write(self, entry: CacheEntry, token_count: int) -> None:

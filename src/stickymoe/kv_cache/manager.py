@@ -158,7 +158,7 @@ class KvCacheManager:
         index = self._index
         return CacheUsage(
             memory_bytes=self.pool.size,
-            memory_used_bytes=self.pool.size - len(index.free_block_ids) * self._stride_bytes,
+            memory_used_bytes=self.pool.size - index.allocator.free_count * self._stride_bytes,
             leased_bytes=index.leased_block_count * self._stride_bytes,
             disk_bytes=index.disk_limit_bytes,
             disk_used_bytes=index.disk_used_bytes,
