@@ -13,6 +13,7 @@ HEADERS = {
     "X-Accel-Buffering": "no",
 }
 MAX_WRITE_BUFFER_BYTES = 16 << 10
+KEEP_ALIVE_COMMENT = b": keep-alive\n\n"
 
 
 def encode_event(name: bytes, data: object) -> bytes:
@@ -20,7 +21,7 @@ def encode_event(name: bytes, data: object) -> bytes:
 
 
 class EventStream:
-    """A response whose headers are sent with the first text, so earlier errors keep their status.
+    """A response whose headers are sent with the first write, so earlier errors keep their status.
 
     aiohttp's `write` is a coroutine, which would cost a task switch per token, so `write_text`
     frames its own HTTP chunks. Text that a slow client has not read is merged into one event:
@@ -49,42 +50,40 @@ class EventStream:
         return self._open_task is not None
 
     def write_text(self, text: str, token_count: int) -> None:
+        """Send a text event, or a comment if there is neither text nor a token."""
         self._pending_text += text
         self._pending_token_count += token_count
-        if self._transport is not None:
-            self._flush(self._transport)
-        elif self._open_task is None:
-            self._open_task = asyncio.create_task(self._open())
+        transport = self._transport
+        if transport is None:
+            self._open_task = self._open_task or asyncio.create_task(self._open())
+        elif not (
+            transport.is_closing() or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
+        ):
+            event = self.take_pending_events() or KEEP_ALIVE_COMMENT
+            transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
 
     def take_pending_events(self) -> bytes:
         """Encode the text that has not been sent, if any. The caller must send it."""
-        has_text = self._pending_text or self._pending_token_count
-        return self._encode_pending_text() if has_text else b""
+        text, token_count = self._pending_text, self._pending_token_count
+        self._pending_text, self._pending_token_count = "", 0
+        return self._encode_text(text, token_count) if text or token_count else b""
 
     async def finish(self, final_event: bytes) -> web.StreamResponse:
         """Send any pending text and `final_event`, and end the response."""
-        await (self._open_task or self._open())
+        await (self._open_task or self._send_headers())
         with contextlib.suppress(ConnectionError):
             await self._response.write_eof(self.take_pending_events() + final_event)
         return self._response
 
     async def _open(self) -> None:
+        await self._send_headers()
+        self._transport = self._request.transport
+        if self._pending_token_count:
+            self.write_text("", 0)
+
+    async def _send_headers(self) -> None:
         self._response.headers.update(self._get_headers())
         if not self._is_chunked:
             self._response.force_close()
         with contextlib.suppress(ConnectionError):
             await self._response.prepare(self._request)
-        self._transport = self._request.transport
-        if self._transport is not None and self._pending_token_count:
-            self._flush(self._transport)
-
-    def _flush(self, transport: asyncio.Transport) -> None:
-        if transport.is_closing() or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES:
-            return
-        event = self._encode_pending_text()
-        transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
-
-    def _encode_pending_text(self) -> bytes:
-        event = self._encode_text(self._pending_text, self._pending_token_count)
-        self._pending_text, self._pending_token_count = "", 0
-        return event

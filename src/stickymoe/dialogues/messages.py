@@ -7,7 +7,10 @@ import msgspec
 from stickymoe.schema import CompleteEvent, TurnInput
 
 TextSink = Callable[[str, int], None]
-"""Receives reply text and its token count. Runs once per token: it must not block or raise."""
+"""Receives reply text and its token count. Runs once per token: it must not block or raise.
+
+A call without text and tokens is a keep-alive: the turn is admitted, and its prefill is running.
+"""
 
 
 class TurnCall(msgspec.Struct, frozen=True, array_like=True):

@@ -1,6 +1,7 @@
 """Routes a turn from its entry node to its home, and replaces a home that does not answer."""
 
 from collections import Counter
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -39,18 +40,32 @@ class ResumableSink:
     """Delivers a reply exactly once, although each home that is tried streams it from its start.
 
     A home streams only on a confirmed history, so every attempt produces the same tokens.
+    A keep-alive commits the HTTP status, so it is dropped while the home cannot reach an expert.
     """
 
-    def __init__(self, sink: TextSink) -> None:
+    def __init__(self, sink: TextSink, has_expert_coverage: Callable[[str], bool]) -> None:
+        self._home = ""
         self._sink = sink
+        self._has_expert_coverage = has_expert_coverage
         self._sent_characters = self._sent_tokens = 0
         self._received_characters = self._received_tokens = 0
 
-    def rewind(self) -> None:
-        """Expect the next `write` to begin at the start of the reply."""
+    def start_attempt(self, home: str) -> None:
+        """Expect the next `write` to come from `home`, and to begin at the start of the reply."""
+        self._home = home
         self._received_characters = self._received_tokens = 0
 
     def write(self, text: str, token_count: int) -> None:
+        """Text that a replacement home repeats becomes a keep-alive too."""
+        if not self._send_unsent(text, token_count) and self._has_expert_coverage(self._home):
+            self._sink("", 0)
+
+    def finish(self, event: CompleteEvent) -> None:
+        """Send a replayed reply, or the replacement character of a truncated one."""
+        self._received_characters = self._received_tokens = 0
+        self._send_unsent(event.reply, event.usage.completion_tokens)
+
+    def _send_unsent(self, text: str, token_count: int) -> bool:
         unsent_text = text[self._sent_characters - self._received_characters :]
         self._received_characters += len(text)
         self._received_tokens += token_count
@@ -59,6 +74,8 @@ class ResumableSink:
             self._sent_characters = self._received_characters
             self._sent_tokens = self._received_tokens
             self._sink(unsent_text, unsent_tokens)
+            return True
+        return False
 
 
 class TurnRouter:
@@ -75,7 +92,7 @@ class TurnRouter:
         transport.register_stream(RUN_TURN, self._serve_relayed_turn)
 
     async def run_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
-        stream = ResumableSink(sink)
+        stream = ResumableSink(sink, self._balancer.has_expert_coverage)
         failed_nodes: list[str] = []
         try:
             event = await self._try_homes(call, stream, failed_nodes)
@@ -85,9 +102,7 @@ class TurnRouter:
             # `busy` promises that nothing was applied, but a failed home may have saved the turn.
             message = f"home {failed_nodes[0]} failed, and its replacement is busy: {error}"
             raise UnavailableError(message, error.retry_after_s) from error
-        # Sends a replayed reply, and the replacement character of a truncated one.
-        stream.rewind()
-        stream.write(event.reply, event.usage.completion_tokens)
+        stream.finish(event)
         return event
 
     async def _try_homes(
@@ -156,7 +171,7 @@ class TurnRouter:
         return call if node is None or self._balancer.is_alive(node) else call.exclude_node(node)
 
     async def _call_home(self, node: str, call: TurnCall, stream: ResumableSink) -> TurnOutcome:
-        stream.rewind()
+        stream.start_attempt(node)
         if node == self._node_name:
             return await self._home.run_turn(call, stream.write if call.is_streamed else None)
         response = await self._transport.call_stream(

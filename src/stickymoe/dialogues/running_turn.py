@@ -17,6 +17,7 @@ from stickymoe.model.tokenizer import IncrementalDecoder
 from stickymoe.schema import TurnInput
 
 MAX_ATTACHED_REQUESTS = 256
+KEEP_ALIVE_INTERVAL_S = 4.0
 
 
 class RunningTurn:
@@ -75,7 +76,11 @@ class RunningTurn:
         self._is_streaming = True
         for sink in self._sinks:
             self._send_backlog(sink)
-        result = await generation.wait()
+        self._schedule_keep_alive()
+        try:
+            result = await generation.wait()
+        finally:
+            self._keep_alive_timer.cancel()
         return "".join(self._text_parts) + self._decoder.flush(), result
 
     def abort_generation(self) -> None:
@@ -112,6 +117,16 @@ class RunningTurn:
     def _check_attached_requests(self) -> None:
         if self._client_count + self._waiter_count >= MAX_ATTACHED_REQUESTS:
             raise BusyError(f"{MAX_ATTACHED_REQUESTS} requests wait for the dialogue's turn")
+
+    def _schedule_keep_alive(self) -> None:
+        loop = self.outcome.get_loop()
+        self._keep_alive_timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
+
+    def _send_keep_alive(self) -> None:
+        if not self._token_count:
+            self._schedule_keep_alive()
+            for sink in self._sinks:
+                sink("", 0)
 
     def _send_backlog(self, sink: TextSink) -> None:
         if self._is_streaming and self._token_count:
