@@ -6,6 +6,7 @@ import pytest
 
 from stickymoe.errors import BusyError, NotFoundError, UsageError
 from stickymoe.transport import frames, incoming, outgoing
+from stickymoe.transport.connection import SILENCE_TIMEOUT_S, TICK_INTERVAL_S
 from stickymoe.transport.rpc import Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport
 from tests.support.configs import create_topology
@@ -138,6 +139,13 @@ async def test_cancellation_reaches_the_stream_handler(transports):
     item_count = len(stream.items)
     await wait_until(lambda: stream.is_cancelled)
     assert len(stream.items) == item_count
+
+
+async def test_active_stream_outlives_the_silence_timeout(transports):
+    stream = EndlessStream(*transports)
+    await asyncio.sleep(SILENCE_TIMEOUT_S + 3 * TICK_INTERVAL_S)
+    assert not stream.is_cancelled
+    assert stream.call.cancel()
 
 
 async def test_callback_error_ends_only_its_own_stream(transports):

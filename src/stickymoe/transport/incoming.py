@@ -60,7 +60,7 @@ class IncomingConnection(Connection):
 
     def check_timeouts(self) -> None:
         self._silence_s += TICK_INTERVAL_S
-        # A caller pings while it waits, and closes an idle connection first.
+        # A caller sends frames while it waits, and closes an idle connection first.
         timeout_s = SILENCE_TIMEOUT_S if self._cancellable_tasks else 2 * IDLE_TIMEOUT_S
         if self._silence_s > timeout_s + TICK_INTERVAL_S + self.peer.link.max_response_delay_s:
             self.close(f"no frame received for {self._silence_s:.1f} s")

@@ -45,6 +45,7 @@ class OutgoingConnection(Connection):
         self._idle_s = 0.0
         self._last_ping_ns = 0
         self._is_ping_pending = False
+        self._has_received_item = False
         # The TCP and TLS handshakes take two round trips before the first frame's one-way delay.
         self._last_delivery_ns = time.monotonic_ns() + peer.link.state.rtt_ns * 5 // 2
         self._connect_task = context.tasks.spawn_task(self._connect(tls_context))
@@ -83,8 +84,11 @@ class OutgoingConnection(Connection):
         self.send_message(frames.Ping())
 
     def check_timeouts(self) -> None:
+        # Stream items one way and heartbeats the other way keep both ends alive without a ping.
+        is_active_both_ways = self._has_received_item and not self._idle_s
+        self._has_received_item = False
+        self._idle_s += TICK_INTERVAL_S
         if not self._calls and not self._is_ping_pending:
-            self._idle_s += TICK_INTERVAL_S
             if self._idle_s > IDLE_TIMEOUT_S:
                 self.close("idle")
             return
@@ -94,7 +98,7 @@ class OutgoingConnection(Connection):
             self.peer.set_reachable(False)
         if overdue_s > SILENCE_TIMEOUT_S:
             self.close(f"no frame received for {self._silence_s:.1f} s")
-        elif self._calls:
+        elif self._calls and not is_active_both_ways:
             self.send_ping()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -123,6 +127,7 @@ class OutgoingConnection(Connection):
 
     def _handle_message(self, message: frames.Message, frame: frames.Frame) -> None:
         if isinstance(message, frames.Item):
+            self._has_received_item = True
             self._deliver_item(message)
         elif isinstance(message, frames.Response):
             payload = self._fragments.pop_payload(message.call_id, message.payload)
