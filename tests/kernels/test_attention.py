@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from stickymoe.kernels.attention import attend_rows
-from stickymoe.kernels.kv_blocks import get_head_bytes, write_position
+from stickymoe.kernels.kv_blocks import get_kv_record, quantize_kv, write_row_kv
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kernels.projections import project_qkv
 from stickymoe.model.arithmetic import quantize_rows
@@ -24,11 +24,13 @@ HEAD_DIM = 16
 
 
 @kernel
-def write_sequence(_decoder, workspace, layer_kv, keys, values, length):
+def write_sequence(decoder, workspace, rows, layer_kv, keys, values, length):
+    query_row = workspace.quantized_rows
     for position in range(length):
-        block = layer_kv + position // BLOCK_SIZE * get_head_bytes(HEAD_DIM)
         key, value = keys + position * HEAD_DIM, values + position * HEAD_DIM
-        write_position(block, HEAD_DIM, position, key, value, workspace.quantized_rows)
+        quantize_kv(key, value, HEAD_DIM, get_kv_record(decoder, query_row, 0))
+        rows[0].position = position
+        write_row_kv(decoder, rows[0], query_row, layer_kv)
 
 
 def assert_attention_is_exact(queries, keys, values, stale_byte=None):
@@ -44,8 +46,8 @@ def assert_attention_is_exact(queries, keys, values, stale_byte=None):
     layer_kv = harness.create_pool(len(block_table), np.random.default_rng(position))[0]
     if stale_byte is not None:
         layer_kv.fill(stale_byte)
-    harness.call_kernel(write_sequence, layer_kv, keys, values, len(keys))
     rows = create_rows([{"position": position, "block_table": get_pointer(block_table)}])
+    harness.call_kernel(write_sequence, rows, layer_kv, keys, values, len(keys))
     actual = np.zeros_like(expected)
     harness.call_kernel(attend_rows, rows, 1, layer_kv, encode_rows(quantize_rows(queries)), actual)
     assert_same_bits(actual, expected)

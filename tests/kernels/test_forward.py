@@ -82,6 +82,26 @@ def test_shuffled_batches_of_several_sequences_equal_each_sequence_alone(shape):
         assert harness.compute_state_hashes(rows, pool) == list(expected)
 
 
+@pytest.mark.parametrize("shape", ["small", "large", "three-heads-per-kv"])
+@pytest.mark.parametrize("prefix_length", [0, 30, 254])
+def test_each_row_of_a_preorder_tree_sees_only_its_ancestors(shape, prefix_length):
+    harness, rng = KernelHarness(create_model(shape)), np.random.default_rng(prefix_length)
+    pool, table = harness.create_pool(2, rng), np.array([1, 0], np.int32)
+
+    def create_row(token_ids):
+        return {"token_id": token_ids[-1], "position": len(token_ids) - 1, "block_table": table}
+
+    path = generate_token_ids(prefix_length).tolist()
+    harness.compute_state_hashes([create_row(path[: end + 1]) for end in range(len(path))], pool)
+    rows, expected = [], []
+    for token_id in generate_token_ids(12, seed=1).tolist():
+        path = [*path[: max(prefix_length, len(path) - rng.choice([0, 0, 0, 1, 2]))], token_id]
+        states = harness.reference.compute_hidden_states(np.array(path, np.int32), 0)
+        rows.append(create_row(path))
+        expected.append(hash_hidden_states(states)[-1])
+    assert harness.compute_state_hashes(rows, pool) == expected
+
+
 def test_concurrent_backends_equal_the_specification():
     model, token_ids = create_model(), generate_token_ids(1000)
     expected = run_in_chunks(NumpyBackend(model), token_ids, 1000)

@@ -1,31 +1,37 @@
-"""The first attention pass: scores and their maxima.
+"""The first attention pass: negated scores and their minima.
 
 The specification's scores are int32, but int16 lanes halve the cost of the softmax. Saturating to
-int16 is exact while a query's maximum is within `_MAX_NARROW_SCORE`, because a saturated score
-then has weight 0. Otherwise the pass is repeated with that maximum subtracted from each score.
+int16 is exact while a query's best score is within `_MAX_NARROW_SCORE`, because a saturated score
+then has weight 0. Otherwise the pass is repeated with that score subtracted from each one.
+
+Scores are negated so that they need no clamp: a conversion that overflows int32 gives the lowest
+value, which is not narrow and so repeats the pass.
 """
 
 import numpy as np
 
-from stickymoe.kernels.attention_tile import PREFETCH_GROUPS, SCORE_ROWS, TILE_QUERIES, mask_future
-from stickymoe.kernels.kv_layout import GROUP_SIZE, SCALE_BYTES_PER_POSITION
-from stickymoe.kernels.lowering import add_byte_products, round_to_int16, round_to_int32
+from stickymoe.kernels.attention_prefetch import prefetch_segments
+from stickymoe.kernels.attention_tile import GROUP_SCORES, TILE_QUERIES, get_block_head
+from stickymoe.kernels.kv_blocks import get_key_group_bytes
+from stickymoe.kernels.kv_layout import BLOCK_GROUPS, GROUP_SIZE
+from stickymoe.kernels.lowering import add_byte_products, pack_to_int16, round_to_int32
 from stickymoe.kernels.quantization import compute_row_offsets
 from stickymoe.kernels.structs import AttentionTile
 from stickymoe.kernels.tile import Tile
 from stickymoe.kernels.tile_math import (
-    add_saturating,
     convert_lanes,
-    reduce_max,
+    reduce_min,
+    select_lanes,
     select_max,
     select_min,
+    subtract_saturating,
     view_lanes,
 )
 from stickymoe.kernels.tile_memory import (
     fill_tile,
+    get_lane_indices,
     load_tile,
     load_vector,
-    prefetch_bytes,
     store_tile,
     store_vector,
 )
@@ -34,35 +40,42 @@ from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.pointer import Pointer, cast_pointer
 
 _MAX_NARROW_SCORE = 2**14
-_INT16_MIN = np.int16(-(2**15))
-_INT32_MIN = np.int32(-(2**31))
+_INT16_MAX = np.int16(2**15 - 1)
+_INT32_MAX = np.int32(2**31 - 1)
 
-# One iteration of the inner loop covers 16 channels, the smallest head.
-_STEP_WORDS = 4
-_STEP_BYTES = 4 * _STEP_WORDS * GROUP_SIZE
-_GROUP_SCALE_BYTES = SCALE_BYTES_PER_POSITION * GROUP_SIZE
+# One iteration of the inner loop covers the channels of the smallest head.
+_STEP_CHANNELS = 16
+_STEP_WORDS = _STEP_CHANNELS // 4
 
 
 @inline_kernel
 def _score_group(
-    tile: AttentionTile, head_dim: int, group: int, offsets: Tile
-) -> tuple[Tile, Tile]:
-    """Return the float32 scores of one group, and its value log scales."""
-    keys = cast_pointer(tile.groups[group], np.uint32)
-    upcoming = cast_pointer(tile.groups[group + PREFETCH_GROUPS], np.uint8)
-    queries, word_count = cast_pointer(tile.queries, np.int32), head_dim // 4
+    keys: Pointer[np.uint8], queries: Pointer[np.uint8], head_dim: int, offsets: Tile, scales: Tile
+) -> Tile:
+    """Return the float32 scores of one group of keys, in the order of the key lanes."""
+    key_words, query_words = cast_pointer(keys, np.uint32), cast_pointer(queries, np.int32)
+    word_count = head_dim // 4
     sums = fill_tile(offsets, TILE_QUERIES, GROUP_SIZE)
     for word in range(0, word_count, _STEP_WORDS):
-        prefetch_bytes(upcoming, _STEP_BYTES)
-        key_words = load_tile(keys, GROUP_SIZE, _STEP_WORDS, GROUP_SIZE)
-        sums = add_byte_products(sums, queries + word, word_count + 1, key_words)
-        keys, upcoming = keys + _STEP_WORDS * GROUP_SIZE, upcoming + _STEP_BYTES
-    prefetch_bytes(upcoming, _GROUP_SCALE_BYTES)
-    scale_bits = load_vector(cast_pointer(keys, np.uint16), GROUP_SIZE)
+        words = load_tile(key_words + word * GROUP_SIZE, GROUP_SIZE, _STEP_WORDS, GROUP_SIZE)
+        sums = add_byte_products(sums, query_words + word, word_count + 1, words)
+    scale_bits = load_vector(cast_pointer(keys + GROUP_SIZE * head_dim, np.uint16), GROUP_SIZE)
     key_scales = view_lanes(convert_lanes(scale_bits, np.uint32) << 16, np.float32)
-    query_scales = load_tile(queries + word_count, word_count + 1, TILE_QUERIES, 1)
-    scores = (convert_lanes(sums, np.float32) * key_scales) * view_lanes(query_scales, np.float32)
-    return scores, load_vector(cast_pointer(keys, np.int16) + GROUP_SIZE, GROUP_SIZE)
+    return (convert_lanes(sums, np.float32) * key_scales) * scales
+
+
+@inline_kernel
+def _load_query_constants(tile: AttentionTile, head_dim: int) -> tuple[Tile, Tile]:
+    """Return each query's accumulator offset and negated scale."""
+    scales = cast_pointer(tile.queries + head_dim, np.float32)
+    offsets = load_tile(tile.offsets, 1, TILE_QUERIES, 1)
+    return offsets, 0 - load_tile(scales, head_dim // 4 + 1, TILE_QUERIES, 1)
+
+
+@inline_kernel
+def _mask_future(tile: AttentionTile, positions: Tile, scores: Tile, fill: np.generic) -> Tile:
+    """Replace the lanes of `scores` whose `positions` lie after that of their query."""
+    return select_lanes(scores, positions <= load_tile(tile.positions, 1, TILE_QUERIES, 1), fill)
 
 
 @inline_kernel
@@ -71,51 +84,68 @@ def _round_scores(scores: Tile) -> Tile:
 
 
 @inline_kernel
-def _find_score_shifts(tile: AttentionTile, head_dim: int, offsets: Tile) -> None:
-    maxima = fill_tile(_INT32_MIN, TILE_QUERIES, GROUP_SIZE)
+def _find_score_shifts(tile: AttentionTile, head_dim: int) -> None:
+    offsets, scales = _load_query_constants(tile, head_dim)
+    lanes = get_lane_indices(np.int16, GROUP_SIZE)
+    lane_positions = (lanes & 3) | (lanes >> 2 & 4) | (lanes << 1 & 24)  # Inverts `get_key_lane`.
+    minima = fill_tile(_INT32_MAX, TILE_QUERIES, GROUP_SIZE)
     for group in range(tile.group_count):
-        scores = _round_scores(_score_group(tile, head_dim, group, offsets)[0])
-        maxima = select_max(maxima, mask_future(tile, group, scores, _INT32_MIN))
-    store_tile(tile.score_shifts, 1, reduce_max(maxima))
+        keys = get_block_head(tile, group) + group % BLOCK_GROUPS * get_key_group_bytes(head_dim)
+        scores = _round_scores(_score_group(keys, tile.queries, head_dim, offsets, scales))
+        positions = lane_positions + group * GROUP_SIZE
+        minima = select_min(minima, _mask_future(tile, positions, scores, _INT32_MAX))
+    store_tile(tile.score_shifts, 1, reduce_min(minima))
 
 
 @inline_kernel
-def _store_scores(tile: AttentionTile, head_dim: int, offsets: Tile, is_shifted: bool) -> None:
-    target, first_masked_group = tile.scores, tile.first_masked_group
-    maxima = scaled_maxima = fill_tile(_INT16_MIN, TILE_QUERIES, GROUP_SIZE)
+def _store_scores(tile: AttentionTile, head_dim: int, is_shifted: bool) -> None:
+    target, queries, first_masked_group = tile.scores, tile.queries, tile.first_masked_group
+    segments, cursor = tile.prefetcher.segments, tile.prefetcher.cursor
+    step = 0 if is_shifted else tile.prefetcher.key_step
+    offsets, scales = _load_query_constants(tile, head_dim)
+    minima = scaled_minima = fill_tile(_INT16_MAX, TILE_QUERIES, GROUP_SIZE)
+    keys = tile.head_kv
     for group in range(tile.group_count):
-        float_scores, log_scales = _score_group(tile, head_dim, group, offsets)
+        if group % BLOCK_GROUPS == 0:
+            keys = get_block_head(tile, group)
+        cursor = prefetch_segments(segments, cursor, step)
+        float_scores = _score_group(keys, queries, head_dim, offsets, scales)
+        keys += get_key_group_bytes(head_dim)
         if is_shifted:
             shifts = load_tile(tile.score_shifts, 1, TILE_QUERIES, 1)
             float_scores = convert_lanes(_round_scores(float_scores) - shifts, np.float32)
-        scores = round_to_int16(float_scores)
+        scores = pack_to_int16(float_scores)
+        log_scales = load_vector(cast_pointer(keys, np.int16) + -GROUP_SIZE, GROUP_SIZE)
+        if group >= first_masked_group:
+            positions = get_lane_indices(np.int16, GROUP_SIZE) + group * GROUP_SIZE
+            scores = _mask_future(tile, positions, scores, _INT16_MAX)
+            log_scales = select_lanes(log_scales, positions <= tile.last_position, 0)
         store_tile(target, GROUP_SIZE, scores)
         store_vector(target + TILE_QUERIES * GROUP_SIZE, log_scales)
-        target += SCORE_ROWS * GROUP_SIZE
-        scaled_scores = add_saturating(scores, log_scales)
-        if group >= first_masked_group:
-            scores = mask_future(tile, group, scores, _INT16_MIN)
-            scaled_scores = mask_future(tile, group, scaled_scores, _INT16_MIN)
-        maxima, scaled_maxima = select_max(maxima, scores), select_max(scaled_maxima, scaled_scores)
-    store_tile(tile.maxima, 1, reduce_max(maxima))
-    store_tile(tile.scaled_maxima, 1, reduce_max(scaled_maxima))
+        target += GROUP_SCORES
+        minima = select_min(minima, scores)
+        scaled_minima = select_min(scaled_minima, subtract_saturating(scores, log_scales))
+    tile.prefetcher.cursor = cursor
+    store_tile(tile.minima, 1, reduce_min(minima))
+    store_tile(tile.scaled_minima, 1, reduce_min(scaled_minima))
 
 
 @inline_kernel
-def _are_narrow(maxima: Pointer[np.int16]) -> bool:
+def _are_narrow(minima: Pointer[np.int16]) -> bool:
     magnitude = 0
     for query in range(TILE_QUERIES):
-        magnitude = max(magnitude, abs(int(np.int64(maxima[query]))))
+        magnitude = max(magnitude, abs(int(np.int64(minima[query]))))
     return magnitude <= _MAX_NARROW_SCORE
 
 
 @kernel
 def compute_scores(tile: AttentionTile, head_dim: int) -> None:
-    """Fill `tile.scores`, `tile.maxima` and `tile.scaled_maxima`."""
+    """Fill `tile.scores`, `tile.minima` and `tile.scaled_minima`. Later positions weigh 0."""
     compute_row_offsets(tile.queries, head_dim, TILE_QUERIES, tile.offsets)
-    offsets = load_tile(tile.offsets, 1, TILE_QUERIES, 1)
-    for is_shifted in (False, True):
-        _store_scores(tile, head_dim, offsets, is_shifted)
-        if _are_narrow(tile.maxima):
-            return
-        _find_score_shifts(tile, head_dim, offsets)
+    if head_dim == _STEP_CHANNELS:
+        _store_scores(tile, _STEP_CHANNELS, False)
+    else:
+        _store_scores(tile, head_dim, False)
+    if not _are_narrow(tile.minima):
+        _find_score_shifts(tile, head_dim)
+        _store_scores(tile, head_dim, True)

@@ -1,4 +1,8 @@
-"""Addressing and writing of the KV blocks that `kv_layout` describes."""
+"""Addressing and writing of the KV blocks that `kv_layout` describes.
+
+A query row holds a quantized row for each query head, then a KV record for each KV head:
+`head_dim` keys plus 128, `head_dim` values, the key scale and the value log scale.
+"""
 
 import numpy as np
 
@@ -7,19 +11,27 @@ from stickymoe.kernels.kv_layout import (
     GROUP_SIZE,
     SCALE_BYTES_PER_POSITION,
     VALUE_LANES,
-    VALUE_PAIR_BYTES,
+    VALUE_RUN,
 )
-from stickymoe.kernels.quantization import ZERO_POINT, compute_row_scale, round_row
-from stickymoe.kernels.tile import Tile
+from stickymoe.kernels.quantization import SCALE_BYTES, ZERO_POINT, compute_row_scale, round_row
+from stickymoe.kernels.structs import Decoder, Row
+from stickymoe.kernels.tile import LANES, Tile
 from stickymoe.kernels.tile_math import get_scalar, view_lanes
-from stickymoe.kernels.tile_memory import fill_tile, load_tile, store_tile
+from stickymoe.kernels.tile_memory import (
+    CACHE_LINE_BYTES,
+    fill_tile,
+    load_tile,
+    load_vector,
+    store_tile,
+    store_vector,
+)
 from stickymoe.model.attention import VALUE_LOG_BIAS, VALUE_LOG_SHIFT
 from stickymoe.model.tables import EXP2_FRACTIONS, LOG_FRACTION_BITS, LOG_STEPS
-from stickymoe.native.compiler import inline_kernel
+from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.pointer import Pointer, cast_pointer
 
 _EXP2_FRACTION_BITS = EXP2_FRACTIONS.view(np.int32)
-_ZERO_POINT_WORD = ZERO_POINT * 0x01010101
+_LINE_CHANNELS = CACHE_LINE_BYTES // VALUE_RUN
 
 
 @inline_kernel
@@ -43,32 +55,72 @@ def decode_log_scale(log_scale: int) -> Tile:
 
 
 @inline_kernel
-def write_position(
-    head_kv: Pointer[np.uint8],
-    head_dim: int,
-    position: int,
-    key: Pointer[np.float32],
-    value: Pointer[np.float32],
-    scratch: Pointer[np.uint8],
-) -> None:
-    """Quantize `key` and `value` into one KV head of a block. No other position is written."""
-    group, lane = position % BLOCK_SIZE // GROUP_SIZE, position % GROUP_SIZE
-    keys = head_kv + group * get_key_group_bytes(head_dim)
-    scales = cast_pointer(keys + GROUP_SIZE * head_dim, np.int16) + lane
+def get_key_lane(position: int) -> int:
+    """Return the lane of `position` among the keys of its group."""
+    return position & 3 | (position & 4) << 2 | (position & 24) >> 1
 
+
+@inline_kernel
+def get_kv_record(
+    decoder: Decoder, query_row: Pointer[np.uint8], kv_head: int
+) -> Pointer[np.uint8]:
+    records = query_row + decoder.num_attention_heads * (decoder.head_dim + SCALE_BYTES)
+    return records + kv_head * (2 * decoder.head_dim + SCALE_BYTES_PER_POSITION)
+
+
+@inline_kernel
+def quantize_kv(
+    key: Pointer[np.float32], value: Pointer[np.float32], head_dim: int, record: Pointer[np.uint8]
+) -> None:
+    """Write the KV record of one head."""
+    scales = cast_pointer(record + 2 * head_dim, np.int16)
     key_scale_bits = (view_lanes(compute_row_scale(key, head_dim), np.uint32) + 0xFFFF) >> 16
     scales[0] = get_scalar(key_scale_bits)
-    round_row(key, head_dim, view_lanes(key_scale_bits << 16, np.float32), scratch)
-    source, target = cast_pointer(scratch, np.uint32), cast_pointer(keys, np.uint32) + lane
-    for word in range(0, head_dim // 4, 4):
-        words = load_tile(source + word, 1, 4, 1) ^ _ZERO_POINT_WORD
-        store_tile(target + word * GROUP_SIZE, GROUP_SIZE, words)
+    round_row(key, head_dim, view_lanes(key_scale_bits << 16, np.float32), record)
+    for start in range(0, head_dim, LANES):
+        store_vector(record + start, load_vector(record + start, LANES) ^ ZERO_POINT)
 
     value_scale_bits = get_scalar(view_lanes(compute_row_scale(value, head_dim), np.int32))
-    scales[GROUP_SIZE] = log_scale = (value_scale_bits >> VALUE_LOG_SHIFT) - VALUE_LOG_BIAS
-    round_row(value, head_dim, decode_log_scale(log_scale), scratch)
-    values_end = get_head_bytes(head_dim) - group * GROUP_SIZE * head_dim
-    first_offset = values_end - (lane // 2 + 1) * VALUE_PAIR_BYTES + lane % 2
-    for start in range(0, head_dim, VALUE_LANES):
-        channels = load_tile(scratch + start, 1, VALUE_LANES, 1)
-        store_tile(head_kv + (first_offset - start * GROUP_SIZE), 2, channels)
+    scales[1] = log_scale = (value_scale_bits >> VALUE_LOG_SHIFT) - VALUE_LOG_BIAS
+    round_row(value, head_dim, decode_log_scale(log_scale), record + head_dim)
+
+
+@kernel
+def write_head_kv(
+    decoder: Decoder,
+    row: Row,
+    query_row: Pointer[np.uint8],
+    kv_head: int,
+    head_kv: Pointer[np.uint8],
+) -> None:
+    """Copy one KV record to `row.position` and no other. `head_kv` is the head in block 0."""
+    head_dim, head_bytes = decoder.head_dim, get_head_bytes(decoder.head_dim)
+    block, position = row.block_table[row.position // BLOCK_SIZE], row.position % BLOCK_SIZE
+    head = head_kv + block * decoder.num_key_value_heads * head_bytes
+    record, lane = get_kv_record(decoder, query_row, kv_head), get_key_lane(position)
+
+    keys = head + position // GROUP_SIZE * get_key_group_bytes(head_dim)
+    source, target = cast_pointer(record, np.uint32), cast_pointer(keys, np.uint32) + lane
+    for word in range(0, head_dim // 4, 4):
+        store_tile(target + word * GROUP_SIZE, GROUP_SIZE, load_tile(source + word, 1, 4, 1))
+    scales = cast_pointer(keys + GROUP_SIZE * head_dim, np.int16)
+    record_scales = cast_pointer(record + 2 * head_dim, np.int16)
+    scales[lane], scales[GROUP_SIZE + position % GROUP_SIZE] = record_scales[0], record_scales[1]
+
+    run, run_offset = divmod(position, VALUE_RUN)
+    first_offset = head_bytes - run * VALUE_RUN * VALUE_LANES - CACHE_LINE_BYTES + run_offset
+    for channel in range(0, head_dim, _LINE_CHANNELS):
+        remainder = channel % VALUE_LANES
+        offset = first_offset - (channel - remainder) * BLOCK_SIZE - remainder * VALUE_RUN
+        values = load_tile(record + (head_dim + channel), 1, _LINE_CHANNELS, 1)
+        store_tile(head + offset, VALUE_RUN, values)
+
+
+@inline_kernel
+def write_row_kv(
+    decoder: Decoder, row: Row, query_row: Pointer[np.uint8], layer_kv: Pointer[np.uint8]
+) -> None:
+    """Copy the KV records of `query_row`, from `project_qkv`, to `row.position` of its block."""
+    for kv_head in range(decoder.num_key_value_heads):
+        head_kv = layer_kv + kv_head * get_head_bytes(decoder.head_dim)
+        write_head_kv(decoder, row, query_row, kv_head, head_kv)

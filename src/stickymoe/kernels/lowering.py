@@ -20,8 +20,10 @@ from stickymoe.kernels.tile import (
     create_constant,
     emit_broadcast,
     emit_call,
+    emit_concatenation,
     emit_generic_call,
     emit_shuffle,
+    emit_split,
     map_rows,
     tile_intrinsic,
 )
@@ -54,26 +56,17 @@ LOWERING = select_lowering(
 )
 
 
-def _select_emitter(vnni: Callable[..., Any], portable: Callable[..., Any]) -> Callable[..., Any]:
+def select_emitter(vnni: Callable[..., Any], portable: Callable[..., Any]) -> Callable[..., Any]:
     return vnni if LOWERING == "vnni" else portable
-
-
-def _split_registers(builder: Any, row: Any) -> list[Any]:
-    starts = range(0, row.type.count, LANES)
-    return [emit_shuffle(builder, row, range(start, start + LANES)) for start in starts]
 
 
 def _map_registers(emit_register: Callable[..., Any]) -> Callable[..., Any]:
     """Extend an emitter for 16 lanes of 32 bits to rows of 2**n such registers."""
 
     def emit_row(builder: Any, *rows: Any) -> Any:
-        operands = zip(*(_split_registers(builder, row) for row in rows), strict=True)
+        operands = zip(*(emit_split(builder, row, LANES) for row in rows), strict=True)
         parts = [emit_register(builder, *registers) for registers in operands]
-        while len(parts) > 1:
-            indices = range(2 * parts[0].type.count)
-            pairs = zip(parts[::2], parts[1::2], strict=True)
-            parts = [emit_shuffle(builder, low, indices, high) for low, high in pairs]
-        return parts[0]
+        return emit_concatenation(builder, parts)
 
     return emit_row
 
@@ -106,6 +99,10 @@ def _emit_byte_dot_portable(builder: Any, sums: Any, unsigned: Any, signed: Any)
     return sums
 
 
+emit_int16_dot = select_emitter(_emit_int16_dot_vnni, _emit_int16_dot_portable)
+emit_byte_dot = select_emitter(_emit_byte_dot_vnni, _emit_byte_dot_portable)
+
+
 def _define_matrix_product(emit_dot: Callable[..., Any], sums: Any, left: Any, right: Any) -> Any:
     """Define `sums + left @ right` over 32-bit words, fully unrolled. `left` is in memory."""
     emit_row = _map_registers(emit_dot)
@@ -132,21 +129,13 @@ def add_byte_products(_typing_context: Any, sums: Any, left: Any, _stride: Any, 
     `left` points to signed bytes, in rows that are `stride` words apart. The words of the tile
     `right` hold unsigned bytes.
     """
-    emit_dot = _select_emitter(_emit_byte_dot_vnni, _emit_byte_dot_portable)
-    return _define_matrix_product(emit_dot, sums, left, right)
-
-
-@tile_intrinsic
-def add_int16_products(_typing_context: Any, sums: Any, left: Any, _stride: Any, right: Any) -> Any:
-    """Like `add_byte_products`, but each word of both factors holds two int16."""
-    emit_dot = _select_emitter(_emit_int16_dot_vnni, _emit_int16_dot_portable)
-    return _define_matrix_product(emit_dot, sums, left, right)
+    return _define_matrix_product(emit_byte_dot, sums, left, right)
 
 
 @tile_intrinsic
 def add_int16_pairs(_typing_context: Any, sums: Any, words: Any) -> Any:
     """Add both int16 halves of each lane of `words` to that lane of `sums`."""
-    emit_dot = _map_registers(_select_emitter(_emit_int16_dot_vnni, _emit_int16_dot_portable))
+    emit_dot = _map_registers(emit_int16_dot)
 
     def emit_row(builder: Any, sum_row: Any, word_row: Any) -> Any:
         return emit_dot(builder, sum_row, word_row, create_constant(word_row.type, 0x0001_0001))
@@ -168,7 +157,7 @@ def _emit_round_portable(builder: Any, row: Any) -> Any:
 @tile_intrinsic
 def round_to_int32(_typing_context: Any, tile: Any) -> Any:
     """Round float32 lanes, which must be in the range of int32, half to even."""
-    emit_row = _select_emitter(_map_registers(_emit_round_vnni), _emit_round_portable)
+    emit_row = select_emitter(_map_registers(_emit_round_vnni), _emit_round_portable)
     return map_rows(emit_row, [tile], dtype=types.int32)
 
 
@@ -178,22 +167,23 @@ def _emit_bound(builder: Any, row: Any, symbol: str, limit: float) -> Any:
 
 
 @tile_intrinsic
-def round_to_int16(_typing_context: Any, tile: Any) -> Any:
-    """Round rows of 32 float32 half to even, with saturation. NaN gives 32767."""
+def pack_to_int16(_typing_context: Any, tile: Any) -> Any:
+    """Round rows of 32 float32 half to even, with saturation.
+
+    The result takes four lanes from each half of the row in turn, as `packssdw` does. NaN and lanes
+    above the range of int32 may give -32768.
+    """
 
     def emit_vnni(builder: Any, row: Any) -> Any:
-        # A conversion that overflows gives -2**31, so only the upper bound needs an instruction.
-        registers = _split_registers(builder, _emit_bound(builder, row, "<", 32767.0))
-        halves = (_emit_round_vnni(builder, register) for register in registers)
-        packed = emit_call(builder, "x86.avx512.packssdw.512", _INT16_REGISTER, *halves)
-        # `packssdw` alternates between its operands every four lanes.
-        return emit_shuffle(builder, packed, sorted(range(2 * LANES), key=lambda lane: lane & 4))
+        halves = (_emit_round_vnni(builder, half) for half in emit_split(builder, row, LANES))
+        return emit_call(builder, "x86.avx512.packssdw.512", _INT16_REGISTER, *halves)
 
     def emit_portable(builder: Any, row: Any) -> Any:
         clamped = _emit_bound(builder, _emit_bound(builder, row, "<", 32767.0), ">", -32768.0)
-        return builder.trunc(_emit_round_portable(builder, clamped), _INT16_REGISTER)
+        rounded = builder.trunc(_emit_round_portable(builder, clamped), _INT16_REGISTER)
+        return emit_shuffle(builder, rounded, sorted(range(2 * LANES), key=lambda lane: lane & 12))
 
-    return map_rows(_select_emitter(emit_vnni, emit_portable), [tile], dtype=types.int16)
+    return map_rows(select_emitter(emit_vnni, emit_portable), [tile], dtype=types.int16)
 
 
 def _emit_weights_vnni(builder: Any, distances: Any) -> Any:
@@ -201,8 +191,8 @@ def _emit_weights_vnni(builder: Any, distances: Any) -> Any:
         return emit_call(builder, f"x86.avx512.{name}.512", _INT16_REGISTER, *operands)
 
     low, high = map(_INT16_REGISTER, ATTENTION_MANTISSAS.reshape(2, -1).tolist())
-    mantissas = emit_instruction("vpermi2var.hi", low, distances, high)
     shifts = builder.lshr(distances, create_constant(_INT16_REGISTER, LOG_FRACTION_BITS))
+    mantissas = emit_instruction("vpermi2var.hi", low, distances, high)
     shifted = emit_instruction("psrlv.w", mantissas, shifts)
     return emit_instruction("pavg.w", shifted, _INT16_REGISTER(None))
 
@@ -223,4 +213,4 @@ def _emit_weights_portable(builder: Any, distances: Any) -> Any:
 @tile_intrinsic
 def look_up_weights(_typing_context: Any, distances: Any) -> Any:
     """Return the `ATTENTION_WEIGHTS` of rows of 32 int16 distances, which are read as unsigned."""
-    return map_rows(_select_emitter(_emit_weights_vnni, _emit_weights_portable), [distances])
+    return map_rows(select_emitter(_emit_weights_vnni, _emit_weights_portable), [distances])

@@ -30,7 +30,8 @@ def _create_decoder(config: ModelConfig, arrays: dict[Section, NDArray[Any]]) ->
     layers = allocate_array(Layer, config.num_layers)
     decoder = Decoder(
         **{name: value for name, value in asdict(config).items() if name in Decoder.fields},
-        query_row_bytes=config.num_attention_heads * (config.head_dim + SCALE_BYTES),
+        query_row_bytes=config.num_attention_heads * (config.head_dim + SCALE_BYTES)
+        + config.kv_bytes_per_token // config.num_layers,
         attention_row_bytes=config.num_attention_heads * config.head_dim + SCALE_BYTES,
         expert_input_bytes=config.hidden_size + SCALE_BYTES,
         layers=layers,

@@ -2,8 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.kv_blocks import get_head_bytes, write_position
-from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.kv_blocks import get_kv_record, quantize_kv, write_row_kv
 from stickymoe.kernels.linear import apply_linear
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.structs import Decoder, Row, Workspace
@@ -59,20 +58,17 @@ def _rotate_heads(decoder: Decoder, position: int, heads: Pointer[np.float32]) -
 
 
 @inline_kernel
-def _write_kv(
-    decoder: Decoder,
-    row: Row,
-    keys: Pointer[np.float32],
-    layer_kv: Pointer[np.uint8],
-    scratch: Pointer[np.uint8],
+def _quantize_heads(
+    decoder: Decoder, heads: Pointer[np.float32], query_row: Pointer[np.uint8]
 ) -> None:
-    """Store the key heads at `keys`, and the value heads that follow them."""
-    head_dim, head_count = decoder.head_dim, decoder.num_key_value_heads
-    block = row.block_table[row.position // BLOCK_SIZE]
-    for kv_head in range(head_count):
-        head = layer_kv + (block * head_count + kv_head) * get_head_bytes(head_dim)
-        key = keys + kv_head * head_dim
-        write_position(head, head_dim, row.position, key, key + head_count * head_dim, scratch)
+    """Quantize a row's query, key and value heads, which `heads` holds in that order."""
+    head_dim, kv_head_count = decoder.head_dim, decoder.num_key_value_heads
+    for head in range(decoder.num_attention_heads):
+        quantize_row(heads + head * head_dim, head_dim, query_row + head * (head_dim + SCALE_BYTES))
+    for kv_head in range(kv_head_count):
+        key = heads + (decoder.num_attention_heads + kv_head) * head_dim
+        record = get_kv_record(decoder, query_row, kv_head)
+        quantize_kv(key, key + kv_head_count * head_dim, head_dim, record)
 
 
 @kernel
@@ -86,7 +82,7 @@ def project_qkv(
     layer_kv: Pointer[np.uint8],
     queries: Pointer[np.uint8],
 ) -> None:
-    """Write each row's KV to its block, and one quantized row per query head to `queries`."""
+    """Write each row's KV to its block, and its query row (see `kv_blocks`) to `queries`."""
     head_dim, head_count = decoder.head_dim, decoder.num_attention_heads
     qkv_size = (head_count + 2 * decoder.num_key_value_heads) * head_dim
     weights, inputs = decoder.layers[layer].qkv, workspace.quantized_rows
@@ -95,7 +91,6 @@ def project_qkv(
     for index in range(row_count):
         heads = workspace.float_rows + index * stride
         _rotate_heads(decoder, rows[index].position, heads)
-        for head in range(head_count):
-            query = queries + (index * head_count + head) * (head_dim + SCALE_BYTES)
-            quantize_row(heads + head * head_dim, head_dim, query)
-        _write_kv(decoder, rows[index], heads + head_count * head_dim, layer_kv, inputs)
+        query_row = queries + index * decoder.query_row_bytes
+        _quantize_heads(decoder, heads, query_row)
+        write_row_kv(decoder, rows[index], query_row, layer_kv)

@@ -55,22 +55,39 @@ class Decoder(Struct):
     rotary_table: Pointer[np.float32]  # Per position: head_dim / 2 cosines, then as many sines.
 
 
+class Prefetcher(Struct):
+    """The state of `attention_prefetch`. Counts are in segments."""
+
+    # The first address of each segment of the current KV head, then of the next.
+    segments: Pointer[np.int64]
+    listed_count: int
+    remaining_count: int  # In the current head and all later ones.
+    remaining_read_count: int  # By the tiles that can still overlap a fetch.
+    # In fixed point: the next index of `segments`, and its increase per group of keys or values.
+    cursor: int
+    key_step: int
+    value_step: int
+
+
 class AttentionTile(Struct):
     """Queries of one sequence and KV head, and the intermediate results of their attention."""
 
+    kv_head: int
+    head_kv: Pointer[np.uint8]  # That head in block 0 of the pool.
+    block_table: Pointer[np.int32]
+    block_bytes: int
+    prefetcher: Prefetcher
     queries: Pointer[np.uint8]
     positions: Pointer[np.int16]
     output_indices: Pointer[np.int32]
+    last_position: int
     group_count: int
     first_masked_group: int
-    # The addresses of the key groups, of the value groups, and of the next head's first key groups.
-    groups: Pointer[np.int64]
     offsets: Pointer[np.int32]
     score_shifts: Pointer[np.int32]
-    scores: Pointer[np.int16]
-    maxima: Pointer[np.int16]
-    scaled_maxima: Pointer[np.int16]  # Of each score plus its value log scale.
-    weights: Pointer[np.int16]
+    scores: Pointer[np.int16]  # Negated. The value pass replaces them with weights.
+    minima: Pointer[np.int16]
+    scaled_minima: Pointer[np.int16]  # Of each negated score minus its value log scale.
     numerators: Pointer[np.int64]
     outputs: Pointer[np.float32]
 

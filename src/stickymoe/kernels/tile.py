@@ -54,6 +54,20 @@ def emit_shuffle(builder: Any, vector: Any, indices: Sequence[int], second: Any 
     return builder.shuffle_vector(vector, second or vector, mask)
 
 
+def emit_split(builder: Any, vector: Any, lane_count: int) -> list[Any]:
+    starts = range(0, vector.type.count, lane_count)
+    return [emit_shuffle(builder, vector, range(start, start + lane_count)) for start in starts]
+
+
+def emit_concatenation(builder: Any, parts: Sequence[Any]) -> Any:
+    """Join 2**n vectors of one type."""
+    while len(parts) > 1:
+        indices = range(2 * parts[0].type.count)
+        pairs = zip(parts[::2], parts[1::2], strict=True)
+        parts = [emit_shuffle(builder, low, indices, high) for low, high in pairs]
+    return parts[0]
+
+
 def emit_call(builder: Any, name: str, result_type: Any, *arguments: Any) -> Any:
     function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
     function = cgutils.get_or_insert_function(builder.module, function_type, f"llvm.{name}")

@@ -81,8 +81,8 @@ def compute_sqrt(_typing_context: Any, tile: Any) -> Any:
 
 
 @tile_intrinsic
-def add_saturating(_typing_context: Any, left: Any, right: Any) -> Any:
-    return _map_generic_call("sadd.sat", left, right)
+def subtract_saturating(_typing_context: Any, left: Any, right: Any) -> Any:
+    return _map_generic_call("ssub.sat", left, right)
 
 
 def _create_extremum_emitter(dtype: Any, symbol: str) -> Any:
@@ -162,6 +162,12 @@ def _map_reduction(tile: Any, emit_pair: Any) -> Any:
 def reduce_max(_typing_context: Any, tile: Any) -> Any:
     """Return the maximum of each row, as a tile of one lane."""
     return _map_reduction(tile, _create_extremum_emitter(tile.dtype, ">"))
+
+
+@tile_intrinsic
+def reduce_min(_typing_context: Any, tile: Any) -> Any:
+    """Return the minimum of each row, as a tile of one lane."""
+    return _map_reduction(tile, _create_extremum_emitter(tile.dtype, "<"))
 
 
 @tile_intrinsic
