@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from stickymoe.kernels.attention import attend_rows
-from stickymoe.kernels.kv_blocks import get_kv_record, quantize_kv, write_row_kv
+from stickymoe.kernels.kv_blocks import quantize_kv, write_row_kv
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kernels.projections import project_qkv
 from stickymoe.model.arithmetic import quantize_rows
@@ -25,12 +25,12 @@ HEAD_DIM = 16
 
 @kernel
 def write_sequence(decoder, workspace, rows, layer_kv, keys, values, length):
-    query_row = workspace.quantized_rows
+    record = workspace.quantized_rows
     for position in range(length):
         key, value = keys + position * HEAD_DIM, values + position * HEAD_DIM
-        quantize_kv(key, value, HEAD_DIM, get_kv_record(decoder, query_row, 0))
+        quantize_kv(key, value, HEAD_DIM, record)
         rows[0].position = position
-        write_row_kv(decoder, rows[0], query_row, layer_kv)
+        write_row_kv(decoder, rows[0], record, layer_kv)
 
 
 def assert_attention_is_exact(queries, keys, values, stale_byte=None):

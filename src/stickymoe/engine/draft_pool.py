@@ -33,10 +33,10 @@ class DraftPool:
         self._residuals.discard(cache_key)
 
     def _create_draft(self) -> Draft:
-        shape = (MAX_DRAFT_TOKENS, self._decoder.num_layers, self._decoder.hidden_size)
+        shape = (MAX_DRAFT_TOKENS, self._decoder.num_layers, self._decoder.kv_row_bytes)
         return Draft(
             tokens=allocate_array(DraftToken, MAX_DRAFT_TOKENS),
             scores=np.empty(self._table_size, np.float32),
             # Prompt lookup never branches, so it overwrites no KV.
-            layer_inputs=np.empty(shape if self._table_size else 0, np.float32),
+            kv_records=np.empty(shape if self._table_size else 0, np.uint8),
         )

@@ -64,8 +64,8 @@ class Draft(Struct):
     """By [computed row, candidate], in a worker's workspace."""
     scores: Pointer[np.float32]
     """Scratch memory for one value per candidate."""
-    layer_inputs: Pointer[np.float32]
-    """Hidden states by [draft token, layer], from which overwritten KV is recomputed."""
+    kv_records: Pointer[np.uint8]
+    """By [draft token, layer]: restores the KV that a later branch overwrote."""
 
 
 class Drafter(Struct):

@@ -8,7 +8,7 @@ path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequ
 from stickymoe.engine.drafting import draft_from_prompt, draft_from_table, learn_from_rows
 from stickymoe.engine.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.attention import attend_rows
-from stickymoe.kernels.projections import project_qkv
+from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
 from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
@@ -36,56 +36,45 @@ def _find_branch_end(batch: Batch, first_row: int, end_row: int) -> int:
 
 
 @kernel
-def _save_layer_inputs(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int) -> None:
-    size, layer_count = scheduler.decoder.hidden_size, scheduler.decoder.num_layers
+def _save_kv(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int) -> None:
+    """Save the current layer's KV records of each draft that has several branches."""
+    decoder, size = scheduler.decoder, scheduler.decoder.kv_row_bytes
     while first_row < slice_end:
         end_row = find_sequence_end(batch, first_row)
         if _find_branch_end(batch, first_row, end_row) < end_row:
             draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
             for index, row in enumerate(range(first_row + 1, end_row)):
-                target = draft.layer_inputs + (index * layer_count + batch.experts.layer) * size
-                copy_elements(target, batch.hidden_states + row * size, size)
+                offset = (index * decoder.num_layers + batch.experts.layer) * size
+                records = get_kv_records(decoder, batch.queries, row)
+                copy_elements(draft.kv_records + offset, records, size)
         first_row = end_row
 
 
 @kernel
 def attend_branches(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     """Run attention for the worker's slice, so that each row sees the KV of its ancestors."""
-    decoder, workspace, layer = scheduler.decoder, worker.workspace, batch.experts.layer
-    layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
-    first_row, end_row = worker.first_row, worker.first_row + worker.row_count
-    has_branches = _find_branch_end(batch, first_row, end_row) < end_row
-    if has_branches:
-        _save_layer_inputs(scheduler, batch, first_row, end_row)
-    while first_row < end_row:
-        row_count = _find_branch_end(batch, first_row, end_row) - first_row
-        rows, queries = batch.rows + first_row, batch.queries + first_row * decoder.query_row_bytes
-        if has_branches:
-            states = batch.hidden_states + first_row * decoder.hidden_size
-            project_qkv(decoder, workspace, layer, rows, row_count, states, layer_kv, queries)
-        outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
-        attend_rows(decoder, workspace, rows, row_count, layer_kv, queries, outputs)
-        first_row += row_count
+    decoder, first_row, row_count = scheduler.decoder, worker.first_row, worker.row_count
+    layer_kv = scheduler.kv_pool + batch.experts.layer * scheduler.kv_layer_bytes
+    _save_kv(scheduler, batch, first_row, first_row + row_count)
+    rows, queries = batch.rows + first_row, batch.queries + first_row * decoder.query_row_bytes
+    outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
+    attend_rows(decoder, worker.workspace, rows, row_count, layer_kv, queries, outputs)
 
 
 @kernel
-def _restore_kv(
-    scheduler: Scheduler, batch: Batch, worker: Worker, first_row: int, row_index: int
-) -> None:
+def _restore_kv(scheduler: Scheduler, batch: Batch, first_row: int, row_index: int) -> None:
     """Rewrite the KV of the draft row `row_index` of the sequence that starts at `first_row`."""
-    decoder, rows = scheduler.decoder, batch.rows + row_index
-    draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
-    queries = batch.queries + row_index * decoder.query_row_bytes
-    first_state = (row_index - first_row - 1) * decoder.num_layers
+    decoder, draft = scheduler.decoder, scheduler.sequences[batch.sequence_indices[first_row]].draft
+    first_record = (row_index - first_row - 1) * decoder.num_layers
     for layer in range(decoder.num_layers):
-        state = draft.layer_inputs + (first_state + layer) * decoder.hidden_size
+        records = draft.kv_records + (first_record + layer) * decoder.kv_row_bytes
         layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
-        project_qkv(decoder, worker.workspace, layer, rows, 1, state, layer_kv, queries)
+        write_row_kv(decoder, batch.rows[row_index], records, layer_kv)
 
 
 @kernel
 def _accept_rows(
-    scheduler: Scheduler, batch: Batch, worker: Worker, first_row: int, end_row: int
+    scheduler: Scheduler, batch: Batch, first_row: int, end_row: int
 ) -> Row:
     """Store the samples of the path whose inputs equal the sampled tokens; return its last row."""
     decoder = scheduler.decoder
@@ -100,7 +89,7 @@ def _accept_rows(
             if row.position > parent.position + 1 or row.token_id != parent.sampled_token_id:
                 continue
             if _find_branch_end(batch, row_index, end_row) < end_row:
-                _restore_kv(scheduler, batch, worker, first_row, row_index)
+                _restore_kv(scheduler, batch, first_row, row_index)
         parent = row
         sequence.token_ids[row.position + 1] = row.sampled_token_id
         sequence.state_hashes[row.position + 1 - sequence.prompt_length] = row.state_hash
@@ -130,7 +119,7 @@ def verify_drafts(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     while first_row < worker.first_row + worker.row_count:
         end_row = find_sequence_end(batch, first_row)
         sequence = scheduler.sequences[batch.sequence_indices[first_row]]
-        last_row = _accept_rows(scheduler, batch, worker, first_row, end_row)
+        last_row = _accept_rows(scheduler, batch, first_row, end_row)
         sequence.draft.token_count = 0
         if scheduler.drafter.is_enabled:
             if table.size:

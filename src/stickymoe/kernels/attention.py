@@ -12,7 +12,7 @@ from stickymoe.kernels.attention_prefetch import (
 from stickymoe.kernels.attention_scores import compute_scores
 from stickymoe.kernels.attention_tile import TILE_QUERIES
 from stickymoe.kernels.attention_values import compute_outputs
-from stickymoe.kernels.kv_blocks import get_head_bytes, write_head_kv
+from stickymoe.kernels.kv_blocks import get_head_bytes, get_kv_records, write_head_kv
 from stickymoe.kernels.kv_layout import GROUP_SIZE
 from stickymoe.kernels.quantization import SCALE_BYTES, quantize_row
 from stickymoe.kernels.structs import AttentionTile, Decoder, Prefetcher, Row, Workspace
@@ -108,8 +108,8 @@ def _attend_head(
         start, end = end, _find_branch_end(rows, end, sequence_end)
         if end - start < sequence_end - sequence_start:
             for row in range(start, end):
-                query_row = queries + row * decoder.query_row_bytes
-                write_head_kv(decoder, rows[row], query_row, tile.kv_head, tile.head_kv)
+                records = get_kv_records(decoder, queries, row)
+                write_head_kv(decoder, rows[row], records, tile.kv_head, tile.head_kv)
         for query in range(start * heads_per_kv, end * heads_per_kv, TILE_QUERIES):
             _gather_queries(decoder, tile, rows, queries, query, end * heads_per_kv)
             pace_prefetcher(tile.prefetcher, head_dim, segment_count, tile.group_count)

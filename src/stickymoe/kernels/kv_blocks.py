@@ -13,7 +13,7 @@ from stickymoe.kernels.kv_layout import (
     VALUE_LANES,
     VALUE_RUN,
 )
-from stickymoe.kernels.quantization import SCALE_BYTES, ZERO_POINT, compute_row_scale, round_row
+from stickymoe.kernels.quantization import ZERO_POINT, compute_row_scale, round_row
 from stickymoe.kernels.structs import Decoder, Row
 from stickymoe.kernels.tile import LANES, Tile
 from stickymoe.kernels.tile_math import get_scalar, view_lanes
@@ -37,7 +37,7 @@ _LINE_CHANNELS = CACHE_LINE_BYTES // VALUE_RUN
 @inline_kernel
 def get_head_bytes(head_dim: int) -> int:
     """Return the size of one KV head of one block."""
-    return BLOCK_SIZE * (2 * head_dim + SCALE_BYTES_PER_POSITION)
+    return BLOCK_SIZE * get_record_bytes(head_dim)
 
 
 @inline_kernel
@@ -61,11 +61,15 @@ def get_key_lane(position: int) -> int:
 
 
 @inline_kernel
-def get_kv_record(
-    decoder: Decoder, query_row: Pointer[np.uint8], kv_head: int
-) -> Pointer[np.uint8]:
-    records = query_row + decoder.num_attention_heads * (decoder.head_dim + SCALE_BYTES)
-    return records + kv_head * (2 * decoder.head_dim + SCALE_BYTES_PER_POSITION)
+def get_record_bytes(head_dim: int) -> int:
+    """Return the size of one KV record."""
+    return 2 * head_dim + SCALE_BYTES_PER_POSITION
+
+
+@inline_kernel
+def get_kv_records(decoder: Decoder, queries: Pointer[np.uint8], row: int) -> Pointer[np.uint8]:
+    """Return the KV records of query row `row`, which take `decoder.kv_row_bytes`."""
+    return queries + ((row + 1) * decoder.query_row_bytes - decoder.kv_row_bytes)
 
 
 @inline_kernel
@@ -89,15 +93,15 @@ def quantize_kv(
 def write_head_kv(
     decoder: Decoder,
     row: Row,
-    query_row: Pointer[np.uint8],
+    records: Pointer[np.uint8],
     kv_head: int,
     head_kv: Pointer[np.uint8],
 ) -> None:
-    """Copy one KV record to `row.position` and no other. `head_kv` is the head in block 0."""
+    """Copy one of `records` to `row.position` only. `head_kv` is the head in block 0."""
     head_dim, head_bytes = decoder.head_dim, get_head_bytes(decoder.head_dim)
     block, position = row.block_table[row.position // BLOCK_SIZE], row.position % BLOCK_SIZE
     head = head_kv + block * decoder.num_key_value_heads * head_bytes
-    record, lane = get_kv_record(decoder, query_row, kv_head), get_key_lane(position)
+    record, lane = records + kv_head * get_record_bytes(head_dim), get_key_lane(position)
 
     keys = head + position // GROUP_SIZE * get_key_group_bytes(head_dim)
     source, target = cast_pointer(record, np.uint32), cast_pointer(keys, np.uint32) + lane
@@ -118,9 +122,9 @@ def write_head_kv(
 
 @inline_kernel
 def write_row_kv(
-    decoder: Decoder, row: Row, query_row: Pointer[np.uint8], layer_kv: Pointer[np.uint8]
+    decoder: Decoder, row: Row, records: Pointer[np.uint8], layer_kv: Pointer[np.uint8]
 ) -> None:
-    """Copy the KV records of `query_row`, from `project_qkv`, to `row.position` of its block."""
+    """Copy the KV `records` of all heads to `row.position` of its block."""
     for kv_head in range(decoder.num_key_value_heads):
         head_kv = layer_kv + kv_head * get_head_bytes(decoder.head_dim)
-        write_head_kv(decoder, row, query_row, kv_head, head_kv)
+        write_head_kv(decoder, row, records, kv_head, head_kv)

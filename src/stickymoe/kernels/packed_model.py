@@ -32,6 +32,7 @@ def _create_decoder(config: ModelConfig, arrays: dict[Section, NDArray[Any]]) ->
         **{name: value for name, value in asdict(config).items() if name in Decoder.fields},
         query_row_bytes=config.num_attention_heads * (config.head_dim + SCALE_BYTES)
         + config.kv_bytes_per_token // config.num_layers,
+        kv_row_bytes=config.kv_bytes_per_token // config.num_layers,
         attention_row_bytes=config.num_attention_heads * config.head_dim + SCALE_BYTES,
         expert_input_bytes=config.hidden_size + SCALE_BYTES,
         layers=layers,

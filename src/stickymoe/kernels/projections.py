@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.kv_blocks import get_kv_record, quantize_kv, write_row_kv
+from stickymoe.kernels.kv_blocks import get_kv_records, get_record_bytes, quantize_kv, write_row_kv
 from stickymoe.kernels.linear import apply_linear
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.structs import Decoder, Row, Workspace
@@ -67,7 +67,7 @@ def _quantize_heads(
         quantize_row(heads + head * head_dim, head_dim, query_row + head * (head_dim + SCALE_BYTES))
     for kv_head in range(kv_head_count):
         key = heads + (decoder.num_attention_heads + kv_head) * head_dim
-        record = get_kv_record(decoder, query_row, kv_head)
+        record = get_kv_records(decoder, query_row, 0) + kv_head * get_record_bytes(head_dim)
         quantize_kv(key, key + kv_head_count * head_dim, head_dim, record)
 
 
@@ -91,6 +91,5 @@ def project_qkv(
     for index in range(row_count):
         heads = workspace.float_rows + index * stride
         _rotate_heads(decoder, rows[index].position, heads)
-        query_row = queries + index * decoder.query_row_bytes
-        _quantize_heads(decoder, heads, query_row)
-        write_row_kv(decoder, rows[index], query_row, layer_kv)
+        _quantize_heads(decoder, heads, queries + index * decoder.query_row_bytes)
+        write_row_kv(decoder, rows[index], get_kv_records(decoder, queries, index), layer_kv)

@@ -46,6 +46,7 @@ class Decoder(Struct):
     eos_token_id: int
     rms_norm_eps: np.float32
     query_row_bytes: int
+    kv_row_bytes: int
     attention_row_bytes: int
     expert_input_bytes: int
     layers: Pointer[Layer]
