@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--turns", type=int, default=20_000, help="minimum number of completed turns")
     add_argument("--rounds", type=int, help="run only the first ROUNDS rounds of faults")
     add_argument("--clients", type=int, default=128, help="number of concurrent dialogues")
+    add_argument("--long-clients", type=int, default=4, help="more dialogues, with long messages")
     add_argument("--think", type=float, default=1.5, help="mean seconds between a client's turns")
     add_argument("--seed", type=int, default=int(time.time()), help="default: the current time")
     add_argument("--output", type=Path, help="a new directory; default: build/audit-SEED")
@@ -47,7 +48,12 @@ async def run_audit(arguments: argparse.Namespace, output_directory: Path) -> Re
     if output_directory.exists():
         raise UsageError(f"output directory {output_directory} already exists")
     options = AuditOptions(
-        output_directory, arguments.seed, arguments.clients, arguments.think, arguments.turns
+        output_directory,
+        arguments.seed,
+        arguments.clients,
+        arguments.think,
+        arguments.turns,
+        arguments.long_clients,
     )
     print(f"Recording to {output_directory} with seed {options.seed}", flush=True)
     if arguments.cluster is not None:

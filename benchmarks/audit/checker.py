@@ -11,19 +11,18 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from benchmarks.audit.record import Finding, Operation, convert_violations, create_turn
 from stickymoe.bench.history import DialogueRecord, check_history
-from stickymoe.config.topology import MAX_CONTEXT_TOKENS
 from stickymoe.schema import Turn, TurnInput
 
 DELETED = 1 << 62
 # With any other outcome, the API promises that the request applied nothing.
 POSSIBLY_APPLIED_OUTCOMES = ("ok", "unavailable", "no_response", "disconnected", "not_found")
-REFUSAL_OUTCOMES = ("busy", "turn_conflict", "turn_out_of_order")
+REFUSAL_OUTCOMES = ("busy", "turn_conflict", "turn_out_of_order", "context_length_exceeded")
 
 
 def group_by_dialogue(operations: Iterable[Operation]) -> dict[str, list[Operation]]:
     groups = defaultdict(list)
     for operation in operations:
-        groups[operation.dialogue_id].append(operation)
+        groups[operation.dialogue_key].append(operation)
     return groups
 
 
@@ -39,10 +38,10 @@ def find_history(operations: Sequence[Operation]) -> list[Turn]:
     return history
 
 
-def check_dialogue(operations: Sequence[Operation]) -> list[Finding]:
+def check_dialogue(operations: Sequence[Operation], max_context_tokens: int) -> list[Finding]:
     """`operations` are in order of `start_s`, and end with a GET that follows all the others."""
-    dialogue_id, history = operations[0].dialogue_id, find_history(operations)
-    record = DialogueRecord(dialogue_id)
+    dialogue_key, history = operations[0].dialogue_key, find_history(operations)
+    record = DialogueRecord(dialogue_key)
     for item in operations:
         if item.request is None:
             continue
@@ -52,9 +51,10 @@ def check_dialogue(operations: Sequence[Operation]) -> list[Finding]:
             streamed_text = item.streamed_text if item.request.stream else None
             record.add_completion(item.index, item.request, item.event, streamed_text)
     errors = [(item, *error) for item in operations for error in _check_response(item, history)]
+    errors += _check_context_limit(operations, max_context_tokens)
     errors += _check_linearizability(operations, history)
     return convert_violations(check_history(record, history)) + [
-        Finding(kind, dialogue_id, f"{item.method} at start_s={item.start_s:.3f}: {detail}")
+        Finding(kind, dialogue_key, f"{item.method} at start_s={item.start_s:.3f}: {detail}")
         for item, kind, detail in errors
     ]
 
@@ -72,11 +72,7 @@ def is_saved_request(operation: Operation, history: Sequence[Turn]) -> bool:
 
 def _check_response(operation: Operation, history: Sequence[Turn]) -> Iterator[tuple[str, str]]:
     request, event, outcome = operation.request, operation.event, operation.outcome
-    is_oversized = request is not None and request.max_tokens == MAX_CONTEXT_TOKENS
-    if is_oversized and outcome == "ok":
-        yield "truncated", "a turn beyond the context limit was served"
-    is_length_error = is_oversized and outcome == "context_length_exceeded"
-    if outcome not in POSSIBLY_APPLIED_OUTCOMES + REFUSAL_OUTCOMES and not is_length_error:
+    if outcome not in POSSIBLY_APPLIED_OUTCOMES + REFUSAL_OUTCOMES:
         yield "rejected", f"unexpected {outcome}: {operation.error_message}"
     if request and request.stream and event:
         token_count = operation.streamed_token_count
@@ -89,6 +85,26 @@ def _check_response(operation: Operation, history: Sequence[Turn]) -> Iterator[t
             yield "rejected", f"turn_conflict for the request saved at index={operation.index}"
         if not (history[operation.index].reply or "").startswith(operation.streamed_text):
             yield "wrong", f"the text is not a prefix of the reply at index={operation.index}"
+
+
+def _check_context_limit(
+    operations: Sequence[Operation], max_context_tokens: int
+) -> Iterator[tuple[Operation, str, str]]:
+    """Clients stay well within the limit, or exceed it by their history and `max_tokens` alone."""
+    history_lengths = {
+        item.index + 1: item.event.usage.prompt_tokens + item.event.usage.completion_tokens
+        for item in operations
+        if item.event
+    }
+    for item in operations:
+        if item.request is None:
+            continue
+        history_length = history_lengths.get(item.index, 0)
+        is_oversized = history_length + (item.request.max_tokens or 0) >= max_context_tokens
+        if is_oversized and item.outcome == "ok":
+            yield item, "truncated", "a turn beyond the context limit was served"
+        if not is_oversized and item.outcome == "context_length_exceeded":
+            yield item, "rejected", f"unexpected {item.outcome}: {item.error_message}"
 
 
 def _check_linearizability(

@@ -3,10 +3,12 @@
 import abc
 import asyncio
 import contextlib
+import itertools
 import random
 import string
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, ClassVar
 
 from msgspec.structs import replace
@@ -15,13 +17,16 @@ from benchmarks.audit.openai_api import CHAT_PATH, RESPONSES_PATH
 from benchmarks.audit.record import Operation
 from benchmarks.audit.recorder import DisconnectError, Recorder
 from stickymoe.client import TokenCallback
-from stickymoe.config.topology import MAX_CONTEXT_TOKENS
+from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.schema import Exchange, TokenEvent, TurnRequest
 
 RETRY_TIMEOUT_S = 180.0
 RETRYABLE_OUTCOMES = ("busy", "unavailable", "no_response", "disconnected")
 MAX_TURNS_PER_DIALOGUE = 24
 ALPHABET = 'etaoin shrdlu\n"é歪🙂'
+SHORT_MESSAGE_CHARACTERS = (1, 24)
+LONG_MESSAGE_CHARACTERS = (800, 2850)  # 1,000 to 4,000 bytes of ALPHABET.
+IDEMPOTENCY_KEY_FRACTION = 0.5
 
 
 class Client(abc.ABC):
@@ -29,10 +34,19 @@ class Client(abc.ABC):
 
     BEHAVIOR_WEIGHTS: ClassVar[dict[Callable[[Any], Awaitable[object]], float]]
 
-    def __init__(self, recorder: Recorder, rng: random.Random, dialogue_id: str = "") -> None:
+    def __init__(
+        self,
+        recorder: Recorder,
+        rng: random.Random,
+        tenant: str = DEFAULT_TENANT,
+        dialogue_id: str = "",
+    ) -> None:
+        self.tenant = tenant
         self.dialogue_id = dialogue_id or f"{rng.getrandbits(48):012x}"
         self.entry_node = recorder.choose_node(rng)
         self.requests: list[TurnRequest] = []
+        self.character_range = SHORT_MESSAGE_CHARACTERS
+        self._marker = f"<{tenant}/{self.dialogue_id}>"
         self._recorder = recorder
         self._rng = rng
 
@@ -47,14 +61,16 @@ class Client(abc.ABC):
         await self._rng.choices(behaviors, weights)[0](self)
 
     def create_request(self, character_count: int = 0, max_tokens: int = 0) -> TurnRequest:
-        """The message starts with `<dialogue_id>`, by which disks.py finds deleted text."""
+        """The message starts with a marker, by which disks.py finds deleted text."""
         rng = self._rng
-        text = "".join(rng.choices(ALPHABET, k=character_count or rng.randint(1, 24)))
+        text = "".join(
+            rng.choices(ALPHABET, k=character_count or rng.randint(*self.character_range))
+        )
         ignore_eos = bool(max_tokens) or rng.random() < 0.5
         stop_count = 0 if ignore_eos else rng.choice([0, 0, 0, 16])
         stop = (rng.choices(string.ascii_letters, k=rng.randint(1, 2)) for _ in range(stop_count))
         return TurnRequest(
-            message=f"<{self.dialogue_id}>{text}",
+            message=self._marker + text,
             system=rng.choice([None, "Be brief."]) if not self.requests else None,
             max_tokens=max_tokens or rng.randint(1, 8 if rng.random() < 0.95 else 48),
             temperature=rng.choice([0.0, 0.7, 1.0]),
@@ -94,11 +110,13 @@ class Client(abc.ABC):
 
 
 class DialogueClient(Client):
+    _history_token_count = 0
+
     async def send_request(
         self, request: TurnRequest, on_token: TokenCallback | None = None
     ) -> Operation:
         return await self._recorder.put_turn(
-            self.entry_node, self.dialogue_id, len(self.requests), request, on_token
+            self.entry_node, self.tenant, self.dialogue_id, len(self.requests), request, on_token
         )
 
     async def run_turn(self, *requests: TurnRequest) -> Operation:
@@ -113,6 +131,9 @@ class DialogueClient(Client):
         assert winner.request is not None
         self.requests.append(winner.request)
         self.entry_node = winner.node
+        if winner.event:
+            usage = winner.event.usage
+            self._history_token_count = usage.prompt_tokens + usage.completion_tokens
         return winner
 
     async def run_roaming_turn(self) -> None:
@@ -146,23 +167,33 @@ class DialogueClient(Client):
         index = len(self.requests)
         skipping_request = replace(self.create_request(), system=None)
         await self._put_with_retries(index + 2 * MAX_TURNS_PER_DIALOGUE, skipping_request)
-        await self._put_with_retries(index, self.create_request(max_tokens=MAX_CONTEXT_TOKENS))
+        await self.send_oversized_turn()
         if index > 0:
             saved_index = self._rng.randrange(index)
             await self._put_with_retries(saved_index, self.requests[saved_index])
             await self._put_with_retries(saved_index, self.create_request())
         await self.run_turn()
 
+    async def send_oversized_turn(self) -> None:
+        """The turn would fit if the server dropped a part of the history or the message."""
+        max_tokens = self._recorder.max_context_tokens - self._history_token_count
+        await self._put_with_retries(len(self.requests), self.create_request(1, max_tokens))
+
     async def run_turn_with_stalled_reader(self) -> None:
         request = self.create_request(max_tokens=32)
         stalled = self._recorder.put_turn(
-            self.entry_node, self.dialogue_id, len(self.requests), request, is_stalled=True
+            self.entry_node,
+            self.tenant,
+            self.dialogue_id,
+            len(self.requests),
+            request,
+            is_stalled=True,
         )
         await asyncio.gather(stalled, self.run_turn(request))
 
     async def read_dialogue(self) -> Operation:
         return await self._send_with_retries(
-            lambda node: self._recorder.get_dialogue(node, self.dialogue_id)
+            lambda node: self._recorder.get_dialogue(node, self.tenant, self.dialogue_id)
         )
 
     async def delete_during_turn(self) -> None:
@@ -171,7 +202,7 @@ class DialogueClient(Client):
         await asyncio.gather(
             turn,
             self._send_with_retries(
-                lambda node: self._recorder.delete_dialogue(node, self.dialogue_id)
+                lambda node: self._recorder.delete_dialogue(node, self.tenant, self.dialogue_id)
             ),
         )
         await self._put_with_retries(0, self.requests[0])
@@ -181,7 +212,10 @@ class DialogueClient(Client):
         self, index: int, request: TurnRequest, node: str = ""
     ) -> Operation:
         return await self._send_with_retries(
-            lambda node: self._recorder.put_turn(node, self.dialogue_id, index, request), node
+            lambda node: self._recorder.put_turn(
+                node, self.tenant, self.dialogue_id, index, request
+            ),
+            node,
         )
 
     BEHAVIOR_WEIGHTS: ClassVar = {
@@ -200,14 +234,21 @@ class DialogueClient(Client):
 class OpenAiClient(Client):
     """Resends its history to chat completions, or names the previous response."""
 
-    def __init__(self, recorder: Recorder, rng: random.Random) -> None:
-        super().__init__(recorder, rng)
+    def __init__(
+        self, recorder: Recorder, rng: random.Random, tenant: str, dialogue_id: str
+    ) -> None:
+        super().__init__(recorder, rng, tenant, dialogue_id)
+        self._marker = f"<{dialogue_id}>"  # Tenants with equal seeds send identical requests.
+        self._idempotency_keys: dict[int, str] = {}  # By the request's seed.
+        self._key_indices = itertools.count()
         self._path = rng.choice([CHAT_PATH, RESPONSES_PATH])
         self._history: tuple[Exchange, ...] = ()
         self._response_id = ""
 
     def create_request(self, character_count: int = 0, max_tokens: int = 0) -> TurnRequest:
         request = super().create_request(character_count, max_tokens)
+        if self._rng.random() < IDEMPOTENCY_KEY_FRACTION:
+            self._assign_idempotency_key(request)
         if not self.requests:
             return request
         return replace(request, system=self.requests[0].system, history=self._history)
@@ -215,14 +256,13 @@ class OpenAiClient(Client):
     async def send_request(
         self, request: TurnRequest, on_token: TokenCallback | None = None
     ) -> Operation:
-        return await self._recorder.post_turn(
-            self.entry_node, self._path, self._response_id, request, on_token
-        )
+        return await self._post_request(request, self.entry_node, on_token)
 
     async def run_turn(self, *requests: TurnRequest) -> None:
         """Send `requests` at once to any nodes, and continue one of the resulting branches."""
         requests = requests or (replace(self.create_request(), stream=self._rng.random() < 0.8),)
-        operation = self._rng.choice(await asyncio.gather(*map(self._post_with_retries, requests)))
+        operations = await asyncio.gather(*map(self._post_with_retries, requests))
+        operation = self._rng.choice([item for item in operations if item.event] or operations)
         if operation.request and operation.event:
             self.requests.append(operation.request)
             self._history += (Exchange(operation.request.message, operation.event.reply),)
@@ -236,13 +276,36 @@ class OpenAiClient(Client):
         original, edited = await self._send_and_disconnect(), self.create_request()
         await self.run_turn(original, edited, original, replace(edited, stream=False))
 
-    async def _post_with_retries(self, request: TurnRequest) -> Operation:
-        def send(node: str) -> Awaitable[Operation]:
-            return self._recorder.post_turn(node, self._path, self._response_id, request)
+    async def run_turns_with_one_key(self) -> None:
+        """Race two requests for one Idempotency-Key, and then send both again."""
+        requests = self.create_request(), self.create_request()
+        self._assign_idempotency_key(*requests)
+        await asyncio.gather(*map(self._post_with_retries, requests))
+        await self.run_turn(*requests)
 
+    def _assign_idempotency_key(self, *requests: TurnRequest) -> None:
+        """Clients with one `dialogue_id` in different tenants use the same keys."""
+        key = f"{self.dialogue_id}-{next(self._key_indices)}"
+        self._idempotency_keys |= {request.seed: key for request in requests}
+
+    async def _post_request(
+        self, request: TurnRequest, node: str, on_token: TokenCallback | None = None
+    ) -> Operation:
+        key = self._idempotency_keys.get(request.seed, "")
+        return await self._recorder.post_turn(
+            node, self.tenant, self._path, self._response_id, key, request, on_token
+        )
+
+    async def _post_with_retries(self, request: TurnRequest) -> Operation:
+        send = partial(self._post_request, request)
         operation = await self._send_with_retries(send)
         if operation.outcome == "turn_conflict":  # Only once: the retry starts a branch.
             return await self._send_with_retries(send)
         return operation
 
-    BEHAVIOR_WEIGHTS: ClassVar = {run_turn: 80, run_duplicated_turn: 12, run_edited_retry: 8}
+    BEHAVIOR_WEIGHTS: ClassVar = {
+        run_turn: 80,
+        run_duplicated_turn: 12,
+        run_edited_retry: 8,
+        run_turns_with_one_key: 8,
+    }

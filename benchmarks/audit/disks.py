@@ -10,12 +10,12 @@ from pathlib import Path
 
 from benchmarks.audit.record import Finding, Operation
 from stickymoe.bench.history import MIN_SAVED_SITES
-from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.dialogues.records import decode_record
+from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
-MESSAGE_MARKER_PATTERN = re.compile(rb"<([0-9a-f]{12})>")
+MESSAGE_MARKER_PATTERN = re.compile(rb"<([\w-]+/[0-9a-f]{12})>")
 
 
 @dataclass
@@ -23,19 +23,19 @@ class SiteDisk:
     """The logs of one site's nodes. `turns` has (dialogue id, index, reply, state digest)."""
 
     turns: set[tuple[str, int, str, str]] = field(default_factory=set)
-    damaged_ids: set[str] = field(default_factory=set)
-    ids_with_text: set[str] = field(default_factory=set)
+    damaged_keys: set[str] = field(default_factory=set)
+    keys_with_text: set[str] = field(default_factory=set)
 
     def has_turn(self, operation: Operation) -> bool:
         event = operation.event
         assert event is not None
-        return (operation.dialogue_id, event.index, event.reply, event.state_digest) in self.turns
+        return (operation.dialogue_key, event.index, event.reply, event.state_digest) in self.turns
 
 
 def read_site_disk(
     data_directories: Iterable[Path],
     fingerprint: str,
-    dialogue_ids: Collection[str],
+    dialogue_keys: Collection[str],
     was_corrupted: bool,
 ) -> SiteDisk:
     """Read copies of the files, so that recovering the write-ahead log is left to the node."""
@@ -45,16 +45,16 @@ def read_site_disk(
             for path in data_directory.glob("turn-log.*"):
                 shutil.copy(path, copy_directory)
                 markers = MESSAGE_MARKER_PATTERN.findall(path.read_bytes())
-                disk.ids_with_text.update(map(bytes.decode, markers))
+                disk.keys_with_text.update(map(bytes.decode, markers))
             # A node keeps both files from finding injected damage until it is repaired.
             for name in [LOG_FILE_NAME, QUARANTINE_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:
                 if (path := Path(copy_directory, name)).exists():
-                    _read_log_file(path, fingerprint, dialogue_ids, disk)
+                    _read_log_file(path, fingerprint, dialogue_keys, disk)
     return disk
 
 
 def _read_log_file(
-    path: Path, fingerprint: str, dialogue_ids: Collection[str], disk: SiteDisk
+    path: Path, fingerprint: str, dialogue_keys: Collection[str], disk: SiteDisk
 ) -> None:
     with (
         contextlib.suppress(CorruptLogError),
@@ -62,27 +62,27 @@ def _read_log_file(
         contextlib.closing(SqliteStore(path)) as store,
     ):
         store.load_metadata(fingerprint)
-        for dialogue_id in dialogue_ids:
-            _read_dialogue(store, dialogue_id, disk)
+        for dialogue_key in dialogue_keys:
+            _read_dialogue(store, dialogue_key, disk)
 
 
-def _read_dialogue(store: SqliteStore, dialogue_id: str, disk: SiteDisk) -> None:
+def _read_dialogue(store: SqliteStore, dialogue_key: str, disk: SiteDisk) -> None:
     try:
         with translate_errors():
-            entries = store.get_entries(f"{DEFAULT_TENANT}/{dialogue_id}", 0)
-    except CorruptLogError:
-        disk.damaged_ids.add(dialogue_id)
+            entries = store.get_entries(dialogue_key, 0)
+    except (CorruptLogError, DamagedEntriesError):
+        disk.damaged_keys.add(dialogue_key)
         return
     for index, entry in enumerate(entries):
         if entry.payload:
             record = decode_record(entry.payload)
-            disk.turns.add((dialogue_id, index, record.reply, record.state_digest))
+            disk.turns.add((dialogue_key, index, record.reply, record.state_digest))
 
 
 def list_completions(operations: Sequence[Operation]) -> list[Operation]:
     """Return the completed turns of the dialogues that no client has tried to delete."""
-    deleted_ids = {item.dialogue_id for item in operations if item.method == "DELETE"}
-    return [item for item in operations if item.event and item.dialogue_id not in deleted_ids]
+    deleted_keys = {item.dialogue_key for item in operations if item.method == "DELETE"}
+    return [item for item in operations if item.event and item.dialogue_key not in deleted_keys]
 
 
 def check_site_disk(
@@ -90,10 +90,10 @@ def check_site_disk(
 ) -> Iterator[Finding]:
     """A site holds each turn whose `saved_on` names it, except in records that a fault damaged."""
     for item in completions:
-        is_exempt = was_corrupted and item.dialogue_id in disk.damaged_ids
+        is_exempt = was_corrupted and item.dialogue_key in disk.damaged_keys
         if item.event and site in item.event.saved_on and not (disk.has_turn(item) or is_exempt):
             detail = f"index={item.index} has saved_on={item.event.saved_on}, but is not at {site}"
-            yield Finding("not_durable", item.dialogue_id, detail)
+            yield Finding("not_durable", item.dialogue_key, detail)
 
 
 def check_all_disks(
@@ -101,14 +101,16 @@ def check_all_disks(
 ) -> Iterator[Finding]:
     """Check a stopped cluster whose nodes had all caught up after the last operation."""
     completions = list_completions(operations)
-    deleted_ids = {
-        item.dialogue_id for item in operations if (item.method, item.outcome) == ("DELETE", "ok")
+    deleted_keys = {
+        item.dialogue_key for item in operations if (item.method, item.outcome) == ("DELETE", "ok")
     }
     for site, disk in disks.items():
         yield from check_site_disk(site, disk, completions, site in corrupted_sites)
-        for dialogue_id in deleted_ids & disk.ids_with_text:
-            yield Finding("not_purged", dialogue_id, f"deleted text is in a log file at {site}")
+        for dialogue_key in deleted_keys & disk.keys_with_text:
+            yield Finding("not_purged", dialogue_key, f"deleted text is in a log file at {site}")
     for item in completions:
         sites = [site for site, disk in disks.items() if disk.has_turn(item)]
         if len(sites) < MIN_SAVED_SITES:
-            yield Finding("not_durable", item.dialogue_id, f"index={item.index} is only at {sites}")
+            yield Finding(
+                "not_durable", item.dialogue_key, f"index={item.index} is only at {sites}"
+            )

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from benchmarks.audit.disks import SiteDisk, check_site_disk, list_completions, read_site_disk
-from benchmarks.audit.proxy import LinkProxy
+from benchmarks.audit.proxy import Direction, LinkProxy
 from benchmarks.audit.record import Fault, Finding, Operation
 from stickymoe.model.registry import load_model
 from tests.support.cluster import RunningCluster
@@ -18,12 +18,14 @@ from tests.support.cluster import RunningCluster
 DATA_LOSS_ACTIONS = ("wipe", "old_disk", "corrupt_log")
 KILL_ACTIONS = ("kill", "cluster_restart", *DATA_LOSS_ACTIONS)
 PARTITION_ACTIONS = ("partition", "block_inbound", "block_outbound")
+PARTIAL_PARTITION_ACTIONS = ("partial_partition", "partial_one_way")
+NETWORK_ACTIONS = PARTITION_ACTIONS + PARTIAL_PARTITION_ACTIONS
 SITE_ACTIONS = (
     "kill",
     "pause",
     "full_disk",
     "corrupt_cache",
-    *PARTITION_ACTIONS,
+    *NETWORK_ACTIONS,
     *DATA_LOSS_ACTIONS,
 )
 
@@ -61,7 +63,6 @@ class FaultInjector:
         fault.start_s = time.monotonic()
         self.faults.append(fault)
         for site in fault.sites:
-            other_sites = [other for other in self.cluster.sites if other != site]
             if fault.action in KILL_ACTIONS:
                 names = self.cluster.local.get_node_names(site)
                 self.cluster.local.signal_nodes(names, signal.SIGKILL)
@@ -72,10 +73,28 @@ class FaultInjector:
             if fault.action == "corrupt_cache":
                 for directory in self._list_data_directories(site):
                     _corrupt_files(directory / "kv-cache", self._rng)
-            if fault.action in ("partition", "block_inbound"):
-                self._proxy.block_directions([(other, site) for other in other_sites])
-            if fault.action in ("partition", "block_outbound"):
-                self._proxy.block_directions([(site, other) for other in other_sites])
+            if fault.action in NETWORK_ACTIONS:
+                fault.blocked_directions += self._choose_directions(fault, site)
+        if fault.blocked_directions:
+            self._proxy.block_directions(fault.blocked_directions)
+
+    def _choose_directions(self, fault: Fault, site: str) -> tuple[Direction, ...]:
+        """A partial partition includes the probe's home, and omits at least one site."""
+        rng = self._rng
+        peers = [other for other in self.cluster.sites if other != site]
+        if fault.action in PARTIAL_PARTITION_ACTIONS:
+            peers.sort(key=lambda peer: (peer != fault.probe_home, rng.random()))
+            del peers[rng.randint(1, len(peers) - 1) :]
+        inbound = tuple((peer, site) for peer in peers)
+        outbound = tuple((site, peer) for peer in peers)
+        match fault.action:
+            case "block_inbound":
+                return inbound
+            case "block_outbound":
+                return outbound
+            case "partial_one_way":
+                return tuple(map(rng.choice, zip(inbound, outbound, strict=True)))
+        return inbound + outbound
 
     async def revert_fault(self, fault: Fault) -> None:
         if fault.action in KILL_ACTIONS:
@@ -84,8 +103,8 @@ class FaultInjector:
                 await asyncio.to_thread(self._check_recent_turns, site)
                 await asyncio.to_thread(self._damage_disks, site, fault.action)
             await self.cluster.restart(*fault.sites)
-        elif fault.action in PARTITION_ACTIONS:
-            self._proxy.heal_partitions()
+        elif fault.action in NETWORK_ACTIONS:
+            self._proxy.unblock_directions(fault.blocked_directions)
         elif fault.action == "pause":
             self.cluster.resume(*fault.sites)
         elif fault.action == "full_disk":
@@ -94,11 +113,11 @@ class FaultInjector:
         fault.end_s = time.monotonic()
 
     def read_disk(self, site: str, completions: list[Operation]) -> SiteDisk:
-        dialogue_ids = {item.dialogue_id for item in completions}
+        dialogue_keys = {item.dialogue_key for item in completions}
         return read_site_disk(
             self._list_data_directories(site),
             self._fingerprint,
-            dialogue_ids,
+            dialogue_keys,
             site in self.corrupted_sites,
         )
 

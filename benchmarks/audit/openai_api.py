@@ -41,6 +41,8 @@ class AuditClient(NodeClient):
         self, path: str, body: dict[str, object], operation: Operation, on_token: TokenCallback
     ) -> None:
         """Sets the position, and an `event` without a digest or sites, which this API omits."""
+        if operation.idempotency_key:
+            self._headers["Idempotency-Key"] = operation.idempotency_key
         async with self._open_response("POST", path, body) as response:
             operation.dialogue_id = response.headers["X-Dialogue-Id"]
             operation.index = int(response.headers["X-Turn-Index"])

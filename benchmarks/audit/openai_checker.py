@@ -1,6 +1,6 @@
 """Reduces OpenAI requests to the PUTs that they stand for, so that every other check applies."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from msgspec import UNSET
@@ -15,26 +15,51 @@ UNNAMED_SITES = ["unnamed site 1", "unnamed site 2"]
 
 def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], list[Finding]]:
     """Attribute all attempts of a request to the position at which it first completed."""
-    histories = {item.dialogue_id: item.turns or [] for item in operations if item.method == "GET"}
-    converted, findings = [item for item in operations if item.method != "POST"], []
+    histories = {item.dialogue_key: item.turns or [] for item in operations if item.method == "GET"}
+    converted = [item for item in operations if item.method != "POST"]
     attempts_by_request = defaultdict(list)
     for item in operations:
         if item.method == "POST" and item.request:
-            attempts_by_request[replace(item.request, stream=True)].append(item)
-    for request, attempts in attempts_by_request.items():
-        positions = [(item.dialogue_id, item.index) for item in attempts if item.event]
-        if not positions:
-            last = attempts[-1]
+            attempts_by_request[item.tenant, replace(item.request, stream=True)].append(item)
+    served_counts = Counter(
+        (attempts[0].tenant, attempts[0].idempotency_key)
+        for attempts in attempts_by_request.values()
+        if any(item.idempotency_key and item.dialogue_id for item in attempts)
+    )
+    findings = [
+        Finding("doubled", tenant, f"Idempotency-Key={key} served {count} different requests")
+        for (tenant, key), count in served_counts.items()
+        if count > 1
+    ]
+    for (tenant, request), attempts in attempts_by_request.items():
+        completions, last = [item for item in attempts if item.event], attempts[-1]
+        if completions:
+            first = completions[0]
+            history = histories[first.dialogue_key]
+            findings += _check_completions(request, completions, history)
+            converted += (
+                _convert_attempt(item, first.dialogue_id, first.index, history) for item in attempts
+            )
+        elif not (_has_key_conflict(attempts) and served_counts[tenant, last.idempotency_key]):
             findings.append(Finding("rejected", last.node, f"{last.outcome}: {last.error_message}"))
-            continue
-        dialogue_id, index = positions[0]
-        history = histories[dialogue_id]
-        if len(set(positions)) > 1:
-            findings.append(Finding("doubled", dialogue_id, f"one request is at {set(positions)}"))
-        if history and not _has_context(request, history, index):
-            findings.append(Finding("wrong", dialogue_id, f"index={index} has another history"))
-        converted += (_convert_attempt(item, dialogue_id, index, history) for item in attempts)
     return sorted(converted, key=lambda item: item.start_s), findings
+
+
+def _has_key_conflict(attempts: Sequence[Operation]) -> bool:
+    """A 409 before any response named a dialogue means that the key has another request."""
+    is_served = any(item.dialogue_id for item in attempts)
+    return attempts[-1].outcome == "turn_conflict" and not is_served
+
+
+def _check_completions(
+    request: TurnRequest, completions: Sequence[Operation], history: Sequence[Turn]
+) -> Iterator[Finding]:
+    key, index = completions[0].dialogue_key, completions[0].index
+    positions = {(item.dialogue_id, item.index) for item in completions}
+    if len(positions) > 1:
+        yield Finding("doubled", key, f"one request is at {positions}")
+    if history and not _has_context(request, history, index):
+        yield Finding("wrong", key, f"index={index} has another history")
 
 
 def _has_context(request: TurnRequest, history: Sequence[Turn], index: int) -> bool:
@@ -55,6 +80,6 @@ def _convert_attempt(
     if put.event:
         digest = history[index].state_digest if index < len(history) else None
         put.event = replace(put.event, state_digest=digest or "", saved_on=UNNAMED_SITES)
-    if put.outcome == "turn_conflict":  # The stream lost its first position; a retry branches.
-        put.outcome = "disconnected"
+    if put.outcome == "turn_conflict" and attempt.dialogue_id:
+        put.outcome = "disconnected"  # The stream lost its first position; a retry branches.
     return put

@@ -7,6 +7,7 @@ heals, as TCP retransmission would deliver them.
 import asyncio
 import contextlib
 import multiprocessing
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from functools import partial
 from multiprocessing.connection import Connection
@@ -31,14 +32,15 @@ START_TIMEOUT_S = 120.0
 class LinkProxy:
     def __init__(self, control: Connection) -> None:
         self._control = control
-        self._blocked_directions: set[Direction] = set()
+        self._block_counts = Counter[Direction]()
 
     def block_directions(self, directions: Collection[Direction]) -> None:
-        self._blocked_directions.update(directions)
-        self._control.send(self._blocked_directions)
+        self._block_counts.update(directions)
+        self._control.send(set(self._block_counts))
 
-    def heal_partitions(self) -> None:
-        self._blocked_directions.clear()
+    def unblock_directions(self, directions: Collection[Direction]) -> None:
+        """A direction stays blocked while a concurrent fault also blocks it."""
+        self._block_counts -= Counter(directions)
         self.block_directions(())
 
 

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from stickymoe.bench.history import Violation
+from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.schema import CompleteEvent, Turn, TurnRequest
 
 
@@ -31,12 +32,20 @@ class Operation(msgspec.Struct, omit_defaults=True):
     event: CompleteEvent | None = None
     turns: list[Turn] | None = None
     response_id: str = ""
+    tenant: str = DEFAULT_TENANT
+    idempotency_key: str = ""
+
+    @property
+    def dialogue_key(self) -> str:
+        """The dialogue's key in the turn log. Tenants use the same ids on purpose."""
+        return f"{self.tenant}/{self.dialogue_id}"
 
 
 class Fault(msgspec.Struct):
     """`action` on the site with `role` in a probe turn, when that turn reaches `phase`.
 
     `observed_phase` is the phase that the probe's client saw at the injection.
+    `blocked_directions` has a partition's (sending site, receiving site) pairs.
     """
 
     action: str
@@ -44,13 +53,15 @@ class Fault(msgspec.Struct):
     phase: str
     sites: tuple[str, ...] = ()
     dialogue_id: str = ""
+    probe_home: str = ""
+    blocked_directions: tuple[tuple[str, str], ...] = ()
     observed_phase: str = ""
     start_s: float = 0.0
     end_s: float = 0.0
 
 
 class Finding(msgspec.Struct, frozen=True):
-    """A broken promise. `subject` is a dialogue id or a node name."""
+    """A broken promise. `subject` is a dialogue key or a node name."""
 
     kind: str
     subject: str

@@ -11,9 +11,11 @@ import aiohttp
 
 from benchmarks.audit.openai_api import AuditClient, build_body
 from benchmarks.audit.record import Operation
+from stickymoe.bench.server_usage import fetch_counters
 from stickymoe.client import ConnectionFailedError, TokenCallback, create_session
+from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.config.cluster_file import ClusterFile
-from stickymoe.errors import ServiceError
+from stickymoe.errors import ServiceError, UsageError
 from stickymoe.schema import TokenEvent, TurnRequest
 
 SILENCE_TIMEOUT_S = 15.0
@@ -25,13 +27,18 @@ class DisconnectError(Exception):
 
 
 class Recorder:
+    """`api_keys` has the key of each tenant."""
+
     def __init__(
         self,
         cluster: ClusterFile,
+        max_context_tokens: int,
         session: aiohttp.ClientSession,
         stalling_session: aiohttp.ClientSession,
     ) -> None:
         self.cluster = cluster
+        self.max_context_tokens = max_context_tokens
+        self.api_keys = {DEFAULT_TENANT: cluster.api_key}
         self.operations: list[Operation] = []
         self.completed_turns: set[tuple[str, int]] = set()
         self._urls = {node.name: node.url for node in cluster.nodes}
@@ -49,6 +56,7 @@ class Recorder:
     async def put_turn(
         self,
         node: str,
+        tenant: str,
         dialogue_id: str,
         index: int,
         request: TurnRequest,
@@ -56,7 +64,7 @@ class Recorder:
         is_stalled: bool = False,
     ) -> Operation:
         """`on_token` gets the text and token count so far. `is_stalled` delays reading the body."""
-        operation = Operation("PUT", dialogue_id, node, index, request)
+        operation = Operation("PUT", dialogue_id, node, index, request, tenant=tenant)
         record_token = partial(_record_token, operation, on_token)
         with self._record_attempt(operation, is_stalled) as client:
             operation.event = await client.put_turn(dialogue_id, index, request, record_token)
@@ -65,12 +73,16 @@ class Recorder:
     async def post_turn(
         self,
         node: str,
+        tenant: str,
         path: str,
         previous_response_id: str,
+        idempotency_key: str,
         request: TurnRequest,
         on_token: TokenCallback | None = None,
     ) -> Operation:
-        operation = Operation("POST", "", node, request=request)
+        operation = Operation(
+            "POST", "", node, request=request, tenant=tenant, idempotency_key=idempotency_key
+        )
         body = build_body(path, request, previous_response_id)
         with self._record_attempt(operation) as client:
             await client.post_turn(
@@ -78,14 +90,14 @@ class Recorder:
             )
         return operation
 
-    async def get_dialogue(self, node: str, dialogue_id: str) -> Operation:
-        operation = Operation("GET", dialogue_id, node)
+    async def get_dialogue(self, node: str, tenant: str, dialogue_id: str) -> Operation:
+        operation = Operation("GET", dialogue_id, node, tenant=tenant)
         with self._record_attempt(operation) as client:
             operation.turns = (await client.get_dialogue(dialogue_id)).turns
         return operation
 
-    async def delete_dialogue(self, node: str, dialogue_id: str) -> Operation:
-        operation = Operation("DELETE", dialogue_id, node)
+    async def delete_dialogue(self, node: str, tenant: str, dialogue_id: str) -> Operation:
+        operation = Operation("DELETE", dialogue_id, node, tenant=tenant)
         with self._record_attempt(operation) as client:
             await client.delete_dialogue(dialogue_id)
         return operation
@@ -99,10 +111,10 @@ class Recorder:
         self.operations.append(operation)
         operation.start_s = time.monotonic()
         try:
-            yield AuditClient(session, url, self.cluster.api_key, SILENCE_TIMEOUT_S)
+            yield AuditClient(session, url, self.api_keys[operation.tenant], SILENCE_TIMEOUT_S)
             operation.outcome = "ok"
             if operation.event is not None:
-                self.completed_turns.add((operation.dialogue_id, operation.index))
+                self.completed_turns.add((operation.dialogue_key, operation.index))
         except ServiceError as error:
             operation.outcome, operation.error_message = error.code, error.message
         except ConnectionFailedError as error:
@@ -123,7 +135,10 @@ async def open_recorder(cluster: ClusterFile) -> AsyncIterator[Recorder]:
         create_session() as session,
         aiohttp.ClientSession(trace_configs=[trace_config]) as stalling_session,
     ):
-        yield Recorder(cluster, session, stalling_session)
+        samples = [sample for sample in await fetch_counters(session, cluster) if sample]
+        if not samples:
+            raise UsageError(f"no node answers, for example {cluster.nodes[0].url}")
+        yield Recorder(cluster, samples[0].max_context_tokens, session, stalling_session)
 
 
 def _record_token(operation: Operation, on_token: TokenCallback | None, event: TokenEvent) -> None:

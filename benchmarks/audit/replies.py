@@ -32,7 +32,7 @@ def _check_dialogues(model_name: str, dialogues: Sequence[Sequence[Operation]]) 
     model = load_model(model_name)
     backend = FastBackend(model)
     return [
-        Finding("wrong", operations[0].dialogue_id, detail)
+        Finding("wrong", operations[0].dialogue_key, detail)
         for operations in dialogues
         for detail in _find_wrong_replies(model, backend, operations)
     ]

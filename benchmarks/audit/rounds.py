@@ -6,8 +6,13 @@ import random
 from collections.abc import Collection, Sequence
 
 from benchmarks.audit.clients import DialogueClient
-from benchmarks.audit.injector import DATA_LOSS_ACTIONS, KILL_ACTIONS, SITE_ACTIONS, FaultInjector
-from benchmarks.audit.nodes import CORRUPTION_MESSAGE
+from benchmarks.audit.injector import (
+    DATA_LOSS_ACTIONS,
+    KILL_ACTIONS,
+    PARTIAL_PARTITION_ACTIONS,
+    SITE_ACTIONS,
+    FaultInjector,
+)
 from benchmarks.audit.record import Fault, Finding
 from benchmarks.audit.recorder import Recorder
 from stickymoe.config.topology import Topology
@@ -15,13 +20,25 @@ from stickymoe.schema import CompleteEvent, TokenEvent
 
 ROLES = ("entry", "home", "expert", "replica")
 PHASES = ("prefill", "decode", "commit")
+# A prefill that other nodes compute parts of. The nearest expert site is the likeliest of them.
+LONG_PREFILL = "long_prefill"
+LONG_PREFILL_ROLES = ("home", "expert")
+LONG_PREFILL_ACTIONS = (
+    "kill",
+    "pause",
+    "block_inbound",
+    "block_outbound",
+    *PARTIAL_PARTITION_ACTIONS,
+)
+LONG_PROBE_MESSAGE_CHARACTERS = 2250
+MAX_LONG_PREFILL_TRIGGER_DELAY_S = 0.3
 ROUND_SIZES = (1, 2, 3)
 PROBE_MESSAGE_CHARACTERS = 500
 PROBE_REPLY_TOKENS = 12
 MAX_PROBE_ATTEMPTS = 20
 PROBE_RETRY_DELAY_S = 0.1
 PREFILL_TRIGGER_DELAY_S = 0.04
-TRIGGER_TOKEN_COUNTS = {"prefill": 0, "decode": 5, "commit": PROBE_REPLY_TOKENS}
+TRIGGER_TOKEN_COUNTS = {"prefill": 0, LONG_PREFILL: 0, "decode": 5, "commit": PROBE_REPLY_TOKENS}
 # Exceeds the failure detector's 1.2-1.6 s and the transport's 3 s of silence.
 MAX_FAULT_DURATION_S = 4.0
 # A node's start adds several seconds to its outage.
@@ -35,6 +52,9 @@ def plan_rounds(rng: random.Random) -> list[list[Fault]]:
     A round has at most one fault that loses writes, which is the limit of the log's guarantee.
     """
     faults = list(itertools.starmap(Fault, itertools.product(SITE_ACTIONS, ROLES, PHASES)))
+    faults += itertools.starmap(
+        Fault, itertools.product(LONG_PREFILL_ACTIONS, LONG_PREFILL_ROLES, [LONG_PREFILL])
+    )
     rng.shuffle(faults)
     faults.sort(key=lambda fault: fault.action in DATA_LOSS_ACTIONS)
     sizes = list(ROUND_SIZES) * (len(faults) // sum(ROUND_SIZES))
@@ -76,13 +96,17 @@ class RoundRunner:
 
     async def _prepare_probe(self, fault: Fault, used_sites: Collection[str]) -> DialogueClient:
         """Start dialogues until the site with `fault.role` is not another fault's target."""
+        character_count = LONG_PROBE_MESSAGE_CHARACTERS if fault.phase == LONG_PREFILL else 0
         while not fault.sites or fault.sites[0] in used_sites:
             client = DialogueClient(self._recorder, self._rng)
-            event = (await client.run_turn(client.create_request(max_tokens=1))).event
+            event = (
+                await client.run_turn(client.create_request(character_count, max_tokens=1))
+            ).event
             assert event is not None, f"turn 0 of probe {client.dialogue_id} was rejected"
             entry = self._rng.choice([n for n in self._cluster.nodes if n.site != event.home])
             client.entry_node, fault.dialogue_id = entry.name, client.dialogue_id
             fault.sites = await self._find_sites(fault.role, entry.site, event)
+            fault.probe_home = event.home
         if fault.action == "old_disk":
             await self._injector.save_snapshot(fault.sites[0])
             await client.run_turn()
@@ -129,12 +153,16 @@ class RoundRunner:
                 inject_once("commit" if progress.token_count == PROBE_REPLY_TOKENS else "decode")
 
         loop = asyncio.get_running_loop()
-        request = client.create_request(PROBE_MESSAGE_CHARACTERS, PROBE_REPLY_TOKENS)
+        character_count, trigger_delay_s = PROBE_MESSAGE_CHARACTERS, PREFILL_TRIGGER_DELAY_S
+        if fault.phase == LONG_PREFILL:
+            character_count = LONG_PROBE_MESSAGE_CHARACTERS
+            trigger_delay_s = self._rng.uniform(trigger_delay_s, MAX_LONG_PREFILL_TRIGGER_DELAY_S)
+        request = client.create_request(character_count, PROBE_REPLY_TOKENS)
         for _ in range(MAX_PROBE_ATTEMPTS):
             attempt = asyncio.create_task(client.send_request(request, inject_at_trigger))
-            await asyncio.wait([attempt], timeout=PREFILL_TRIGGER_DELAY_S)
-            if fault.phase == "prefill" and not attempt.done():
-                inject_once("prefill")
+            await asyncio.wait([attempt], timeout=trigger_delay_s)
+            if TRIGGER_TOKEN_COUNTS[fault.phase] == 0 and not attempt.done():
+                inject_once(fault.phase)
             await asyncio.wait([attempt])
             if injected.is_set() or attempt.result().outcome != "busy":
                 break
@@ -147,15 +175,9 @@ class RoundRunner:
     async def _end_fault(
         self, fault: Fault, injected: asyncio.Event, probe: asyncio.Task[None] | None
     ) -> None:
-        corruption_count = self._count_corruption_reports()
         await injected.wait()
         limit_s = MAX_RESTART_DELAY_S if fault.action in KILL_ACTIONS else MAX_FAULT_DURATION_S
         await asyncio.sleep(self._rng.uniform(0, limit_s))
-        # Damage from an earlier round that is found now takes a second replica out of service.
-        while probe and not probe.done() and self._count_corruption_reports() == corruption_count:
-            await asyncio.wait([probe], timeout=1)
+        if probe is not None:
+            await asyncio.wait([probe])
         await self._injector.revert_fault(fault)
-
-    def _count_corruption_reports(self) -> int:
-        logs = map(self._cluster.read_log, self._injector.corrupted_sites)
-        return sum(log.count(CORRUPTION_MESSAGE) for log in logs)

@@ -19,20 +19,25 @@ from benchmarks.audit.load import generate_load
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
 from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
-from benchmarks.audit.record import Fault, Finding, write_json_lines
+from benchmarks.audit.record import Fault, Finding, Operation, write_json_lines
 from benchmarks.audit.recorder import Recorder, open_recorder
 from benchmarks.audit.replies import check_replies
 from benchmarks.audit.rounds import RoundRunner
 from stickymoe.bench.concurrency import run_bounded
+from stickymoe.client import NodeClient, create_session
+from stickymoe.cluster.keys import KeyEditor
 from stickymoe.cluster.local import open_local_cluster
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.config.topology import Topology
+from stickymoe.errors import UnauthorizedError
 from tests.support.cluster import RunningCluster
 from tests.support.configs import count_ports
 from tests.support.ports import lease_ports
 
 ROUND_TIMEOUT_S = 600.0
 READ_CONCURRENCY = 32
+ADDED_TENANTS = ("second", "third")
+LONG_MESSAGE_BYTES = 1000
 
 
 @dataclass(frozen=True)
@@ -42,6 +47,7 @@ class AuditOptions:
     client_count: int
     think_s: float
     min_turn_count: int = 0
+    long_client_count: int = 0
 
 
 class Report(msgspec.Struct):
@@ -50,6 +56,10 @@ class Report(msgspec.Struct):
     seed: int
     completed_turns: int
     dialogues: int
+    turns_by_tenant: dict[str, int]
+    turns_with_long_message: int
+    turns_with_idempotency_key: int
+    max_prompt_tokens: int
     outcomes: dict[str, int]
     faults: dict[str, int]
     faults_in_phase: int
@@ -63,10 +73,11 @@ async def audit_local_cluster(
     rng = random.Random(options.seed)
     with run_proxied_cluster(topology, options.output_directory / "cluster") as (cluster, proxy):
         async with open_recorder(cluster.local.description) as recorder:
+            recorder.api_keys |= await _add_tenants(cluster)
             injector = FaultInjector(cluster, proxy, recorder.operations, rng)
             runner = RoundRunner(topology, injector, recorder, rng)
             with _save_record(recorder, injector.faults, options):
-                async with generate_load(recorder, rng, options.client_count, options.think_s):
+                async with _generate_load(recorder, rng, options):
                     await _run_rounds(runner, rounds, recorder)
                     while len(recorder.completed_turns) < options.min_turn_count:
                         await asyncio.sleep(0.1)
@@ -91,7 +102,7 @@ async def audit_running_cluster(
     rng = random.Random(options.seed)
     async with open_recorder(cluster) as recorder:
         with _save_record(recorder, [], options):
-            async with generate_load(recorder, rng, options.client_count, options.think_s):
+            async with _generate_load(recorder, rng, options):
                 await asyncio.sleep(duration_s)
             await read_all_dialogues(recorder, rng)
     return _create_report(recorder, [], [], options)
@@ -109,6 +120,32 @@ def run_proxied_cluster(
         local_cluster.prepare_model()
         local_cluster.start_cluster()
         yield RunningCluster(local_cluster), proxy
+
+
+async def _add_tenants(cluster: RunningCluster) -> dict[str, str]:
+    """Return the keys of the new tenants once every node accepts them."""
+    editor = KeyEditor(cluster.local.directory)
+    api_keys = {tenant: editor.add_tenant_key(tenant) for tenant in ADDED_TENANTS}
+    editor.save_keys()
+    async with asyncio.timeout(ROUND_TIMEOUT_S), create_session() as session:
+        clients = [
+            NodeClient(session, node.url, api_keys[ADDED_TENANTS[0]]) for node in cluster.nodes
+        ]
+        while clients:
+            try:
+                await clients[-1].request_json("GET", "/v1/models", object)
+                clients.pop()
+            except UnauthorizedError:
+                await asyncio.sleep(0.1)
+    return api_keys
+
+
+def _generate_load(
+    recorder: Recorder, rng: random.Random, options: AuditOptions
+) -> contextlib.AbstractAsyncContextManager[None]:
+    return generate_load(
+        recorder, rng, options.client_count, options.think_s, options.long_client_count
+    )
 
 
 @contextlib.contextmanager
@@ -134,18 +171,19 @@ async def _run_rounds(
 
 
 async def read_all_dialogues(recorder: Recorder, rng: random.Random) -> None:
-    async def read_dialogue(dialogue_id: str) -> None:
-        await DialogueClient(recorder, rng, dialogue_id).read_dialogue()
+    async def read_dialogue(item: Operation) -> None:
+        await DialogueClient(recorder, rng, item.tenant, item.dialogue_id).read_dialogue()
 
-    dialogue_ids = {item.dialogue_id for item in recorder.operations if item.dialogue_id}
-    await run_bounded(read_dialogue, dialogue_ids, READ_CONCURRENCY)
+    operations = {item.dialogue_key: item for item in recorder.operations if item.dialogue_id}
+    await run_bounded(read_dialogue, operations.values(), READ_CONCURRENCY)
 
 
 def check_record(recorder: Recorder) -> list[Finding]:
     """Call after `read_all_dialogues`."""
     converted, findings = convert_posts(recorder.operations)
     dialogues = group_by_dialogue(converted).values()
-    findings += [finding for operations in dialogues for finding in check_dialogue(operations)]
+    for operations in dialogues:
+        findings += check_dialogue(operations, recorder.max_context_tokens)
     return findings + check_replies(recorder.cluster.model, list(dialogues))
 
 
@@ -153,10 +191,19 @@ def _create_report(
     recorder: Recorder, faults: list[Fault], findings: list[Finding], options: AuditOptions
 ) -> Report:
     outcomes = Counter(f"{item.method} {item.outcome}" for item in recorder.operations)
+    turns = {
+        (item.dialogue_key, item.index): item for item in recorder.operations if item.event
+    }.values()
     return Report(
         seed=options.seed,
         completed_turns=len(recorder.completed_turns),
-        dialogues=len({dialogue_id for dialogue_id, _ in recorder.completed_turns}),
+        dialogues=len({item.dialogue_key for item in turns}),
+        turns_by_tenant=dict(Counter(item.tenant for item in turns)),
+        turns_with_long_message=sum(
+            len(item.request.message.encode()) >= LONG_MESSAGE_BYTES for item in turns
+        ),
+        turns_with_idempotency_key=sum(bool(item.idempotency_key) for item in turns),
+        max_prompt_tokens=max((item.event.usage.prompt_tokens for item in turns), default=0),
         outcomes=dict(sorted(outcomes.items())),
         faults=dict(Counter(fault.action for fault in faults)),
         faults_in_phase=sum(fault.phase == fault.observed_phase for fault in faults),

@@ -15,6 +15,7 @@ from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
 from stickymoe.schema import CompleteEvent, Exchange, TurnRequest, Usage
 
+CONTEXT_LIMIT = 100
 FIRST, SECOND, EDITED = (
     TurnRequest(message=message, max_tokens=8, ignore_eos=True)
     for message in ("first", "second", "an edit")
@@ -62,7 +63,7 @@ def find_violation_kinds(*operations):
         for index, operation in enumerate([create_put(FIRST), *operations])
     ]
     record, findings = convert_posts(record)
-    findings += check_dialogue(record) + check_replies("synthetic-small", [record])
+    findings += check_dialogue(record, CONTEXT_LIMIT) + check_replies("synthetic-small", [record])
     return {finding.kind for finding in findings}
 
 
@@ -150,12 +151,44 @@ def test_openai_request_must_apply_once_on_the_history_that_it_sent():
     assert find_violation_kinds(create_post("an edited reply"), get) == {"wrong"}
 
 
+def test_idempotency_key_must_serve_exactly_one_request_of_a_tenant():
+    def create_post(request, dialogue_id, tenant="default"):
+        put = create_put(request) if dialogue_id else create_refusal(0, request, "turn_conflict")
+        return replace(
+            put, method="POST", dialogue_id=dialogue_id, tenant=tenant, idempotency_key="key"
+        )
+
+    def find_kinds(*posts):
+        gets = [
+            replace(create_get(post.request), dialogue_id=post.dialogue_id, tenant=post.tenant)
+            for post in posts
+        ]
+        return {finding.kind for finding in convert_posts([*posts, *gets])[1]}
+
+    served = create_post(FIRST, "d")
+    assert not find_kinds(served, create_post(EDITED, ""))
+    assert not find_kinds(served, create_post(EDITED, "e", "other"))
+    assert not find_kinds(served, create_post(FIRST, "e", "other"))
+    assert find_kinds(served, create_post(EDITED, "e")) == {"doubled"}
+    assert find_kinds(served, create_post(EDITED, "", "other")) == {"rejected"}
+    assert find_violation_kinds(served, create_post(FIRST, ""), create_get(FIRST)) == {"rejected"}
+
+
+def test_context_limit_must_count_the_history():
+    oversized = replace(SECOND, max_tokens=CONTEXT_LIMIT - 8)
+    refusal, get = create_refusal(1, oversized, "context_length_exceeded"), create_get(FIRST)
+    assert not find_violation_kinds(refusal, get)
+    assert find_violation_kinds(replace(refusal, request=SECOND), get) == {"rejected"}
+    put = create_put(FIRST, oversized)
+    assert "truncated" in find_violation_kinds(put, create_get(FIRST, oversized))
+
+
 def test_disks_must_hold_completed_turns_and_no_deleted_text():
     def find_kinds(disks, *operations):
         return {finding.kind for finding in check_all_disks(disks, operations, ())}
 
-    put = create_put(FIRST)
-    disk = SiteDisk({("d", 0, put.event.reply, put.event.state_digest)}, ids_with_text={"d"})
+    put, key = create_put(FIRST), "default/d"
+    disk = SiteDisk({(key, 0, put.event.reply, put.event.state_digest)}, keys_with_text={key})
     assert not find_kinds({"a": disk, "b": disk, "c": SiteDisk()}, put)
     assert find_kinds({"a": disk, "b": SiteDisk(), "c": disk}, put) == {"not_durable"}
     assert find_kinds({"a": disk}, put) == {"not_durable"}
