@@ -69,7 +69,7 @@ class Node:
             self._turn_log,
             self._engine,
             self._placement.get_forecast,
-            CacheTransfer(self._kv_cache, transport).send,
+            CacheTransfer(self._kv_cache, transport),
         )
         routes = [
             *ShardRoutes(self._key_store, config.topology, self._turn_log).list_routes(),

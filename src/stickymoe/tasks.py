@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Coroutine
+from collections import deque
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 T = TypeVar("T")
+ItemT = TypeVar("ItemT")
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +36,25 @@ class TaskSet:
             for task in self._tasks:
                 task.cancel()
             await asyncio.wait(self._tasks)
+
+
+async def run_pipelined(
+    function: Callable[[ItemT], Coroutine[Any, Any, T]],
+    on_result: Callable[[ItemT, T], None],
+    items: Sequence[ItemT],
+    max_pending_count: int,
+) -> None:
+    """Apply `function` to several items at a time, and pass the results to `on_result` in order."""
+    pending: deque[asyncio.Task[T]] = deque()
+    try:
+        for index, item in enumerate(items):
+            for upcoming in items[index + len(pending) : index + max_pending_count]:
+                pending.append(asyncio.create_task(function(upcoming)))
+            on_result(item, await pending.popleft())
+    finally:
+        for task in pending:
+            task.cancel()
+        await asyncio.gather(*pending, return_exceptions=True)
 
 
 def _log_failure(task: asyncio.Task[Any]) -> None:

@@ -71,17 +71,6 @@ def test_short_turns_do_not_take_the_last_kv_memory_from_long_ones():
     assert len(reserve_until_busy(controller, create_request("short", 10), 0)) == 1
 
 
-def test_retry_after_grows_while_requests_are_refused():
-    controller, request = create_controller(), create_request("key", 30_000)
-    reserve_until_busy(controller, request, 29_999)
-    delays_s = []
-    for _ in range(300):
-        with pytest.raises(BusyError) as refusal:
-            controller.reserve(request, 29_999)
-        delays_s.append(refusal.value.retry_after_s)
-    assert delays_s == sorted(delays_s) and delays_s[0] == 1 and 5 < delays_s[-1] <= 6
-
-
 def test_a_retry_whose_cache_is_incomplete_loses_its_interactive_deadlines():
     controller, request = create_controller(), create_request("key", 30_000)
     reservation = controller.reserve(request, 29_990)

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from stickymoe.engine.decode_limiter import DecodeLimiter
+from stickymoe.engine.decode_limiter import TARGET_TOKEN_GAP_S, DecodeLimiter
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
 
 MEAN_TURN_LOAD_S = 0.0003
@@ -20,8 +20,7 @@ def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07):
         if sample_index == round(60 / SAMPLE_INTERVAL_S):
             gaps_s, refusals = [], []
         for _ in range(rng.poisson(requests_per_s * SAMPLE_INTERVAL_S)):
-            refusals.append(limiter.load_s > limiter.limit_s)
-            limiter.record_request(refusals[-1])
+            refusals.append(limiter.get_pressure() > 1)
             if not refusals[-1]:
                 turns.append(tuple(rng.exponential([MEAN_TURN_LOAD_S, MEAN_REPLY_TOKENS])))
                 limiter.load_s += turns[-1][0]
@@ -29,7 +28,7 @@ def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07):
         decoded_count = SAMPLE_INTERVAL_S / gaps_s[-1]
         turns = [(load, count - decoded_count) for load, count in turns if count > decoded_count]
         limiter.load_s = sum(load for load, _ in turns)
-        limiter.update_limit(
+        limiter.record_sample(
             SimpleNamespace(token_gap_s=gaps_s[-1], pass_s=gaps_s[-1], expert_wait_s=network_gap_s)
         )
     return gaps_s, np.mean(refusals)
@@ -39,7 +38,7 @@ def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07):
 @pytest.mark.parametrize("requests_per_s", [10, 100])
 def test_overloaded_node_stays_nearly_full_and_within_the_slo(requests_per_s, seed):
     gaps_s, _ = simulate_node(DecodeLimiter(), requests_per_s, seed)
-    assert min(gaps_s) > 0.11 and max(gaps_s) < 0.13
+    assert min(gaps_s) > 0.93 * TARGET_TOKEN_GAP_S and max(gaps_s) < 1.03 * TARGET_TOKEN_GAP_S
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -53,9 +52,11 @@ def test_a_slow_network_refuses_nothing_on_a_lightly_loaded_node():
     assert simulate_node(DecodeLimiter(), 0.2, 0, network_gap_s=0.4)[1] == 0
 
 
-def test_a_few_refusals_do_not_lower_the_limit_of_a_node_within_the_slo():
+def test_long_passes_that_yield_several_tokens_leave_headroom():
     limiter = DecodeLimiter()
-    limiter.load_s, limiter.refused_fraction = 0.04, 0.3
+    limiter.load_s = 0.04
     for _ in range(400):
-        limiter.update_limit(SimpleNamespace(token_gap_s=0.11, pass_s=0.15, expert_wait_s=0.11))
-    assert limiter.limit_s > limiter.load_s
+        limiter.record_sample(SimpleNamespace(token_gap_s=0.11, pass_s=0.19, expert_wait_s=0.11))
+    assert limiter.get_pressure() == pytest.approx(0.11 / TARGET_TOKEN_GAP_S)
+    limiter.load_s *= 2
+    assert limiter.get_pressure() > 1

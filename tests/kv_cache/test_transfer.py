@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 
+import numpy as np
 import pytest
 
 from stickymoe.kv_cache.transfer import CacheTransfer
@@ -12,24 +13,25 @@ from tests.support.kv_caches import (
     create_tokens,
     evict_from_memory,
     run_turn,
+    wait_for_writes,
 )
 from tests.support.transports import start_services, start_transports
 from tests.support.waiting import wait_until
 
 TOKEN_IDS = create_tokens(10_000)
-TARGET = "edge-2-0"
+SOURCE, TARGET = "edge-1-0", "edge-2-0"
 SLOW_LINK = {"rtt_ms": 100, "bandwidth_mbps": 8}
 
 
 @contextlib.asynccontextmanager
-async def start_pair(root, link_fields=None, config=SMALL_CONFIG):
-    """Yield the source's transfer, the source with 9,000 tokens of "a", and the target."""
+async def start_pair(root, link_fields=None, config=SMALL_CONFIG, transfer_index=0):
+    """Yield one end's transfer, the source with 9,000 tokens of "a", and the target."""
     managers = [create_manager(root / name, 40, 100, config) for name in ("source", "target")]
     topology = create_topology(link_fields=link_fields)
     async with start_services(managers), start_transports(root, topology) as transports:
         transfers = list(map(CacheTransfer, managers, transports))
         await run_turn(managers[0], "a", TOKEN_IDS[:9000])
-        yield transfers[0], *managers
+        yield transfers[transfer_index], *managers
 
 
 @pytest.mark.parametrize("config", [SMALL_CONFIG, WIDE_CONFIG])
@@ -89,3 +91,46 @@ async def test_copy_stops_when_the_source_gets_another_history(tmp_path):
         await run_turn(source, "a", create_tokens(9000, seed=1))
         assert not await copy
         assert await run_turn(target, "a", TOKEN_IDS) < 9000
+
+
+@pytest.mark.parametrize("resident_blocks", [0, 10, 36])
+@pytest.mark.parametrize("shared_count", [700, 9000])
+async def test_an_attached_cache_loads_exactly_from_either_tier(
+    tmp_path, resident_blocks, shared_count
+):
+    token_ids = np.append(TOKEN_IDS[:shared_count], create_tokens(500, seed=1))
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, source, target):
+        await wait_for_writes(source)
+        await run_turn(source, "b", create_tokens((40 - resident_blocks) * 256, seed=2))
+        assert await transfer.attach(SOURCE, "a")
+        source.drop("a")
+        await evict_from_memory(source)
+        assert await run_turn(target, "a", token_ids) == shared_count
+        await evict_from_memory(target)
+        assert await run_turn(target, "a", token_ids) == len(token_ids) - 1
+
+
+async def test_an_attached_cache_whose_snapshot_expired_is_rebuilt(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.snapshots._SNAPSHOT_TTL_S", 0)
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        assert await transfer.attach(SOURCE, "a")
+        assert await run_turn(target, "a", TOKEN_IDS) == 0
+        assert target.get_usage().failed_loads == 1
+
+
+async def test_attach_fails_for_a_large_cache_but_not_for_a_missing_one(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.snapshots.MAX_SNAPSHOT_BYTES", 100_000)
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        assert await transfer.attach(SOURCE, "absent")
+        assert not await transfer.attach(SOURCE, "a")
+        assert target.get_usage().cache_count == 0
+
+
+async def test_a_standby_copy_leaves_memory_once_it_is_saved(tmp_path):
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        assert await transfer.fetch(SOURCE, "a", is_standby=True)
+        await wait_for_writes(target)
+        assert target.get_usage().memory_used_bytes == 0
+        assert await run_turn(target, "a", TOKEN_IDS) == 9000
+        await wait_for_writes(target)
+        assert target.get_usage().memory_used_bytes > 0

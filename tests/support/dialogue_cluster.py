@@ -65,6 +65,29 @@ class StreamedTurn:
         return complete
 
 
+class FakeCopier:
+    def __init__(self, node, cluster):
+        self._node, self._cluster = node, cluster
+
+    async def send(self, peer, key):
+        return self._copy_cache(self._node, self._find_node(peer), key)
+
+    async def fetch(self, peer, key, is_standby=False):
+        return self._copy_cache(self._find_node(peer), self._node, key)
+
+    async def attach(self, peer, key):
+        await self.fetch(peer, key)
+        return self._find_node(peer).is_running
+
+    def _find_node(self, name):
+        return next(node for node in self._cluster.nodes if node.config.name == name)
+
+    def _copy_cache(self, source, target, key):
+        if has_cache := source.is_running and key in source.engine.caches:
+            target.engine.caches[key] = list(source.engine.caches[key])
+        return has_cache
+
+
 class DialogueNode:
     def __init__(self, config, cluster):
         self.config = config
@@ -101,7 +124,7 @@ class DialogueNode:
         self.log = TurnLog(self.config, MODEL.fingerprint, self.transport, self.membership)
         services = (self.transport, self.membership, self.log)
         self.dialogues = DialogueLayer(
-            MODEL, *services, self.engine, lambda: self.forecast, self._send_cache
+            MODEL, *services, self.engine, lambda: self.forecast, FakeCopier(self, self._cluster)
         )
         key_store = KeyStore(self.config.api_keys_file)
         self.server = HttpServer(self.transport, key_store, self.dialogues, self)
@@ -121,12 +144,6 @@ class DialogueNode:
         for service in (self.server, self.membership, self.transport, self.log):
             await service.close()
         assert self._background_task.cancel(), self._background_task.exception()
-
-    async def _send_cache(self, node_name, key):
-        target = next(node for node in self._cluster.nodes if node.config.name == node_name)
-        if key in self.engine.caches:
-            target.engine.caches[key] = list(self.engine.caches[key])
-        return key in self.engine.caches
 
 
 class DialogueCluster:

@@ -41,6 +41,7 @@ class FakeEngine:
 
     def reset(self):
         self.token_limit = math.inf
+        self.pressure = 0.0
         self.refusal = None
         self.failure = None
         self.forced_reply = None
@@ -61,7 +62,7 @@ class FakeEngine:
         self.caches.pop(cache_key, None)
 
     def get_load(self):
-        return EngineLoad(0.0, self.running_count, 0.0, is_overloaded=False)
+        return EngineLoad(0.0, self.running_count, 0.0, self.pressure > 1, self.pressure)
 
     async def _generate(self, request, on_tokens, generation):
         context_ids = request.prompt_token_ids.tolist()

@@ -1,5 +1,6 @@
 """What the cluster served during each burst, and whether the SLO was back after it."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 
@@ -40,7 +41,8 @@ class BurstReport(Struct):
 
 
 def build_burst_report(turns: Sequence[TurnRecord], burst: Burst, duration_s: float) -> BurstReport:
-    """`turns` are those offered in a window of `duration_s`."""
+    """`turns` are those of a window of `duration_s`, and of its lead-in."""
+    turns = _select_due_turns(turns, -math.inf, duration_s)
     end_s = max(burst.at_s, min(burst.at_s + burst.duration_s, duration_s))
     burst_turns = _select_due_turns(turns, burst.at_s, end_s)
     long_turns = [turn for turn in burst_turns if turn.prompt_tokens > slo.LONG_CONTEXT_TOKENS]
@@ -68,5 +70,6 @@ def _select_due_turns(
 
 
 def _compute_good_rate(turns: Sequence[TurnRecord], start_s: float, end_s: float) -> float | None:
-    outcomes = [turn.outcome for turn in _select_due_turns(turns, start_s, end_s)]
+    """Count by the time of sending: a turn that waits for its predecessor may follow the burst."""
+    outcomes = [turn.outcome for turn in turns if start_s <= turn.sent_s < end_s]
     return compute_ratio(outcomes.count(slo.Outcome.GOOD), end_s - start_s)

@@ -73,6 +73,7 @@ class Breakdowns(Struct):
     long_context: TurnGroup
     roaming: TurnGroup
     rebuilt: TurnGroup
+    moved: TurnGroup
     displaced: TurnGroup
     not_displaced: TurnGroup
 
@@ -198,7 +199,7 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
         breakdowns=breakdowns,
         homes=dict(sorted(_sum_counts([item.home_counts for item in step.processes]).items())),
         nodes=_summarize_nodes(step, duration_s),
-        bursts=[build_burst_report(turns, burst, duration_s) for burst in description.bursts],
+        bursts=[build_burst_report(all_turns, burst, duration_s) for burst in description.bursts],
         faults=[
             build_fault_report(description, all_turns, fault, step.server.nodes)
             for fault in step.faults
@@ -245,6 +246,7 @@ def _build_breakdowns(turns: Sequence[TurnRecord], displaced_ids: set[str]) -> B
         long_context=summarize_turns(long_turns),
         roaming=summarize_turns([turn for turn in turns if turn.is_roaming]),
         rebuilt=summarize_turns([turn for turn in turns if turn.is_rebuilt]),
+        moved=summarize_turns([turn for turn in turns if turn.has_moved and not turn.is_rebuilt]),
         displaced=summarize_turns([turn for turn in turns if turn.dialogue_id in displaced_ids]),
         not_displaced=summarize_turns(
             [turn for turn in turns if turn.dialogue_id not in displaced_ids]

@@ -39,6 +39,16 @@ class TurnRecord(Struct, array_like=True, gc=False):
     refusal_s: float | None = None
     """From the turn's start to its first attempt's refusal, if it was refused."""
     refusal_message: str | None = None
+    send_delay_s: float = 0.0
+    """From when the turn was due until its predecessor ended."""
+
+    @property
+    def sent_s(self) -> float:
+        return self.due_s + self.send_delay_s
+
+    @property
+    def has_moved(self) -> bool:
+        return None not in (self.previous_home, self.home) and self.home != self.previous_home
 
 
 class ProcessResult(Struct):

@@ -115,6 +115,7 @@ class DialogueSlot:
             delay_s = rng.uniform(0, 2 * turn.shape.reply_tokens * SCHEDULED_SECONDS_PER_TOKEN)
             task_group.create_task(self._context.sender.send_duplicate(call, delay_s))
         record = self._create_record(turn, call.roaming_site)
+        record.send_delay_s = start_s - self._due_s
         history_tokens = call.dialogue.context_tokens
         is_unfinished = is_postponed = False
         try:

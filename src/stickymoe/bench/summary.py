@@ -42,6 +42,8 @@ def format_step(step: StepReport) -> str:
         f"ttft {format_percentiles(step.ttft_ms)} ms",
         f"itl {format_percentiles(step.itl_ms)} ms",
         f"rebuilt {step.breakdowns.rebuilt.offered_turns}",
+        f"moved {step.breakdowns.moved.offered_turns}, "
+        f"{format_percent(step.breakdowns.moved.good_fraction)} good",
         "cpu " + " ".join(format_number(node.cpu_utilization, ".0%") for node in step.nodes),
         "homes " + " ".join(str(step.homes.get(site, 0)) for site in sites),
     ]

@@ -16,6 +16,12 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # benchmarks (journal/home-selection.md): "nearest" avoids relaying but overloads popular entry
     # sites, and "per_turn" spreads every turn evenly but recomputes most of its context.
     home_selection: Literal["balanced", "nearest", "per_turn"] = "balanced"
+    # Without it a dialogue never leaves a live home, which refuses turns while other nodes have
+    # room. Turn it off where traffic between sites is costly: journal/handover.md.
+    handover: bool = True
+    # Without them a site's loss rebuilds long contexts from their start. Turn them off to save a
+    # third of the spill space: journal/site-loss.md.
+    standby_caches: bool = True
     # "serial" waits for each expert of a row in turn; it is a baseline only.
     dispatch: Literal["parallel", "serial"] = "parallel"
     # "immediate" sends every row at once: token gaps are shorter on a lightly loaded node, but

@@ -19,6 +19,7 @@ POLLS_PER_REPORT = 5
 _NEAR_TOKEN_GAP_S = 0.075
 _LOAD_FACTOR_PER_S = 10.0
 _MAX_LOAD_FACTOR = 1.4
+_MAX_STANDBY_CACHE_FRACTION = 0.55
 
 
 def _get_load_factor(forecast: Forecast | None) -> float:
@@ -50,6 +51,9 @@ class HomeBalancer:
         self._get_forecast = get_forecast
         self._utilization = 0.0
         self._is_draining = False
+        self._sites_by_node = {
+            node.name: config.topology.get_site(node.site) for node in config.nodes
+        }
         self._rtts_ms = {
             node.name: config.topology.get_link(config.address.site, node.site).rtt_ms
             for node in config.nodes
@@ -119,6 +123,31 @@ class HomeBalancer:
             raise UnavailableError("every other reachable node is draining")
         return selection.select_replacement_home(key, reports)
 
+    def select_handover_target(
+        self, key: str, pressure_limit: float, is_candidate: Callable[[str], bool]
+    ) -> str | None:
+        reports = {
+            node: report
+            for node, report in self._collect_reports({self._config.name}).items()
+            if report.pressure < pressure_limit and is_candidate(node)
+        }
+        get_rtt_ms = self._rtts_ms.__getitem__
+        return selection.select_handover_target(key, pressure_limit, reports, get_rtt_ms)
+
+    def list_standby_nodes(self, key: str) -> list[str]:
+        """Return the nodes that may hold a standby copy. Every node computes the same list."""
+        return selection.select_standby_nodes(key, self._sites_by_node)
+
+    def has_standby_space(self, node: str, token_count: int) -> bool:
+        """Return whether a copy would displace neither a turn nor an active cache at `node`."""
+        report = self._membership.get_value(LOAD_TOPIC, node)
+        size_mib = token_count * self._kv_mib_per_token
+        return (
+            report is not None
+            and report.cache_fraction < _MAX_STANDBY_CACHE_FRACTION
+            and report.pressure + size_mib / self._sites_by_node[node].kv_memory_mib <= 1
+        )
+
     def _collect_reports(self, excluded_nodes: Set[str]) -> dict[str, LoadReport]:
         return {
             node: report
@@ -130,7 +159,7 @@ class HomeBalancer:
 
     def _create_report(self) -> LoadReport:
         site = self._config.site
-        forecast = self._get_forecast()
+        forecast, load = self._get_forecast(), self._engine.get_load()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
         committed_tokens = self.committed_load.committed_tokens * _get_load_factor(forecast)
         return LoadReport(
@@ -141,8 +170,9 @@ class HomeBalancer:
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
             meets_slo=forecast is not None and forecast.meets_slo,
             has_expert_coverage=forecast is not None,
-            is_overloaded=self._engine.get_load().is_overloaded,
+            is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,
+            pressure=max(load.pressure, selection.MIN_REPORTED_PRESSURE),
         )
 
     def _publish_report(self, report: LoadReport) -> None:

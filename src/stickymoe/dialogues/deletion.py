@@ -1,4 +1,4 @@
-"""Deletes a dialogue from the log, and purges its KV caches from every node that was its home."""
+"""Deletes a dialogue from the log, and purges its KV caches from its homes and standby nodes."""
 
 import asyncio
 import contextlib
@@ -53,6 +53,7 @@ class DialogueDeleter:
                 await self._send_purge(node, list(self._pending_keys.pop(node)))
 
     async def _purge_caches(self, key: str, nodes: set[str]) -> None:
+        nodes = nodes.union(self._balancer.list_standby_nodes(key))
         await asyncio.gather(*(self._send_purge(node, [key]) for node in nodes))
 
     async def _send_purge(self, node: str, keys: list[str]) -> None:

@@ -26,6 +26,7 @@ from stickymoe.dialogues.records import (
     encode_record,
 )
 from stickymoe.dialogues.running_turn import RunningTurn
+from stickymoe.dialogues.standby import StandbyCaches
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, InferenceEngine
 from stickymoe.errors import (
     ContextLengthExceededError,
@@ -59,6 +60,7 @@ class Home:
         engine: InferenceEngine,
         turn_log: TurnLog,
         balancer: HomeBalancer,
+        standby: StandbyCaches,
     ) -> None:
         self.codec = codec
         self.prompt_token_count = self.cached_token_count = 0
@@ -66,6 +68,7 @@ class Home:
         self._engine = engine
         self._turn_log = turn_log
         self._balancer = balancer
+        self._standby = standby
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES_PER_CORE * config.site.cores_per_node)
         self._running: dict[str, RunningTurn] = {}
         self._is_stopping = False
@@ -81,13 +84,18 @@ class Home:
     def is_home_of(self, key: str) -> bool:
         return key in self._running or self._views.get(key) is not None
 
+    def has_running_turn(self, key: str) -> bool:
+        return key in self._running
+
     def open_view(self, key: str) -> DialogueLog:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
 
-    async def run_turn(self, call: TurnCall, sink: TextSink | None) -> TurnOutcome:
+    async def run_turn(
+        self, call: TurnCall, sink: TextSink | None, view: DialogueLog | None = None
+    ) -> TurnOutcome:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
         prompt_ids = await self._encode_prompt(call)
-        view = self.open_view(call.key)
+        view = view or self.open_view(call.key)
         while True:
             turn = self._running.get(call.key)
             is_next_index = call.index == len(view.payloads) and not view.is_deleted
@@ -165,7 +173,8 @@ class Home:
         return self._balancer.select_home(call.key, 0, call.excluded_nodes) != self._address.name
 
     def _is_presumed_home(self, call: TurnCall, view: DialogueLog) -> bool:
-        return view.home == self._address.name or call.is_new_dialogue
+        is_handed_over = call.handover is not None and view.home == call.handover.source
+        return view.home == self._address.name or call.is_new_dialogue or is_handed_over
 
     async def _confirm(
         self, call: TurnCall, view: DialogueLog, turn: RunningTurn | None = None
@@ -188,9 +197,13 @@ class Home:
         if is_hinted_home:
             self._retain(call.key, view)
             return None
-        if turn is not None and call.index == 0:
-            turn.require_generation()  # A refused new dialogue stays free to start elsewhere.
+        if turn is not None and (call.index == 0 or call.handover is not None):
+            turn.require_generation()  # After a refusal, the turn is free to start elsewhere.
+        has_lost_home = turn is None and view.home in call.excluded_nodes
         await self.take_over(call.key, view)
+        if has_lost_home:
+            token_count = count_context_tokens(view.payloads)
+            await self._standby.restore_cache(call.key, token_count, call.excluded_nodes)
         return self._find_saved_turn(call, view)
 
     def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> CompleteEvent | None:
@@ -246,6 +259,7 @@ class Home:
         self.cached_token_count += result.num_cached_tokens
         await view.append(call.index, encode_record(self._create_record(turn, reply, result)))
         self._retain(call.key, view)
+        self._standby.update_copy(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
         saved = self._find_saved_turn(call, view)
         assert saved is not None

@@ -1,21 +1,26 @@
 """Assembles a node's dialogue components, and runs their background tasks."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 
 from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts
 from stickymoe.dialogues.chat import ChatService
 from stickymoe.dialogues.deletion import DialogueDeleter
-from stickymoe.dialogues.drain import CacheSender, Drainer
+from stickymoe.dialogues.drain import Drainer
+from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.retention import RetentionSweeper
 from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.service import DialogueService
+from stickymoe.dialogues.standby import StandbyCaches
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.model.registry import Model
 from stickymoe.placement.forecast import Forecast
+from stickymoe.tasks import TaskSet
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
@@ -32,25 +37,30 @@ class DialogueLayer:
         turn_log: TurnLog,
         engine: InferenceEngine,
         get_forecast: Callable[[], Forecast | None],
-        send_cache: CacheSender,
+        copier: CacheCopier,
     ) -> None:
         config = transport.config
         codec = HistoryCodec(model, config.topology.max_context_tokens)
         self.balancer = HomeBalancer(
             config, model.config.kv_bytes_per_token, membership, engine, get_forecast
         )
-        self.home = Home(config, codec, engine, turn_log, self.balancer)
-        self._router = TurnRouter(self.home, self.balancer, turn_log, transport)
+        self._tasks = tasks = TaskSet()
+        costs = CopyCosts(config, model.config)
+        standby = StandbyCaches(transport, turn_log, self.balancer, engine, copier, costs, tasks)
+        self.home = Home(config, codec, engine, turn_log, self.balancer, standby)
+        handovers = HandoverService(
+            config.name, self.home, self.balancer, engine, copier, costs, tasks
+        )
+        self._router = TurnRouter(self.home, handovers, self.balancer, turn_log, transport)
         self._deleter = DialogueDeleter(self.home, self.balancer, transport)
         self.retention = RetentionSweeper(turn_log, self._deleter, transport, membership)
         self.service = DialogueService(self.home, self._router, self._deleter)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
-        self.drainer = Drainer(
-            model.config, self.home, self.balancer, engine, transport, send_cache
-        )
+        self.drainer = Drainer(self.home, self.balancer, engine, transport, copier, costs)
 
     async def run_background_tasks(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
+        async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+            stack.push_async_callback(self._tasks.cancel_tasks)
             tasks.create_task(self.balancer.publish_periodically())
             tasks.create_task(self._deleter.retry_purges_periodically())
             tasks.create_task(self.retention.sweep_periodically())

@@ -13,6 +13,13 @@ A call without text and tokens is a keep-alive: the turn is admitted, and its pr
 """
 
 
+class Handover(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a node to take a dialogue from `source`, unless its pressure is above the limit."""
+
+    source: str
+    pressure_limit: float
+
+
 class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """Asks a node to serve a turn as the home of the dialogue `key`."""
 
@@ -26,6 +33,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """Nodes that failed or declined this request. The callee takes over from any of them."""
     parent_key: str | None = None
     """The dialogue from which this turn 0 branches. Its home is asked first, to reuse its cache."""
+    allows_handover: bool = False
+    handover: Handover | None = None
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})
@@ -35,6 +44,7 @@ class Redirect(msgspec.Struct, frozen=True, array_like=True):
     """The callee did not run the turn. `home` is None if it is draining or shutting down."""
 
     home: str | None
+    handover: Handover | None = None
 
 
 TurnOutcome = CompleteEvent | Redirect

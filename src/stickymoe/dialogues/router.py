@@ -7,8 +7,9 @@ import msgspec
 from msgspec.structs import replace
 
 from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.home import Home
-from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.messages import Handover, Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
@@ -31,6 +32,7 @@ class RelayResponse(msgspec.Struct, array_like=True):
     """The same for a home that cannot reach an expert. Its gossiped report may be stale: a node
     that restarts is alive, with its previous process's report, before it has loaded its experts.
     """
+    handover: Handover | None = None
 
 
 RUN_TURN = Method("dialogues.run_turn", TurnCall, RelayResponse, tuple[str, int])
@@ -80,11 +82,21 @@ class ResumableSink:
 
 class TurnRouter:
     def __init__(
-        self, home: Home, balancer: HomeBalancer, turn_log: TurnLog, transport: Transport
+        self,
+        home: Home,
+        handovers: HandoverService,
+        balancer: HomeBalancer,
+        turn_log: TurnLog,
+        transport: Transport,
     ) -> None:
-        self.counters = Counter(local_turns=0, relayed_turns=0, redirects=0, home_failures=0)
+        self.counters = Counter(
+            local_turns=0, relayed_turns=0, redirects=0, home_failures=0, handovers=0
+        )
         self._node_name = transport.config.name
         self._home = home
+        self._handovers = handovers
+        policies = transport.config.topology.policies
+        self._allows_handover = policies.handover and policies.home_selection == "balanced"
         self._balancer = balancer
         self._turn_log = turn_log
         self._transport = transport
@@ -109,6 +121,7 @@ class TurnRouter:
         self, call: TurnCall, stream: ResumableSink, failed_nodes: list[str]
     ) -> CompleteEvent:
         hint = self._get_cached_hint(call.key)
+        call = replace(call, allows_handover=self._allows_handover)
         for _ in range(MAX_ROUTING_ATTEMPTS):
             node, call = await self._resolve_home(call, hint)
             try:
@@ -126,8 +139,11 @@ class TurnRouter:
             if isinstance(outcome, CompleteEvent):
                 self._home_hints.put(call.key, node)
                 self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
+                self.counters["handovers"] += call.handover is not None
                 return outcome
             self.counters["redirects"] += 1
+            allows_handover = call.allows_handover and outcome.handover is None
+            call = replace(call, allows_handover=allows_handover, handover=outcome.handover)
             hint = outcome.home
             if hint is None:
                 call = call.exclude_node(node)
@@ -159,7 +175,7 @@ class TurnRouter:
         call = self._exclude_if_dead(replace(call, is_new_dialogue=False), hint)
         if not self._balancer.can_follow_hint(hint, call.excluded_nodes):
             hint = await self._turn_log.find_home(call.key)
-            call = self._exclude_if_dead(call, hint)
+            call = self._exclude_if_dead(replace(call, handover=None), hint)
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
         if (node := await self._find_parent_home(call)) is None:
@@ -173,7 +189,7 @@ class TurnRouter:
     async def _call_home(self, node: str, call: TurnCall, stream: ResumableSink) -> TurnOutcome:
         stream.start_attempt(node)
         if node == self._node_name:
-            return await self._home.run_turn(call, stream.write if call.is_streamed else None)
+            return await self._handovers.run_turn(call, stream.write if call.is_streamed else None)
         response = await self._transport.call_stream(
             node, RUN_TURN, call, lambda item: stream.write(*item)
         )
@@ -183,7 +199,7 @@ class TurnRouter:
         if response.coverage_error is not None:
             can_move = self._balancer.has_admitting_node({node})
             raise (PeerUnavailableError if can_move else UnavailableError)(response.coverage_error)
-        return response.event or Redirect(response.redirect_home)
+        return response.event or Redirect(response.redirect_home, response.handover)
 
     async def _serve_relayed_turn(
         self, _peer: str, call: TurnCall, send_item: ItemCallback
@@ -192,7 +208,7 @@ class TurnRouter:
             send_item((text, token_count))
 
         try:
-            outcome = await self._home.run_turn(call, relay_text if call.is_streamed else None)
+            outcome = await self._handovers.run_turn(call, relay_text if call.is_streamed else None)
         except UnavailableError as error:
             if not self._turn_log.can_reach_quorum(call.key):
                 return RelayResponse(quorum_error=error.message)
@@ -200,5 +216,5 @@ class TurnRouter:
                 return RelayResponse(coverage_error=error.message)
             raise
         if isinstance(outcome, Redirect):
-            return RelayResponse(redirect_home=outcome.home)
+            return RelayResponse(redirect_home=outcome.home, handover=outcome.handover)
         return RelayResponse(event=outcome)

@@ -12,6 +12,8 @@ from statistics import fmean
 import msgspec
 import xxhash
 
+from stickymoe.config.topology import Site
+
 # A node keeps its own clients' dialogues up to this relative load, but receives other nodes' only
 # below 1. Without the gap, overflow would fill a neighbour and force it to relay its own clients.
 LOCAL_LOAD_LIMIT = 1.05
@@ -29,6 +31,12 @@ LIGHT_UTILIZATION = 0.5
 LIGHT_MEMORY_FRACTION = 0.5
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.
 MIN_SCATTER_WEIGHT, MAX_SCATTER_WEIGHT = 0.75, 1.25
+# Turns move from homes above this pressure to nodes below it (journal/handover.md).
+HANDOVER_PRESSURE = 0.9
+FULL_HOME_HANDOVER_LIMIT = 0.96
+HANDOVER_MARGIN = 0.04
+MIN_REPORTED_PRESSURE = 0.5
+PRESSURE_TOLERANCE = 0.025
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -46,11 +54,17 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     has_expert_coverage: bool = True
     is_overloaded: bool = False
     is_draining: bool = False
+    pressure: float = MIN_REPORTED_PRESSURE
+    """`EngineLoad.pressure`, but at least `MIN_REPORTED_PRESSURE`."""
 
     @property
     def eligibility(self) -> tuple[bool, bool, bool]:
         """Only the nodes that share the highest value become homes."""
         return self.has_expert_coverage, not self.is_draining, self.meets_slo
+
+    @property
+    def is_nearly_full(self) -> bool:
+        return self.is_overloaded or self.pressure > HANDOVER_PRESSURE
 
     def differs_from(self, previous: "LoadReport") -> bool:
         """Return whether the change is large enough to be sent to every node."""
@@ -58,6 +72,7 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
         return (
             (self.eligibility, self.is_overloaded) != (previous.eligibility, previous.is_overloaded)
             or abs(self.utilization - previous.utilization) > REPORT_TOLERANCE
+            or abs(self.pressure - previous.pressure) > PRESSURE_TOLERANCE
             or not math.isclose(tokens, previous_tokens, rel_tol=REPORT_TOLERANCE)
         )
 
@@ -76,11 +91,15 @@ def select_new_home(
     reports = _filter_eligible(reports)
     loads = compute_relative_loads(reports)
     entry_report = reports.get(entry_node)
-    if entry_report and (_is_lightly_loaded(entry_report) or loads[entry_node] <= LOCAL_LOAD_LIMIT):
+    if (
+        entry_report
+        and not entry_report.is_nearly_full
+        and (_is_lightly_loaded(entry_report) or loads[entry_node] <= LOCAL_LOAD_LIMIT)
+    ):
         return entry_node
     target_load = max(1.0, fmean(loads.values()))
     headrooms = {
-        node: (target_load - load) * (OVERLOADED_WEIGHT if reports[node].is_overloaded else 1)
+        node: (target_load - load) * (OVERLOADED_WEIGHT if reports[node].is_nearly_full else 1)
         for node, load in loads.items()
         if load < target_load
     }
@@ -104,6 +123,40 @@ def select_replacement_home(key: str, reports: Reports) -> str:
     }
     # A separate hash domain keeps this draw independent of the one that chose the lost home.
     return _select_by_rendezvous(f"replacement/{key}", log_weights)
+
+
+def get_handover_limit(pressure: float) -> float:
+    """Return the pressure up to which a node takes a turn from a home at `pressure`."""
+    return FULL_HOME_HANDOVER_LIMIT if pressure > 1 else HANDOVER_PRESSURE
+
+
+def select_handover_target(
+    key: str, pressure_limit: float, reports: Reports, get_rtt_ms: Callable[[str], float]
+) -> str | None:
+    """Return a near node that is clearly below `pressure_limit`, drawn by its headroom."""
+    limit = pressure_limit - HANDOVER_MARGIN
+    log_weights = {
+        node: math.log(report.core_count * (limit - report.pressure))
+        - get_rtt_ms(node) / RTT_SCALE_MS
+        for node, report in reports.items()
+        if report.pressure < limit and all(report.eligibility)
+    }
+    return _select_by_rendezvous(f"handover/{key}", log_weights) if log_weights else None
+
+
+def select_standby_nodes(key: str, sites_by_node: Mapping[str, Site]) -> list[str]:
+    """Return up to two nodes at different sites, drawn by disk space and whatever their state."""
+    log_weights = {
+        node: math.log(site.kv_disk_mib) for node, site in sites_by_node.items() if site.kv_disk_mib
+    }
+    nodes: list[str] = []
+    while log_weights and len(nodes) < 2:
+        nodes.append(_select_by_rendezvous(f"standby/{key}", log_weights))
+        site = sites_by_node[nodes[-1]]
+        log_weights = {
+            node: weight for node, weight in log_weights.items() if sites_by_node[node] != site
+        }
+    return nodes
 
 
 def compute_relative_loads(reports: Reports) -> dict[str, float]:

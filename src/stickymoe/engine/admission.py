@@ -1,8 +1,10 @@
 """Decides whether a node takes a turn.
 
-Each class of background prefill has a backlog limit, and `DecodeLimiter` limits decode.
+Each class of background prefill has a backlog limit. `OverloadGate` limits the pressure on decode
+time and KV memory.
 """
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -11,6 +13,7 @@ from stickymoe.engine.costs import TurnCosts
 from stickymoe.engine.decode_limiter import DecodeLimiter
 from stickymoe.engine.interface import EngineLoad, GenerationRequest
 from stickymoe.engine.load_monitor import LoadMonitor
+from stickymoe.engine.overload import OverloadGate
 from stickymoe.engine.prefill_planning import PrefillClass, PrefillPlan, PrefillPlanner
 from stickymoe.errors import BusyError
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
@@ -19,13 +22,13 @@ from stickymoe.model.config import ModelConfig
 _MAX_BACKGROUND_BACKLOG_S = 4.0
 _MAX_LEASED_FRACTION = 0.95
 _MAX_QUEUEING_LEASED_FRACTION = 0.7
-_MAX_RETRY_AFTER_S = 6.0
 
 
 @dataclass(eq=False)
 class Reservation:
     """The compute that an admitted turn still needs, in seconds of all the node's cores."""
 
+    cache_key: str
     prefill: PrefillPlan
     decode_pass_s: float
 
@@ -46,15 +49,16 @@ class AdmissionController:
         self._planner = planner
         self.decode_limiter = DecodeLimiter()
         self.running_count = 0
+        self._gate = OverloadGate()
 
     def reserve(self, request: GenerationRequest, num_cached_tokens: int) -> Reservation:
         """Admit the turn, or raise `BusyError`."""
-        self._check_capacity()
+        self._check_capacity(request.cache_key)
         prompt_length = len(request.prompt_token_ids)
         prefill = self._planner.plan_turn(request, num_cached_tokens, may_use_peers=True)
         self._check_backlog(prefill, request)
         decode_pass_s = self._costs.estimate_decode_token_s(prompt_length) / self._core_count
-        reservation = Reservation(prefill, decode_pass_s)
+        reservation = Reservation(request.cache_key, prefill, decode_pass_s)
         self._planner.active_plans.add(prefill)
         self.decode_limiter.load_s += decode_pass_s
         self.running_count += 1
@@ -80,32 +84,34 @@ class AdmissionController:
         self.finish_prefill(reservation)
         self.decode_limiter.load_s -= reservation.decode_pass_s
         self.running_count -= 1
+        self._gate.record_end(reservation.cache_key, time.monotonic())
 
     def get_load(self) -> EngineLoad:
+        pressure, _ = self._find_scarcest_resource()
         return EngineLoad(
             utilization=self._monitor.utilization,
             running_count=self.running_count,
             prefill_backlog_s=self._planner.get_backlog_s(*PrefillClass),
-            is_overloaded=self._find_exhausted_resource() is not None,
+            is_overloaded=pressure > 1,
+            pressure=pressure,
         )
 
-    def _check_capacity(self) -> None:
-        resource = self._find_exhausted_resource()
-        self.decode_limiter.record_request(is_refused=resource is not None)
-        if resource is not None:
+    def _check_capacity(self, key: str) -> None:
+        pressure, resource = self._find_scarcest_resource()
+        if not self._gate.try_admit(key, pressure, time.monotonic()):
             raise BusyError(
                 f"the home's {resource} is at capacity with {self.running_count} running turns",
-                max(1, _MAX_RETRY_AFTER_S * self.decode_limiter.refused_fraction),
+                self._gate.get_retry_after_s(),
             )
 
-    def _find_exhausted_resource(self) -> str | None:
-        """This ignores the size of the new turn, so that long dialogues are not starved."""
+    def _find_scarcest_resource(self) -> tuple[float, str]:
         if self.running_count == 0:
-            return None
-        limiter = self.decode_limiter
-        if self.running_count >= MAX_NUM_SEQS or limiter.load_s > limiter.limit_s:
-            return "compute"
-        return "KV memory" if self._get_leased_fraction() > _MAX_LEASED_FRACTION else None
+            return 0.0, "compute"
+        return max(
+            (self.decode_limiter.get_pressure(), "compute"),
+            ((self.running_count + 1) / MAX_NUM_SEQS, "compute"),
+            (self._get_leased_fraction() / _MAX_LEASED_FRACTION, "KV memory"),
+        )
 
     def _check_backlog(self, prefill: PrefillPlan, request: GenerationRequest) -> None:
         if prefill.prefill_class is PrefillClass.INTERACTIVE:

@@ -148,7 +148,7 @@ class Engine:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._monitor.record_sample()
-            self._admission.decode_limiter.update_limit(self._monitor)
+            self._admission.decode_limiter.record_sample(self._monitor)
             if self._policies.pacing:
                 configure_pacing(self._scheduler, self._monitor, self._admission.running_count)
             speculation = choose_speculation(

@@ -44,6 +44,8 @@ class EngineLoad:
     """Forecast time for all cores to finish the admitted prefills and rebuilds."""
     is_overloaded: bool
     """Whether admission now refuses even a short turn."""
+    pressure: float = 0.0
+    """The used fraction of the scarcer resource, decode time or KV memory. Over 1 is overload."""
 
 
 class Generation(Protocol):

@@ -1,5 +1,6 @@
 """The state of one dialogue's cache."""
 
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -10,6 +11,8 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE
 Pool = NDArray[np.uint8]
 TokenIds = NDArray[np.int32]
 Checksums = NDArray[np.uint64]
+BlockLoader = Callable[[list[int], Callable[[int], None]], Awaitable[None]]
+"""Fills the given blocks, and reports each count of finished layers. Raises OSError."""
 
 
 def count_blocks(token_count: int) -> int:
@@ -44,6 +47,10 @@ class CacheEntry:
     last_used_s: float = 0.0
     eviction_weight: float = 1.0
     version: int = 0
+    is_standby: bool = False
+    """A copy of another home's cache. It leaves memory once it is saved, and is discarded early."""
+    load_remote: BlockLoader | None = None
+    """Set while all of the KV is at a peer instead, until the next lease has loaded it."""
 
     @property
     def saved_token_count(self) -> int:

@@ -30,6 +30,7 @@ _RESERVE_FRACTION = 1 / 16
 # Keeping a cache that is idle for longer is not worth writing whole caches instead of new blocks.
 _ABANDONED_AFTER_S = 1200
 _MAX_DISCARDED_BLOCKS_DURING_WRITE = 16
+_STANDBY_EVICTION_FACTOR = 2
 
 
 @dataclass(slots=True)
@@ -83,7 +84,7 @@ class CacheIndex:
             return None
         cached_count = entry.count_reusable_tokens(prompt_token_ids)
         entry.truncate_tokens(cached_count)
-        entry.version = random.getrandbits(63)
+        entry.version, entry.is_standby = random.getrandbits(63), False
         self._limit_write(entry, round_down_to_block(cached_count))
         self._free_blocks(entry, count_blocks(cached_count))
         self._dequeue_entry(entry)
@@ -111,7 +112,7 @@ class CacheIndex:
             entry.token_ids = computed_token_ids
             entry.block_ids = lease.block_table[: count_blocks(len(computed_token_ids))].tolist()
         self.allocator.free_blocks(lease.block_table[len(entry.block_ids) :].tolist())
-        entry.last_used_s = now_s
+        entry.last_used_s, entry.load_remote = now_s, None
         if lease.is_dropped:
             self.drop(entry.key)
         else:
@@ -125,6 +126,12 @@ class CacheIndex:
             self._dequeue_entry(entry)
             self._free_blocks(entry, 0)
             self._remove_file(entry)
+
+    def add_remote_entry(self, entry: CacheEntry) -> None:
+        """Add an entry that is only at a peer, replacing any idle one of the same key."""
+        if entry.key not in self.leases:
+            self.drop(entry.key)
+            self.entries[entry.key] = entry
 
     def add_recovered_entry(self, entry: CacheEntry) -> None:
         """Add an entry that is only on disk, replacing any other of the same key."""
@@ -243,6 +250,9 @@ class CacheIndex:
         self.discarded_token_count += max(0, len(entry.token_ids) - stored_count)
         entry.truncate_tokens(stored_count)
         entry.eviction_weight = self._policy(len(entry.token_ids))
+        if entry.is_standby and not entry.is_dirty:
+            entry.eviction_weight *= _STANDBY_EVICTION_FACTOR
+            self._free_blocks(entry, 0)
         if len(entry.token_ids) == 0:
             self.drop(entry.key)
         elif not entry.block_ids:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -13,7 +14,15 @@ import numpy as np
 
 from stickymoe.kernels.kv_layout import get_block_bytes
 from stickymoe.kv_cache.direct_io import map_anonymous_pages
-from stickymoe.kv_cache.entry import CacheEntry, CacheLease, Pool, SpillFile, TokenIds, count_blocks
+from stickymoe.kv_cache.entry import (
+    BlockLoader,
+    CacheEntry,
+    CacheLease,
+    Pool,
+    SpillFile,
+    TokenIds,
+    count_blocks,
+)
 from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex, SpillWrite
 from stickymoe.kv_cache.prefault import Prefaulter
@@ -139,17 +148,30 @@ class KvCacheManager:
     def get_entry(self, key: str) -> CacheEntry | None:
         return self._index.entries.get(key)
 
+    def add_remote_cache(self, key: str, token_ids: TokenIds, load: BlockLoader) -> None:
+        """Let the next lease of `key` load its KV with `load`. No effect while `key` is leased."""
+        entry = CacheEntry(key, token_ids, last_used_s=time.monotonic(), load_remote=load)
+        self._index.add_remote_entry(entry)
+
     async def read_block(self, entry: CacheEntry, block_index: int, layers: range) -> bytes:
-        """Return a copy of `layers` of one block, from either tier. Raises OSError."""
-        if block_index < len(entry.block_ids):
-            return self.pool[layers.start : layers.stop, entry.block_ids[block_index]].tobytes()
-        file = entry.file
-        assert file is not None
-        scratch = map_anonymous_pages(len(layers) * self.pool.shape[2]).reshape(len(layers), 1, -1)
-        await asyncio.get_running_loop().run_in_executor(
-            self._readers, self._store.read_blocks, file, block_index, scratch, [0], layers
-        )
-        return scratch.tobytes()
+        blocks = await self.read_blocks(entry, range(block_index, block_index + 1), layers)
+        return blocks.tobytes()
+
+    async def read_blocks(self, entry: CacheEntry, block_indices: range, layers: range) -> Pool:
+        """Return a copy of `layers` of a run of blocks, from either tier. Raises OSError."""
+        resident_ids = entry.block_ids[block_indices.start : block_indices.stop]
+        resident = self.pool[layers.start : layers.stop].take(resident_ids, axis=1)
+        if len(resident_ids) == len(block_indices):
+            return resident
+        if entry.file is None:
+            raise OSError("the cache is neither in memory nor on disk")
+        shape = len(layers), len(block_indices), self.pool.shape[2]
+        blocks = map_anonymous_pages(math.prod(shape)).reshape(shape)
+        missing = range(len(resident_ids), len(block_indices))
+        arguments = entry.file, block_indices[missing.start], blocks, missing, layers
+        await asyncio.wrap_future(self._readers.submit(self._store.read_blocks, *arguments))
+        blocks[:, : missing.start] = resident
+        return blocks
 
     def get_leased_fraction(self) -> float:
         return self._index.leased_block_count * self._stride_bytes / self.pool.size
@@ -169,11 +191,11 @@ class KvCacheManager:
         )
 
     async def _load_blocks(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
-        file, first_block = lease.entry.file, len(lease.entry.block_ids)
-        assert file is not None
+        entry, file, first_block = lease.entry, lease.entry.file, len(lease.entry.block_ids)
         block_ids = lease.block_table[first_block : count_blocks(lease.num_cached_tokens)].tolist()
 
-        def read_layers(file: SpillFile) -> None:
+        def read_layers() -> None:
+            assert file is not None
             for layers in self.layer_groups:
                 target = self.pool[layers.start : layers.stop]
                 self._store.read_blocks(file, first_block, target, block_ids, layers)
@@ -181,7 +203,10 @@ class KvCacheManager:
 
         is_intact = False
         try:
-            await asyncio.wrap_future(self._readers.submit(read_layers, file))
+            if entry.load_remote is not None:
+                await entry.load_remote(block_ids, on_progress)
+            else:
+                await asyncio.wrap_future(self._readers.submit(read_layers))
             self._counters["loaded_bytes"] += len(block_ids) * self._stride_bytes
             is_intact = True
         except OSError as error:

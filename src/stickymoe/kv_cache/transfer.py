@@ -4,9 +4,7 @@ The receiver pulls chunks and is the only writer of its leased blocks. A respons
 after its call was cancelled has no destination, so it cannot overwrite reused blocks.
 """
 
-import asyncio
 import logging
-from collections import deque
 
 import msgspec
 import numpy as np
@@ -15,6 +13,8 @@ from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
 from stickymoe.kv_cache.entry import CacheLease, TokenIds, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.kv_cache.snapshots import SnapshotExchange
+from stickymoe.tasks import run_pipelined
 from stickymoe.transport.rpc import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 
@@ -59,8 +59,9 @@ class CacheTransfer:
     def __init__(self, manager: KvCacheManager, transport: Transport) -> None:
         self._transport = transport
         self._manager = manager
+        self._snapshots = SnapshotExchange(manager, transport)
         transport.register(_DESCRIBE, self._describe_cache)
-        transport.register_stream(_FETCH, self._fetch_cache)
+        transport.register_stream(_FETCH, lambda peer, key, _send: self.fetch(peer, key))
         transport.register_stream(_READ_CHUNK, self._read_chunk)
 
     async def send(self, peer: str, key: str) -> bool:
@@ -73,7 +74,12 @@ class CacheTransfer:
         except ServiceError:
             return False
 
-    async def _fetch_cache(self, peer: str, key: str, _send_item: ItemCallback) -> bool:
+    async def attach(self, peer: str, key: str) -> bool:
+        """Load the cache `key` from `peer` during the next turn, instead of before it."""
+        return await self._snapshots.attach_cache(peer, key)
+
+    async def fetch(self, peer: str, key: str, is_standby: bool = False) -> bool:
+        """Like `send`, from `peer` to this node."""
         try:
             request = _DescribeRequest(key)
             description = await self._transport.call(peer, _DESCRIBE, request, _DESCRIBE_TIMEOUT_S)
@@ -85,6 +91,7 @@ class CacheTransfer:
             lease = self._manager.acquire(key, prompt_token_ids, len(token_ids))
             if lease is None:
                 return False
+            lease.entry.is_standby = is_standby
             await self._fill_lease(peer, lease, description.version, token_ids)
         except ServiceError as error:
             logger.info("cache transfer failed", extra={"peer": peer, "error": error.message})
@@ -96,28 +103,29 @@ class CacheTransfer:
     ) -> None:
         """Fetch the missing chunks in order, then release `lease` with the complete blocks."""
         manager = self._manager
-        pending: deque[asyncio.Task[bytes]] = deque()
         valid_count = lease.num_cached_tokens
+
+        async def read_chunk(request: _ChunkRequest) -> bytes:
+            return await self._transport.call_stream(peer, _READ_CHUNK, request, lambda _: None)
+
+        def store_chunk(request: _ChunkRequest, chunk: bytes) -> None:
+            nonlocal valid_count
+            layers = manager.layer_groups[request.group_index]
+            target = manager.pool[
+                layers.start : layers.stop, lease.block_table[request.block_index]
+            ]
+            target[:] = np.frombuffer(chunk, np.uint8).reshape(target.shape)
+            if layers.stop == len(manager.pool):
+                valid_count = request.end_position
+
         try:
             await manager.prefaulter.wait_until_resident()
             if lease.needs_load and not await manager.load(lease, lambda _layer_count: None):
                 valid_count = 0
             requests = self._plan_requests(lease, version, len(token_ids))
-            for index, request in enumerate(requests):
-                for upcoming in requests[index + len(pending) : index + _MAX_PENDING_CHUNKS]:
-                    call = self._transport.call_stream(peer, _READ_CHUNK, upcoming, lambda _: None)
-                    pending.append(asyncio.create_task(call))
-                chunk = np.frombuffer(await pending.popleft(), np.uint8)
-                layers = manager.layer_groups[request.group_index]
-                block_id = lease.block_table[request.block_index]
-                manager.pool[layers.start : layers.stop, block_id] = chunk.reshape(len(layers), -1)
-                if layers.stop == len(manager.pool):
-                    valid_count = request.end_position
+            await run_pipelined(read_chunk, store_chunk, requests, _MAX_PENDING_CHUNKS)
         finally:
             manager.release(lease, token_ids[:valid_count])
-            for task in pending:
-                task.cancel()
-            await asyncio.gather(*pending, return_exceptions=True)
 
     def _plan_requests(
         self, lease: CacheLease, version: int, token_count: int

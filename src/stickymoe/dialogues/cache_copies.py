@@ -1,0 +1,45 @@
+"""How the dialogue layer copies KV caches between nodes, and what a copy costs."""
+
+from typing import Protocol
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.model.config import ModelConfig
+
+# A nominal rate of one core. The two estimates usually differ by an order of magnitude.
+PREFILL_MACS_PER_S = 1e11
+
+
+class CacheCopier(Protocol):
+    """`kv_cache.transfer.CacheTransfer` describes the methods."""
+
+    async def send(self, peer: str, key: str) -> bool: ...
+
+    async def fetch(self, peer: str, key: str, is_standby: bool = False) -> bool: ...
+
+    async def attach(self, peer: str, key: str) -> bool: ...
+
+
+class CopyCosts:
+    """Estimates for copies from this node to `peer`."""
+
+    def __init__(self, config: NodeConfig, model_config: ModelConfig) -> None:
+        self._config = config
+        self._model = model_config
+
+    def get_size_bytes(self, token_count: int) -> int:
+        return token_count * self._model.kv_bytes_per_token
+
+    def estimate_copy_s(self, peer: str, token_count: int) -> float:
+        config = self._config
+        link = config.topology.get_link(config.address.site, config.get_node(peer).site)
+        return self.get_size_bytes(token_count) * 8 / (link.bandwidth_mbps * 1e6)
+
+    def is_copy_faster(self, peer: str, token_count: int) -> bool:
+        """Compare sending a cache of `token_count` tokens with computing it again."""
+        model = self._model
+        query_size = model.num_attention_heads * model.head_dim
+        key_size = model.num_key_value_heads * model.head_dim
+        expert_size = 3 * model.num_experts_per_tok * model.moe_intermediate_size
+        weight_macs = model.hidden_size * (2 * query_size + 2 * key_size + expert_size)
+        macs_per_token = model.num_layers * (weight_macs + query_size * token_count)
+        return self.estimate_copy_s(peer, 1) < macs_per_token / PREFILL_MACS_PER_S

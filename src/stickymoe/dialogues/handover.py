@@ -1,0 +1,124 @@
+"""Moves a turn, with its dialogue, from a nearly full home to a node with room.
+
+    entry -> home:    Redirect(target, handover)
+    entry -> target:  quorum read ------+-> prefill, as the KV arrives -> decode
+                      snapshot at home -+   takeover ------------------^
+
+A target that declines redirects the turn back, and its home then runs or refuses it. The load of
+one node's running turns varies far more than the cluster's: journal/handover.md.
+"""
+
+import asyncio
+import contextlib
+
+from stickymoe.dialogues import selection
+from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts
+from stickymoe.dialogues.home import Home
+from stickymoe.dialogues.messages import Handover, Redirect, TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.records import count_context_tokens
+from stickymoe.engine.interface import InferenceEngine
+from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.kv_cache.snapshots import MAX_SNAPSHOT_BYTES
+from stickymoe.tasks import TaskSet
+
+# A copy of this duration hides behind the round trips of a prefill.
+HIDDEN_COPY_S = 0.085
+MAX_COPY_S = 1.0
+MAX_MOVABLE_MESSAGE_CHARACTERS = 256
+RELEASE_DELAY_S = 2.0
+
+
+class HandoverService:
+    """Stands in front of `Home.run_turn`, at both ends of a handover."""
+
+    def __init__(
+        self,
+        node_name: str,
+        home: Home,
+        balancer: HomeBalancer,
+        engine: InferenceEngine,
+        copier: CacheCopier,
+        costs: CopyCosts,
+        tasks: TaskSet,
+    ) -> None:
+        self._node_name = node_name
+        self._home = home
+        self._balancer = balancer
+        self._engine = engine
+        self._copier = copier
+        self._costs = costs
+        self._tasks = tasks
+
+    async def run_turn(self, call: TurnCall, sink: TextSink | None) -> TurnOutcome:
+        if call.handover is not None:
+            return await self._receive_turn(call, call.handover, sink)
+        if (redirect := self._offer_turn(call, is_refused=False)) is not None:
+            return redirect
+        try:
+            return await self._home.run_turn(call, sink)
+        except BusyError:
+            if (redirect := self._offer_turn(call, is_refused=True)) is None:
+                raise
+            return redirect
+
+    def _offer_turn(self, call: TurnCall, is_refused: bool) -> Redirect | None:
+        pressure = self._engine.get_load().pressure
+        if not call.allows_handover or not (is_refused or pressure > selection.HANDOVER_PRESSURE):
+            return None
+        limit = selection.get_handover_limit(pressure)
+        target = self._select_target(call, limit, may_be_late=is_refused or pressure > 1)
+        if target is None:
+            return None
+        self._tasks.spawn_task(self._release_if_moved(call.key))
+        return Redirect(target, Handover(self._node_name, limit))
+
+    def _select_target(
+        self, call: TurnCall, pressure_limit: float, may_be_late: bool
+    ) -> str | None:
+        """`may_be_late`: the alternative is a refusal, so a late first token is no loss."""
+        view = self._home.open_view(call.key)
+        is_next_turn = call.index == len(view.payloads) and not self._home.has_running_turn(
+            call.key
+        )
+        if view.home != self._node_name or not is_next_turn:
+            return None
+        token_count = count_context_tokens(view.payloads)
+        if self._costs.get_size_bytes(token_count) > MAX_SNAPSHOT_BYTES or not (
+            may_be_late or len(call.turn_input.message) <= MAX_MOVABLE_MESSAGE_CHARACTERS
+        ):
+            return None
+
+        def is_candidate(node: str) -> bool:
+            copy_s = self._costs.estimate_copy_s(node, token_count)
+            max_copy_s = MAX_COPY_S if may_be_late else HIDDEN_COPY_S
+            return node not in call.excluded_nodes and copy_s <= max_copy_s
+
+        return self._balancer.select_handover_target(call.key, pressure_limit, is_candidate)
+
+    async def _release_if_moved(self, key: str) -> None:
+        await asyncio.sleep(RELEASE_DELAY_S)
+        view = self._home.open_view(key)
+        with contextlib.suppress(UnavailableError):
+            await view.read()
+            if view.home != self._node_name and not self._home.has_running_turn(key):
+                self._home.release(key)
+
+    async def _receive_turn(
+        self, call: TurnCall, handover: Handover, sink: TextSink | None
+    ) -> TurnOutcome:
+        # Reports are a second or two old, so many homes may have chosen this node at once.
+        if self._engine.get_load().pressure > handover.pressure_limit:
+            return Redirect(handover.source)
+        view = self._home.open_view(call.key)
+        attachment = asyncio.create_task(self._copier.attach(handover.source, call.key))
+        try:
+            await view.read()
+            if await attachment:
+                with contextlib.suppress(BusyError):
+                    return await self._home.run_turn(call.exclude_node(handover.source), sink, view)
+            return Redirect(handover.source)
+        finally:
+            attachment.cancel()
+            if view.home != self._node_name:
+                self._tasks.spawn_task(self._release_if_moved(call.key))

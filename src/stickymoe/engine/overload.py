@@ -1,0 +1,64 @@
+"""Decides which turns a nearly full node refuses (journal/overload.md).
+
+Each class of turn has its own pressure limit, so the last capacity goes to the turns that gain most
+from it. Under sustained overload the node then serves some dialogues well, instead of all of them
+late. The size of a turn plays no part, so long dialogues are not starved.
+"""
+
+from collections import OrderedDict
+
+_BACK_TO_BACK_PRESSURE_LIMIT = 0.96
+"""For a turn that queued at its client. Such queues would outlast a surge by minutes."""
+_RETRY_PRESSURE_LIMIT = 0.9
+"""For a turn that was refused, and so has already missed the SLO."""
+_MAX_CONSECUTIVE_FIRST_ATTEMPTS = 30
+"""After this many, one retry competes as a first attempt, so that retries always progress."""
+_BACK_TO_BACK_INTERVAL_S = 0.5
+_RETRIES_PER_S = 10.0
+_MAX_RETRY_AFTER_S = 6.0
+_REFUSAL_TTL_S = 10.0
+
+
+class _ExpiringKeys:
+    def __init__(self, ttl_s: float) -> None:
+        self._ttl_s = ttl_s
+        self._times_s: OrderedDict[str, float] = OrderedDict()
+
+    def __len__(self) -> int:
+        return len(self._times_s)
+
+    def add(self, key: str, now_s: float) -> None:
+        self.discard(key, now_s)
+        self._times_s[key] = now_s
+
+    def discard(self, key: str, now_s: float) -> bool:
+        """Return whether `key` was added at most `ttl_s` ago."""
+        while self._times_s and next(iter(self._times_s.values())) < now_s - self._ttl_s:
+            self._times_s.popitem(last=False)
+        return self._times_s.pop(key, None) is not None
+
+
+class OverloadGate:
+    def __init__(self) -> None:
+        self._refused_keys = _ExpiringKeys(_REFUSAL_TTL_S)
+        self._ended_keys = _ExpiringKeys(_BACK_TO_BACK_INTERVAL_S)
+        self._first_attempt_count = 0
+
+    def try_admit(self, key: str, pressure: float, now_s: float) -> bool:
+        """Return whether the dialogue `key` may start a turn. A `pressure` of 1 is a full node."""
+        limit = _BACK_TO_BACK_PRESSURE_LIMIT if self._ended_keys.discard(key, now_s) else 1
+        is_retry = self._refused_keys.discard(key, now_s)
+        if is_retry and self._first_attempt_count < _MAX_CONSECUTIVE_FIRST_ATTEMPTS:
+            limit = _RETRY_PRESSURE_LIMIT
+        if pressure > limit:
+            self._refused_keys.add(key, now_s)
+            return False
+        self._first_attempt_count = 0 if is_retry else self._first_attempt_count + 1
+        return True
+
+    def record_end(self, key: str, now_s: float) -> None:
+        self._ended_keys.add(key, now_s)
+
+    def get_retry_after_s(self) -> float:
+        """Return the delay that keeps the waiting clients' retries near `_RETRIES_PER_S`."""
+        return min(max(len(self._refused_keys) / _RETRIES_PER_S, 1), _MAX_RETRY_AFTER_S)

@@ -1,0 +1,62 @@
+"""Standby copies of long caches."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from stickymoe.dialogues.selection import select_standby_nodes
+from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS, STORE_COPY
+from tests.support.configs import create_topology
+from tests.support.dialogue_cluster import verify_history
+from tests.support.waiting import wait_until
+
+KEY = "alice/a"
+
+
+async def start_long_dialogue(cluster):
+    """Return the home, the standby node and the remaining node."""
+    home, *others = cluster.nodes
+    await home.put_turn("a", 0, message="x" * MAX_REBUILD_TOKENS)
+    await wait_until(lambda: any(KEY in node.engine.caches for node in others))
+    return home, *sorted(others, key=lambda node: KEY not in node.engine.caches)
+
+
+async def test_a_new_home_restores_the_cache_from_the_standby_node(cluster):
+    home, standby, other = await start_long_dialogue(cluster)
+    standby.forecast.meets_slo = False
+    await cluster.wait_until_converged()
+    await home.stop()
+    event = await standby.put_turn("a", 1)
+    assert event.home == other.site and event.usage.cached_tokens > MAX_REBUILD_TOKENS
+    await verify_history(other, "a", 2)
+
+
+async def test_a_copy_is_extended_only_when_its_missing_tokens_are_costly(cluster):
+    home, standby, other = await start_long_dialogue(cluster)
+    copied_count = len(standby.engine.caches[KEY])
+    await home.put_turn("a", 1, message="x" * 1000)
+    await home.put_turn("short", 0, message="x" * 1000)
+    await home.put_turn("short", 1)
+    assert len(standby.engine.caches[KEY]) == copied_count
+    await home.put_turn("a", 2, message="x" * 3000)
+    await wait_until(lambda: len(standby.engine.caches[KEY]) > copied_count + 4000)
+    assert list(standby.engine.caches) == [KEY] and not other.engine.caches
+
+
+async def test_deletion_purges_the_copy_even_if_it_arrives_after_the_purge(cluster):
+    home, standby, other = await start_long_dialogue(cluster)
+    await other.client.delete_dialogue("a")
+    assert not standby.engine.caches
+    home.engine.caches[KEY] = [1, 2, 3]
+    await home.transport.call_stream(standby.config.name, STORE_COPY, KEY, print)
+    assert not standby.engine.caches
+
+
+def test_standby_nodes_are_at_different_sites_and_follow_disk_space():
+    small, large, diskless = create_topology(3).sites
+    large, diskless = replace(large, kv_disk_mib=1536), replace(diskless, kv_disk_mib=0)
+    sites = {"small-0": small, "small-1": small, "large-0": large, "diskless-0": diskless}
+    selections = [select_standby_nodes(str(index), sites) for index in range(2000)]
+    assert all({sites[node] for node in nodes} == {small, large} for nodes in selections)
+    assert 1400 < Counter(nodes[0] for nodes in selections)["large-0"] < 1600
+    assert select_standby_nodes("key", {"diskless-0": diskless}) == []
