@@ -11,6 +11,7 @@ from stickymoe.dialogues.selection import UTILIZATION_TIME_CONSTANT_S, LoadRepor
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
 from stickymoe.placement.forecast import Forecast
+from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.membership import Membership, Topic
 
 LOAD_TOPIC = Topic("dialogues.load", LoadReport)
@@ -69,7 +70,7 @@ class HomeBalancer:
             report = self._create_report()
             if poll_index % POLLS_PER_REPORT == 0 or report.eligibility != self.report.eligibility:
                 self._publish_report(report)
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(get_aligned_delay_s(POLL_INTERVAL_S))
 
     def set_draining(self, is_draining: bool) -> None:
         self._is_draining = is_draining

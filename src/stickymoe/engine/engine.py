@@ -32,6 +32,7 @@ from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.registry import Model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.tasks import TaskSet
+from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.transport import Transport
 
 
@@ -146,7 +147,7 @@ class Engine:
 
     async def _monitor_load(self) -> None:
         while True:
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
             self._monitor.record_sample()
             self._admission.decode_limiter.record_sample(self._monitor)
             if self._policies.pacing:

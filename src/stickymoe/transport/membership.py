@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.frames import encode_payload
 from stickymoe.transport.gossip import GossipCore
 from stickymoe.transport.neighbor import HEARTBEAT_INTERVAL_S, Heartbeat
@@ -101,7 +102,9 @@ class Membership:
 
     def _advance_tick(self) -> None:
         loop = asyncio.get_running_loop()
-        self._tick_timer = loop.call_later(HEARTBEAT_INTERVAL_S, self._advance_tick)
+        self._tick_timer = loop.call_later(
+            get_aligned_delay_s(HEARTBEAT_INTERVAL_S), self._advance_tick
+        )
         self._core.advance_tick()
         self._flush_output()
         for node in self._core.select_ping_targets(self._watched_nodes):
