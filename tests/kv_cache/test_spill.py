@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import random
+import shutil
 import threading
 
 import numpy as np
@@ -63,6 +64,13 @@ async def test_another_key_gets_no_hit_for_equal_tokens(manager):
     assert await run_turn(manager, "a", TOKEN_IDS) == 1000
 
 
+async def test_first_layers_are_reported_before_the_others_are_read(manager, tmp_path):
+    next(tmp_path.glob("*.kv")).unlink()
+    lease, progress = manager.acquire("a", TOKEN_IDS, 2000), []
+    assert not await manager.load(lease, progress.append)
+    assert progress[0] == 1 and progress[-1] < len(manager.pool)
+
+
 async def test_large_blocks_are_loaded_layer_by_layer(tmp_path):
     async with start_services([create_manager(tmp_path, 4, 10, WIDE_CONFIG)]) as (manager,):
         await run_turn(manager, "a", TOKEN_IDS[:700])
@@ -97,15 +105,16 @@ async def test_spill_does_not_stay_in_the_page_cache(
     assert await run_turn(manager, "a", TOKEN_IDS) == 1000
     await evict_from_memory(manager)
     assert manager.count_cached_tokens("a", TOKEN_IDS) == 1999
-    assert [count_cached_pages(path) for path in tmp_path.glob("*.kv")] == [0]
+    assert [count_cached_pages(path) for path in tmp_path.glob("*.kv*")] == [0, 0]
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
-async def test_damage_is_detected_and_the_cache_is_rebuilt(manager, tmp_path, damage):
-    (path,) = tmp_path.iterdir()
+@pytest.mark.parametrize("pattern", ["*.kvhead", "*.kv"])
+async def test_damage_is_detected_and_the_cache_is_rebuilt(manager, tmp_path, damage, pattern):
+    (path,) = tmp_path.glob(pattern)
     content = bytearray(path.read_bytes())
-    content[50_000] ^= 1
-    path.write_bytes(content if damage == "flip" else content[:40_960])
+    content[30_000] ^= 1
+    path.write_bytes(content if damage == "flip" else content[:20_480])
     if damage == "delete":
         path.unlink()
     assert await run_turn(manager, "a", TOKEN_IDS[:1500]) == 0
@@ -120,7 +129,7 @@ async def test_restart_recovers_caches_of_the_same_model(
 ):
     restarted = create_manager(tmp_path, 8, 100, fingerprint=fingerprint)
     async with start_services([restarted]):
-        assert len(list(tmp_path.iterdir())) == (expected_count > 0)
+        assert len(list(tmp_path.iterdir())) == 2 * (expected_count > 0)
         assert await run_turn(restarted, "a", TOKEN_IDS) == expected_count
 
 
@@ -130,6 +139,13 @@ async def test_restart_discards_caches_of_another_block_layout(manager, tmp_path
         assert restarted.count_cached_tokens("a", TOKEN_IDS) == 0
 
 
+@pytest.mark.parametrize("pattern", ["*.kvhead", "*.kv"])
+async def test_restart_deletes_a_cache_that_lacks_a_file(manager, tmp_path, pattern):
+    next(tmp_path.glob(pattern)).unlink()
+    async with start_services([create_manager(tmp_path, 8, 100)]):
+        assert list(tmp_path.iterdir()) == []
+
+
 async def test_unused_recovered_caches_expire(manager, tmp_path, monkeypatch):
     monkeypatch.setattr(manager_module, "RECOVERED_CACHE_TTL_S", 0.01)
     async with start_services([create_manager(tmp_path, 8, 100)]):
@@ -137,13 +153,15 @@ async def test_unused_recovered_caches_expire(manager, tmp_path, monkeypatch):
 
 
 async def test_fuzzed_files_never_give_wrong_kv_after_a_restart(manager, tmp_path):
-    (path,) = tmp_path.iterdir()
+    paths = sorted(tmp_path.iterdir())
     rng = random.Random(0)
-    for index in range(60):
+    for index in range(120):
+        path, intact_path = rng.sample(paths, 2)
         content = bytearray(path.read_bytes())
         content[-rng.randint(1, rng.choice([16, 8192, len(content)]))] ^= rng.randint(1, 255)
         directory = tmp_path / str(index)
         directory.mkdir()
+        shutil.copy(intact_path, directory)
         size_bytes = rng.choice([None, None, None, 0, rng.randrange(len(content))])
         (directory / path.name).write_bytes(content[:size_bytes])
         async with start_services([create_manager(directory, 8, 100)]) as (restarted,):

@@ -57,9 +57,9 @@ async def test_send_reports_failures(tmp_path):
         target.release(lease, TOKEN_IDS[:0])
 
         await evict_from_memory(source)
-        (path,) = (tmp_path / "source").iterdir()
+        (path,) = (tmp_path / "source").glob("*.kv")
         with path.open("r+b") as file:
-            file.seek(60_000)
+            file.seek(40_000)  # in the third block
             file.write(b"damage")
         assert not await transfer.send(TARGET, "a")
         assert await run_turn(target, "a", TOKEN_IDS) == 512

@@ -198,8 +198,7 @@ class KvCacheManager:
             assert file is not None
             for layers in self.layer_groups:
                 target = self.pool[layers.start : layers.stop]
-                self._store.read_blocks(file, first_block, target, block_ids, layers)
-                on_progress(layers.stop)
+                self._store.read_blocks(file, first_block, target, block_ids, layers, on_progress)
 
         is_intact = False
         try:

@@ -1,8 +1,10 @@
 """The spill file format. Every method blocks, and is called from an I/O thread.
 
-One file holds one cache:
+A cache has two files, each in block order. Prefill starts once the small head file is read, and
+its first layers hide the time to read the other.
 
-    block 0: layer 0, layer 1, ... | block 1: layer 0, ... | manifest, padding, footer
+    NAME.kvhead   block 0: first layers | block 1: first layers | ...
+    NAME.kv       block 0: other layers | block 1: other layers | ... | manifest, padding, footer
 
 A growing cache overwrites its last, partial block and its manifest. Nothing is synced: the
 manifest states which checksums the KV of its tokens has, so any torn state is detected.
@@ -13,8 +15,9 @@ import math
 import os
 import struct
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -32,8 +35,8 @@ from stickymoe.model.config import ModelConfig
 
 logger = logging.getLogger(__name__)
 
-_FORMAT_VERSION = 1
-_SUFFIX = ".kv"
+_FORMAT_VERSION = 2
+_HEAD_LAYER_FRACTION = 1 / 6
 _FOOTER = struct.Struct("<IIQ")  # format version, manifest bytes, manifest checksum
 _MAX_MANIFEST_BYTES = 4 << 20
 _MIN_READ_BYTES = 256 << 10
@@ -50,15 +53,24 @@ class _Manifest(msgspec.Struct):
     checksums: bytes
 
 
+class _Segment(NamedTuple):
+    """The layers in one of a cache's files."""
+
+    suffix: str
+    layers: range
+
+
 class SpillStore:
-    """`layer_groups` are the units of reloading: single layers, unless their blocks are small."""
+    """`layer_groups` are the units of reading: single layers, unless their blocks are small."""
 
     def __init__(self, directory: Path, model_config: ModelConfig, fingerprint: str) -> None:
         self._directory = directory
         self._fingerprint = f"{fingerprint}/layout-{LAYOUT_VERSION}"
         self._layers = range(model_config.num_layers)
         self._block_bytes = get_block_bytes(model_config)
-        self._stride_bytes = self._block_bytes * len(self._layers)
+        head_layer_count = math.ceil(_HEAD_LAYER_FRACTION * len(self._layers))
+        self._tail = _Segment(".kv", self._layers[head_layer_count:])
+        self._segments = _Segment(".kvhead", self._layers[:head_layer_count]), self._tail
         group_size = math.ceil(_MIN_READ_BYTES / self._block_bytes)
         self.layer_groups = [
             self._layers[first : first + group_size] for first in self._layers[::group_size]
@@ -67,18 +79,27 @@ class SpillStore:
     def get_file_bytes(self, block_count: int) -> int:
         """Return an upper bound on the disk space of a cache whose key is under 1 KiB."""
         manifest_bytes_per_block = 4 * BLOCK_SIZE + 8 * len(self._layers)
-        return block_count * (self._stride_bytes + manifest_bytes_per_block) + 2 * ALIGNMENT_BYTES
+        kv_bytes_per_block = len(self._layers) * self._block_bytes
+        return block_count * (kv_bytes_per_block + manifest_bytes_per_block) + 2 * ALIGNMENT_BYTES
 
     def write_blocks(
         self, file: SpillFile, first_block: int, pool: Pool, block_ids: Sequence[int]
     ) -> Checksums:
-        """Write `block_ids` from index `first_block`, and return the whole file's checksums."""
-        buffers = _get_buffers(pool, block_ids)
+        """Write `block_ids` from index `first_block`, and return the whole cache's checksums."""
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with open_uncached(self._get_path(file), os.O_WRONLY | os.O_CREAT) as descriptor:
-            transfer_buffers(os.pwritev, descriptor, buffers, first_block * self._stride_bytes)
-        checksums = np.append(file.checksums[:first_block], _compute_checksums(buffers))
-        return checksums.reshape(-1, len(self._layers))
+        checksums = np.empty((first_block + len(block_ids), len(self._layers)), np.uint64)
+        if first_block:
+            checksums[:first_block] = file.checksums[:first_block]
+        for segment in self._segments:
+            layers = slice(segment.layers.start, segment.layers.stop)
+            buffers = _get_buffers(pool[layers], block_ids)
+            offset = self._get_offset(segment, first_block)
+            path = self._get_path(file, segment)
+            with open_uncached(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+                transfer_buffers(os.pwritev, descriptor, buffers, offset)
+            written = np.array(_compute_checksums(buffers), np.uint64)
+            checksums[first_block:, layers] = written.reshape(len(block_ids), len(segment.layers))
+        return checksums
 
     def write_manifest(self, file: SpillFile, key: str, token_ids: TokenIds) -> None:
         """End the file after the blocks of `token_ids`, which makes it recoverable."""
@@ -90,44 +111,72 @@ class SpillStore:
         buffer[: len(encoded)] = encoded
         checksum = xxhash.xxh3_64_intdigest(encoded)
         buffer[-_FOOTER.size :] = _FOOTER.pack(_FORMAT_VERSION, len(encoded), checksum)
-        offset = block_count * self._stride_bytes
-        with open_uncached(self._get_path(file), os.O_WRONLY) as descriptor:
+        offset = self._get_offset(self._tail, block_count)
+        with open_uncached(self._get_path(file, self._tail), os.O_WRONLY) as descriptor:
             transfer_buffers(os.pwritev, descriptor, [buffer], offset)
             os.ftruncate(descriptor, offset + len(buffer))
 
     def read_blocks(
-        self, file: SpillFile, first_block: int, pool: Pool, block_ids: Sequence[int], layers: range
+        self,
+        file: SpillFile,
+        first_block: int,
+        pool: Pool,
+        block_ids: Sequence[int],
+        layers: range,
+        on_progress: Callable[[int], None] = lambda _layer_count: None,
     ) -> None:
-        """Read and verify a run of blocks into `pool`, which has only `layers`. Raises OSError."""
-        buffers = _get_buffers(pool, block_ids)
-        run_length = len(buffers) if layers == self._layers else len(layers)
-        offset = first_block * self._stride_bytes + layers.start * self._block_bytes
-        with open_uncached(self._get_path(file), os.O_RDONLY) as descriptor:
-            for start in range(0, len(buffers), run_length):
-                transfer_buffers(os.preadv, descriptor, buffers[start : start + run_length], offset)
-                offset += self._stride_bytes
-        expected = file.checksums[first_block : first_block + len(block_ids), layers]
-        if not np.array_equal(_compute_checksums(buffers), expected.ravel()):
-            raise DamagedSpillError(f"checksum mismatch in {layers} of {self._get_path(file)}")
+        """Read and verify a run of blocks into `pool`, which has only `layers`. Raises OSError.
+
+        Calls `on_progress(layer + 1)` for each verified layer, in order.
+        """
+        expected = file.checksums[first_block : first_block + len(block_ids)]
+        for layer in self._read_layers(file, first_block, pool, block_ids, layers):
+            buffers = _get_buffers(pool[None, layer - layers.start], block_ids)
+            if _compute_checksums(buffers) != expected[:, layer].tolist():
+                raise DamagedSpillError(f"checksum mismatch in layer {layer} of {file.name}")
+            on_progress(layer + 1)
 
     def delete_file(self, file: SpillFile) -> None:
-        try:
-            self._get_path(file).unlink(missing_ok=True)
-        except OSError as error:
-            logger.warning("cannot delete a spill file", extra={"error": str(error)})
+        for segment in self._segments:
+            try:
+                self._get_path(file, segment).unlink(missing_ok=True)
+            except OSError as error:
+                logger.warning("cannot delete a spill file", extra={"error": str(error)})
 
     def recover_entries(self) -> list[CacheEntry]:
         """Return the caches that an earlier process left, oldest first. Delete unusable files."""
         entries = []
-        for path in self._directory.glob(f"*{_SUFFIX}"):
+        for name in {path.stem for path in self._directory.glob("*.kv*")}:
             try:
-                entries.append(self._recover_entry(path))
+                entries.append(self._recover_entry(SpillFile(name)))
             except (OSError, ValueError) as error:
                 logger.info("spill file discarded", extra={"error": str(error)})
-                self.delete_file(SpillFile(path.stem))
+                self.delete_file(SpillFile(name))
         return sorted(entries, key=lambda entry: entry.last_used_s)
 
-    def _recover_entry(self, path: Path) -> CacheEntry:
+    def _read_layers(
+        self, file: SpillFile, first_block: int, pool: Pool, block_ids: Sequence[int], layers: range
+    ) -> Iterator[int]:
+        """Yield each layer once it is in `pool`. A file is read when its first layer is needed."""
+        for segment in self._segments:
+            part = range(
+                max(layers.start, segment.layers.start), min(layers.stop, segment.layers.stop)
+            )
+            if not part:
+                continue
+            buffers = _get_buffers(pool[part.start - layers.start :][: len(part)], block_ids)
+            run_length = len(buffers) if part == segment.layers else len(part)
+            offset = self._get_offset(segment, first_block)
+            offset += (part.start - segment.layers.start) * self._block_bytes
+            with open_uncached(self._get_path(file, segment), os.O_RDONLY) as descriptor:
+                for start in range(0, len(buffers), run_length):
+                    run = buffers[start : start + run_length]
+                    transfer_buffers(os.preadv, descriptor, run, offset)
+                    offset += self._get_offset(segment, 1)
+            yield from part
+
+    def _recover_entry(self, file: SpillFile) -> CacheEntry:
+        head_path, path = (self._get_path(file, segment) for segment in self._segments)
         status = path.stat()
         manifest = _read_manifest(path, status.st_size)
         if manifest.fingerprint != self._fingerprint:
@@ -135,24 +184,29 @@ class SpillStore:
         token_ids = np.frombuffer(manifest.token_ids, np.int32)
         shape = count_blocks(len(token_ids)), len(self._layers)
         checksums = np.frombuffer(manifest.checksums, np.uint64).reshape(shape)
-        file = SpillFile(path.stem, status.st_size, len(token_ids), checksums)
+        file = SpillFile(
+            file.name, head_path.stat().st_size + status.st_size, len(token_ids), checksums
+        )
         last_used_s = time.monotonic() - max(0.0, time.time() - status.st_mtime)
         return CacheEntry(manifest.key, token_ids, file=file, last_used_s=last_used_s)
 
-    def _get_path(self, file: SpillFile) -> Path:
-        return self._directory / (file.name + _SUFFIX)
+    def _get_path(self, file: SpillFile, segment: _Segment) -> Path:
+        return self._directory / (file.name + segment.suffix)
+
+    def _get_offset(self, segment: _Segment, block_index: int) -> int:
+        return block_index * len(segment.layers) * self._block_bytes
 
 
 def _get_buffers(pool: Pool, block_ids: Sequence[int]) -> list[memoryview]:
     memory, layers = pool.reshape(-1).data, range(len(pool))
-    layer_bytes, block_bytes = pool[0].size, pool.shape[2]
+    layer_bytes, block_bytes = pool.shape[1] * pool.shape[2], pool.shape[2]
     starts = (layer * layer_bytes + block * block_bytes for block in block_ids for layer in layers)
     return [memory[start : start + block_bytes] for start in starts]
 
 
-def _compute_checksums(buffers: Sequence[memoryview]) -> Checksums:
+def _compute_checksums(buffers: Sequence[memoryview]) -> list[int]:
     # Unlike `map`, a comprehension lets the event loop's thread take the GIL between buffers.
-    return np.array([xxhash.xxh3_64_intdigest(buffer) for buffer in buffers], np.uint64)
+    return [xxhash.xxh3_64_intdigest(buffer) for buffer in buffers]
 
 
 def _allocate_trailer(manifest_bytes: int) -> memoryview:
