@@ -97,6 +97,7 @@ async def test_duplicate_responses_count_once(tmp_path):
     async with start_engines(tmp_path, topology, replica_count=2) as nodes:
         results = await asyncio.gather(*map(nodes[0].generate, requests))
         assert nodes[0].engine.get_statistics()["hedged_requests"] > 0
+        assert nodes[1].engine.get_statistics()["duplicate_responses"] > 0
     for request, result in zip(requests, results, strict=True):
         assert_matches_reference(request, result)
 
@@ -113,6 +114,21 @@ async def test_requests_rotate_over_connections_on_lossy_links(
             channels[index].last_flush_ns > 0 for index in range(OUTBOUND_CHANNEL_COUNT)
         )
     assert used_count == expected_count * len(peers)
+
+
+@pytest.mark.parametrize(
+    ("loss_percent", "bandwidth_mbps", "is_duplicated"),
+    [(1, 1000, True), (0.05, 1000, False), (1, 100, False)],
+)
+async def test_responses_are_duplicated_on_lossy_links_with_spare_bandwidth(
+    tmp_path, loss_percent, bandwidth_mbps, is_duplicated
+):
+    link_fields = {"rtt_ms": 3, "loss_percent": loss_percent, "bandwidth_mbps": bandwidth_mbps}
+    request = create_request("key", 100, max_tokens=2)
+    async with start_engines(tmp_path, create_topology(link_fields=link_fields)) as nodes:
+        for result in await asyncio.gather(*(node.generate(request) for node in nodes)):
+            assert_matches_reference(request, result)
+        assert (nodes[0].engine.get_statistics()["duplicate_responses"] > 0) == is_duplicated
 
 
 async def test_losing_the_last_replica_is_an_explicit_error(tmp_path):

@@ -1,5 +1,7 @@
 """Allocates an `Exchange` and its pools. Pages become resident only when first used."""
 
+import secrets
+
 import numpy as np
 
 from stickymoe.config.policies import MAX_CONNECTIONS_PER_PEER, Policies
@@ -63,8 +65,11 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
             is_served=index >= HOME_BATCH_COUNT,
         )
     requests = allocate_array(Request, REQUEST_COUNT)
+    first_id = secrets.randbits(48) * REQUEST_COUNT
     for index, call_indices in enumerate(np.empty((REQUEST_COUNT, call_count), np.int32)):
-        requests[index].set_fields(index=index, request_id=index, call_indices=call_indices)
+        requests[index].set_fields(
+            index=index, request_id=first_id + index, call_indices=call_indices
+        )
     channels = allocate_array(Channel, CHANNEL_COUNT)
     for index in range(CHANNEL_COUNT):
         channels[index].set_fields(index=index, is_inbound=index >= OUTBOUND_CHANNEL_COUNT)

@@ -66,6 +66,8 @@ class Channel(Struct):
     index: int
     is_inbound: bool
     """Whether the peer dialled. Requests arrive on inbound channels, responses on the others."""
+    node_index: int
+    """The peer's index in `NodeConfig.nodes`."""
     generation: int
     """Counts the connections that have used this struct."""
     is_open: bool

@@ -120,7 +120,8 @@ class Connector:
 
     async def _attach_session(self, session: SSL.Connection, node_name: str, index: int) -> None:
         """Let the workers use `session` until it fails. On return they no longer touch it."""
-        link = self._transport.get_link_state(self._config.get_node(node_name).site)
+        node = self._config.get_node(node_name)
+        link = self._transport.get_link_state(node.site)
         async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
             while link.is_emulated and self._transport.get_clock_offset_ns(node_name) is None:
                 await asyncio.sleep(_MIN_REDIAL_DELAY_S)
@@ -128,6 +129,7 @@ class Connector:
         capacity = _QUEUE_FRAME_COUNT * exchange.max_row_count * exchange.hidden_size * 4
         channel: Channel = exchange.channels[index]
         channel.set_fields(
+            node_index=self._config.nodes.index(node),
             fd=session.fileno(),
             session_address=get_session_address(session),
             session_lock=create_lock(),

@@ -2,17 +2,20 @@
 
 import numpy as np
 
+from stickymoe.experts.channel import Channel
+from stickymoe.experts.channel_choice import choose_channel, choose_duplicate_channel
 from stickymoe.experts.frames import (
     REFUSAL,
     RELAY_REQUEST,
     REQUEST,
     RESPONSE,
+    get_frame_bytes,
     map_calls,
     pack_request,
     queue_empty_frame,
     queue_frame,
 )
-from stickymoe.experts.replica_choice import choose_channel, choose_replicas
+from stickymoe.experts.replica_choice import choose_replicas
 from stickymoe.experts.state import (
     LOCAL_PEER,
     NO_PEER,
@@ -36,6 +39,16 @@ _MAX_RESPONSE_DELAY_NS = 200_000
 
 
 @kernel
+def _queue_response(exchange: Exchange, batch: ExpertBatch, channel: Channel) -> None:
+    request_id, row_count = batch.origin_request_id, batch.calls.row_count
+    flush_ns = exchange.now_ns + _MAX_RESPONSE_DELAY_NS
+    payload = queue_frame(exchange, channel, RESPONSE, request_id, batch.layer, row_count, flush_ns)
+    if payload:
+        copy_elements(cast_pointer(payload, np.int32), batch.sums, row_count * exchange.hidden_size)
+        exchange.has_responses = True
+
+
+@kernel
 def finish_batch(exchange: Exchange, batch: ExpertBatch) -> None:
     """Hand a complete or failed batch to the scheduler, or to the peer that sent it."""
     batch.generation += 1
@@ -47,17 +60,18 @@ def finish_batch(exchange: Exchange, batch: ExpertBatch) -> None:
     statistics.served_batches += 1
     statistics.service_ns += elapsed_ns
     append_index(exchange.free_served_batches, batch.index)
-    channel, request_id = batch.origin_channel, batch.origin_request_id
+    channel = batch.origin_channel
     if channel.generation != batch.origin_generation:
         return
     if batch.has_failed:
-        queue_empty_frame(exchange, channel, REFUSAL, request_id)
+        queue_empty_frame(exchange, channel, REFUSAL, batch.origin_request_id)
         return
-    row_count, flush_ns = batch.calls.row_count, exchange.now_ns + _MAX_RESPONSE_DELAY_NS
-    payload = queue_frame(exchange, channel, RESPONSE, request_id, batch.layer, row_count, flush_ns)
-    if payload:
-        copy_elements(cast_pointer(payload, np.int32), batch.sums, row_count * exchange.hidden_size)
-        exchange.has_responses = True
+    _queue_response(exchange, batch, channel)
+    byte_count = get_frame_bytes(exchange, RESPONSE, batch.calls.row_count)
+    duplicate_channel = choose_duplicate_channel(exchange, channel, byte_count)
+    if duplicate_channel.index != channel.index:
+        statistics.duplicate_responses += 1
+        _queue_response(exchange, batch, duplicate_channel)
 
 
 @kernel
@@ -109,7 +123,8 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
         pack_request(exchange, request, calls)
         expected_ns = (peer.latency_ns + peer.overdue_ns) * (3 if request.is_relayed else 1)
         expected_ns += request.call_count * exchange.call_cost_ns
-        delay_ns = expected_ns + max(expected_ns, 4 * peer.deviation_ns, _MIN_HEDGE_MARGIN_NS)
+        # A lost packet costs two round trips, after which its frame still precedes a hedge.
+        delay_ns = expected_ns + max(2 * expected_ns, 4 * peer.deviation_ns, _MIN_HEDGE_MARGIN_NS)
         request.hedge_ns = request.sent_ns + delay_ns
         request.timeout_ns = request.sent_ns + max(2 * delay_ns, _MIN_TIMEOUT_NS)
         exchange.hedge_credit = min(

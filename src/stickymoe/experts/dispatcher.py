@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.config.topology import Link
 from stickymoe.experts.allocation import create_exchange
+from stickymoe.experts.channel_choice import MIN_LOSSY_LINK_PROBABILITY
 from stickymoe.experts.connector import Connector
 from stickymoe.experts.state import LOCAL_PEER, NO_PEER, WAKEUP_KEY, Peer
 from stickymoe.kernels.packed_model import PackedModel
@@ -23,7 +24,6 @@ from stickymoe.placement.dispatcher import ExpertMask
 from stickymoe.transport.transport import Transport
 
 _SERVICE_TIME_NS = 200_000
-_LOSSY_LINK_PERCENT = 0.25
 
 
 @dataclass
@@ -150,7 +150,8 @@ class ExpertDispatcher:
         return int(self._get_link(source_node, target_node).rtt_ms * 1e6) + _SERVICE_TIME_NS
 
     def _choose_connection_count(self, node_name: str) -> int:
-        is_lossy = self._get_link(self._config.name, node_name).loss_percent >= _LOSSY_LINK_PERCENT
+        loss_probability = self._get_link(self._config.name, node_name).loss_percent / 100
+        is_lossy = loss_probability >= MIN_LOSSY_LINK_PROBABILITY
         return self._config.topology.policies.lossy_link_connections if is_lossy else 1
 
     def _allocate_slot(self, site: str) -> int:

@@ -6,15 +6,7 @@ can be reached. Within that bound, use as few peers as possible, because each co
 
 import numpy as np
 
-from stickymoe.experts.channel import Channel
-from stickymoe.experts.state import (
-    LOCAL_PEER,
-    NEVER_NS,
-    NO_PEER,
-    PEER_SLOT_COUNT,
-    Exchange,
-    ExpertBatch,
-)
+from stickymoe.experts.state import LOCAL_PEER, NEVER_NS, NO_PEER, Exchange, ExpertBatch
 from stickymoe.native.compiler import kernel
 from stickymoe.native.pointer import Pointer
 
@@ -98,20 +90,3 @@ def choose_replicas(
                 choices[expert] = _find_cheapest_peer(exchange, holders[expert] & used_peers)
             used_peers |= 1 << choices[expert]
     return bound_ns if is_covered else NEVER_NS
-
-
-@kernel
-def choose_channel(exchange: Exchange, peer_index: int) -> Channel:
-    """Use the peer's connections in rotation, so that a lost packet delays few other requests.
-
-    Requests that can share a socket write stay on one connection.
-    """
-    peer = exchange.peers[peer_index]
-    channel: Channel = exchange.channels[peer.channel_index]
-    if channel.flush_ns == NEVER_NS or not channel.is_open:
-        peer.channel_index += PEER_SLOT_COUNT
-        peer.channel_index %= PEER_SLOT_COUNT * peer.connection_count
-        if not exchange.channels[peer.channel_index].is_open:
-            peer.channel_index = peer_index
-        channel = exchange.channels[peer.channel_index]
-    return channel

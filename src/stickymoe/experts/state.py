@@ -63,7 +63,9 @@ class ExpertBatch(Struct):
 class Request(Struct):
     index: int
     request_id: int
-    """Congruent to `index` modulo the pool size, and never reused."""
+    """Congruent to `index` modulo the pool size, and never reused. It starts at a random value,
+    because a duplicate response may reach this node's next process on a new connection.
+    """
     batch: ExpertBatch
     batch_generation: int
     call_indices: Pointer[np.int32]
@@ -134,6 +136,7 @@ class ExpertStatistics(Struct):
     remote_row_waits: int
     served_expert_calls: int
     hedged_requests: int
+    duplicate_responses: int
     timed_out_requests: int
     refused_requests: int
     sent_frames: int
