@@ -4,12 +4,12 @@ import math
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from stickymoe.config.files import load_file, read_text_file
+from stickymoe.documents import parse_json_lines
 from stickymoe.errors import UsageError
 
 SCHEDULED_SECONDS_PER_TOKEN = 0.05
@@ -131,15 +131,11 @@ def load_workload(path: Path) -> Workload:
     """Load a trace if `path` ends in `.jsonl`, and otherwise a TOML workload."""
     if path.suffix.lower() != ".jsonl":
         return load_file(path, SyntheticWorkload, "toml")
-    dialogues = []
-    for line_number, line in enumerate(read_text_file(path).split("\n"), 1):
-        if not line.strip():
-            continue
-        try:
-            # Not strict, because data frame libraries export token counts as 120.0.
-            dialogues.append(msgspec.json.decode(line, type=TraceDialogue, strict=False))
-        except msgspec.DecodeError as error:
-            raise UsageError(f"{path}, line {line_number}: {error}") from None
+    lines = read_text_file(path).encode().splitlines()
+    try:
+        dialogues = [dialogue for _, _, dialogue in parse_json_lines(lines, TraceDialogue)]
+    except UsageError as error:
+        raise UsageError(f"{path}, {error}") from None
     if not dialogues:
         raise UsageError(f"{path} contains no dialogue")
     duration_s = max(dialogue.end_s for dialogue in dialogues)

@@ -55,6 +55,8 @@ def run_reference(
     from stickymoe.model.registry import load_model
 
     lines = parse_history_lines(file)
+    if not lines:
+        print("warning: the input contains no dialogue", file=sys.stderr)
     loaded_model = load_model(_find_model_name(lines) if model is None else model)
     has_differences = False
     executor = ThreadPoolExecutor(threads or len(os.sched_getaffinity(0)))

@@ -1,17 +1,16 @@
 """Reading and atomic writing of configuration files."""
 
-import contextlib
 import json
 import os
 import re
-import reprlib
 import tempfile
 import tomllib
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 
+from stickymoe.documents import EXCERPT_LENGTH, describe_validation_error
 from stickymoe.errors import UsageError
 
 T = TypeVar("T")
@@ -34,7 +33,7 @@ def load_file(path: Path, schema: type[T], file_format: Literal["json", "toml"])
         document = json.loads(text) if file_format == "json" else tomllib.loads(text)
         return msgspec.convert(document, schema, dec_hook=lambda _type, value: directory / value)
     except msgspec.ValidationError as error:
-        raise UsageError(f"{path}: {_describe_validation_error(error, document)}") from None
+        raise UsageError(f"{path}: {describe_validation_error(error, document, schema)}") from None
     except (ValueError, RecursionError) as error:
         reason = _describe_syntax_error(error, text)
         raise UsageError(f"{path} is not valid {file_format.upper()}: {reason}") from None
@@ -46,19 +45,7 @@ def _describe_syntax_error(error: Exception, text: str) -> str:
     if position is None:
         return str(error)
     excerpt = text.split("\n")[int(position[1]) - 1][int(position[2]) - 1 :]
-    return f"{error}: {excerpt[:30]!a}"
-
-
-def _describe_validation_error(error: msgspec.ValidationError, document: Any) -> str:
-    """Add the invalid scalar, which msgspec omits, to its message."""
-    reason, _, location = str(error).partition(" - at `$")
-    value = document
-    with contextlib.suppress(LookupError, TypeError):
-        for key, index in re.findall(r"\.(\w+)|\[(\d+)\]", location):
-            value = value[key or int(index)]
-    if not location or isinstance(value, dict | list):
-        return str(error)
-    return f"{location.strip('.`')} = {reprlib.repr(value)}: {reason}"
+    return f"{error}: {excerpt[:EXCERPT_LENGTH]!a}"
 
 
 def write_private_file(path: Path, content: bytes) -> None:

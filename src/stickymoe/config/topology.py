@@ -11,8 +11,8 @@ from msgspec import Meta
 
 from stickymoe.config.files import load_file
 from stickymoe.config.policies import Policies
+from stickymoe.model.config import MAX_CONTEXT_TOKENS
 
-MAX_CONTEXT_TOKENS = 32_768
 MIN_SITE_COUNT = 3
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("one-metro.toml")
 

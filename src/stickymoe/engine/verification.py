@@ -73,9 +73,7 @@ def _restore_kv(scheduler: Scheduler, batch: Batch, first_row: int, row_index: i
 
 
 @kernel
-def _accept_rows(
-    scheduler: Scheduler, batch: Batch, first_row: int, end_row: int
-) -> Row:
+def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: int) -> Row:
     """Store the samples of the path whose inputs equal the sampled tokens; return its last row."""
     decoder = scheduler.decoder
     sequence = scheduler.sequences[batch.sequence_indices[first_row]]

@@ -1,13 +1,12 @@
 """The JSON Lines format of `stickymoe reference`: one `{"turns": [...]}` per line."""
 
-import codecs
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
-from stickymoe.errors import UsageError
+from stickymoe.documents import parse_json_lines
 from stickymoe.model.reference import OUTPUT_FIELDS
 from stickymoe.schema import Turn
 
@@ -39,15 +38,8 @@ class HistoryLine:
 
 
 def parse_history_lines(lines: Iterable[bytes]) -> list[HistoryLine]:
-    """Parse and validate every line before any is run. Blank lines and a BOM are ignored."""
-    histories = []
-    for line_number, line in enumerate(lines, 1):
-        if not (content := line.removeprefix(codecs.BOM_UTF8).strip()):
-            continue
-        try:
-            fields = msgspec.json.decode(content)
-            history = msgspec.convert(fields, _History)
-        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-            raise UsageError(f"line {line_number}: {error}") from error
-        histories.append(HistoryLine(line_number, history.model, history.turns, fields))
-    return histories
+    """Parse and validate every line before any is run."""
+    return [
+        HistoryLine(line_number, history.model, history.turns, fields)
+        for line_number, fields, history in parse_json_lines(lines, _History)
+    ]
