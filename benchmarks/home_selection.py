@@ -24,7 +24,7 @@ SITE_ZIPF = 0.65
 GOSSIP_DELAY_S = 1
 MEAN_UTILIZATION = 0.8
 # Work that does not follow a node's own dialogues: uniform between 0 and twice this share.
-UNHOMED_WORK_SHARE = 0.15
+BACKGROUND_WORK_SHARE = 0.15
 # Measured utilization fluctuates with the number of running turns.
 RUNNING_FRACTION = 0.15
 TURN_DURATION_S = 20
@@ -77,7 +77,9 @@ class Simulation:
         core_count = sum(site.cores_per_node for site in self.sites.values())
         self.dialogue_count = dialogues_per_core * core_count
         self.full_tokens = dialogues_per_core * (DIALOGUE_BASE_TOKENS + MEAN_CONTEXT_TOKENS)
-        self.unhomed = {node: self.rng.uniform(0, 2 * UNHOMED_WORK_SHARE) for node in self.sites}
+        self.background_shares = {
+            node: self.rng.uniform(0, 2 * BACKGROUND_WORK_SHARE) for node in self.sites
+        }
         self.tokens_per_core = dict.fromkeys(self.sites, 0.0)
         self.smoothed = dict.fromkeys(self.sites, 0.0)
         self.noise = dict.fromkeys(self.sites, 0.0)
@@ -90,7 +92,8 @@ class Simulation:
         mean_tokens = fmean(self.tokens_per_core.values())
         scale = MEAN_UTILIZATION / self.full_tokens
         return {
-            node: scale * ((1 - UNHOMED_WORK_SHARE) * tokens + self.unhomed[node] * mean_tokens)
+            node: scale
+            * ((1 - BACKGROUND_WORK_SHARE) * tokens + self.background_shares[node] * mean_tokens)
             for node, tokens in self.tokens_per_core.items()
         }
 

@@ -21,13 +21,13 @@ from stickymoe.kv_cache.eviction import EvictionPolicy, get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex
 from stickymoe.kv_cache.spill_store import SpillStore
 from stickymoe.model.registry import load_model
+from stickymoe.slo import LONG_CONTEXT_TOKENS
 
 WORKLOAD = tomllib.loads(Path("scenarios/standard-workload.toml").read_text())
 TOKEN_IDS = np.zeros(32_000, np.int32)
 WARMUP_S, MEASURED_S = 3000, 4000
 TOKEN_GAP_S = 0.05
 LATE_TOKEN_COUNT = 1500  # a turn that recomputes more is counted as a miss
-LONG_CONTEXT_TOKENS = 16_000
 
 
 def get_lru_weight(_token_count: int) -> float:

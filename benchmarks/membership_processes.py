@@ -71,7 +71,7 @@ def measure_cluster(configs: list[NodeConfig]) -> None:
     finally:
         for process in processes:
             process.kill()
-    assert {node for node, _ in reports} == {configs[0].name}, "false alarm"
+    assert {node for node, _ in reports} == {configs[0].name}, "a live node was reported as failed"
     columns = {
         "cpu_percent": cpu_percents,
         "connections": connection_counts,

@@ -15,7 +15,7 @@ from threadpoolctl import threadpool_limits
 
 from stickymoe.model.registry import create_synthetic_model
 from stickymoe.model.synthetic import SYNTHETIC_MODELS
-from tests.support import stand_in
+from tests.support import model_properties
 
 
 def measure_properties(probe, dialogue_count, turn_count, trial_count):
@@ -23,12 +23,17 @@ def measure_properties(probe, dialogue_count, turn_count, trial_count):
     yield "stop_fraction", np.mean([turn.finish_reason == "stop" for turn in replies])
     yield "mean_reply_tokens", np.mean([len(turn.reply) for turn in replies])
     greedy = probe.generate_replies(8, max_tokens=1000, temperature=0)
-    yield "greedy_repeats", max(stand_in.compute_repeat_fraction(turn.reply) for turn in greedy)
+    yield (
+        "greedy_repeats",
+        max(model_properties.compute_repeat_fraction(turn.reply) for turn in greedy),
+    )
     yield "draft_agreement", probe.measure_draft_agreement(turn_count)
     topic_counts = probe.count_routing_by_topic(dialogue_count, turn_count).values()
-    yield "top5_share", stand_in.compute_top5_share(sum(topic_counts))
+    yield "top5_share", model_properties.compute_top5_share(sum(topic_counts))
     yield "min_used_experts", np.count_nonzero(sum(topic_counts), axis=1).min()
-    changes = [stand_in.count_changed_hot_experts(*pair) for pair in combinations(topic_counts, 2)]
+    changes = [
+        model_properties.count_changed_hot_experts(*pair) for pair in combinations(topic_counts, 2)
+    ]
     yield "changed_hot_experts", np.mean(changes)
     variants = pairwise(probe.vary_first_turn(4000, trial_count + 1))
     yield "changed_replies", np.mean([first.reply != second.reply for first, second in variants])
@@ -47,7 +52,7 @@ def main():
     pairs = (override.split("=") for override in arguments.overrides)
     overrides = {name: json.loads(value) for name, value in pairs}
     model = create_synthetic_model(replace(SYNTHETIC_MODELS[arguments.model], **overrides))
-    probe = stand_in.StandInProbe(model, seed=1)
+    probe = model_properties.ModelProbe(model, seed=1)
     sizes = (arguments.dialogues, arguments.turns, arguments.trials)
     with threadpool_limits(1):
         results = [f"{name}={value:.3f}" for name, value in measure_properties(probe, *sizes)]

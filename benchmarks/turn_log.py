@@ -40,7 +40,7 @@ from tests.turn_log.simulation.scheduler import Scheduler
 PAYLOAD_BYTES = 2000
 TURNS_PER_DIALOGUE = 10
 DIALOGUES_PER_COMMIT = 1000
-SETTLE_S_PER_TURN = 2e-4  # Exceeds the duration of the first scan.
+WARMUP_S_PER_TURN = 2e-4  # Exceeds the duration of the first scan.
 
 
 @asynccontextmanager
@@ -154,7 +154,7 @@ async def benchmark_repair(turn_count):
         for node in cluster.nodes:
             await fill_log(node, turn_count)
         await cluster.start()
-        await asyncio.sleep(SETTLE_S_PER_TURN * turn_count)
+        await asyncio.sleep(WARMUP_S_PER_TURN * turn_count)
         path = node.config.data_dir / LOG_FILE_NAME
         old_inode = path.stat().st_ino
         statement = "UPDATE entries SET payload = x'00' WHERE id = (SELECT min(id) FROM entries)"

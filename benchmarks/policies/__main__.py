@@ -41,8 +41,8 @@ SCENARIOS = Path(__file__).parents[2] / "scenarios"
 class LoadSweep(LoadSteps):
     dialogue_counts: tuple[int, ...] = ()
 
-    def choose_next_load(self, verdicts: Mapping[int, bool]) -> int | None:
-        return next((count for count in self.dialogue_counts if count not in verdicts), None)
+    def choose_next_load(self, is_met_by_load: Mapping[int, bool]) -> int | None:
+        return next((count for count in self.dialogue_counts if count not in is_met_by_load), None)
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -103,7 +103,7 @@ class Node:
 
     def reload_keys(self) -> None:
         try:
-            self._key_store.reload()
+            self._key_store.reload_keys()
             logger.info("API keys reloaded")
         except UsageError as error:
             logger.error("API keys not reloaded", extra={"reason": str(error)})

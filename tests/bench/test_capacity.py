@@ -4,11 +4,11 @@ from stickymoe.bench.capacity import LoadSteps
 
 
 def run_search(load_steps, capacity):
-    verdicts = {}
-    while (dialogue_count := load_steps.choose_next_load(verdicts)) is not None:
-        assert dialogue_count not in verdicts
-        verdicts[dialogue_count] = dialogue_count <= capacity
-    return list(verdicts)
+    is_met_by_load = {}
+    while (dialogue_count := load_steps.choose_next_load(is_met_by_load)) is not None:
+        assert dialogue_count not in is_met_by_load
+        is_met_by_load[dialogue_count] = dialogue_count <= capacity
+    return list(is_met_by_load)
 
 
 @pytest.mark.parametrize(

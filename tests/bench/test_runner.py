@@ -32,8 +32,10 @@ async def cluster(tmp_path):
 class FixedSteps(LoadSteps):
     """Measures `start` and then `maximum`, whatever the machine's speed."""
 
-    def choose_next_load(self, verdicts):
-        return next((count for count in (self.start, self.maximum) if count not in verdicts), None)
+    def choose_next_load(self, is_met_by_load):
+        return next(
+            (count for count in (self.start, self.maximum) if count not in is_met_by_load), None
+        )
 
 
 async def run_steps(cluster, workload, load_steps, **fields):

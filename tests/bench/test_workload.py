@@ -19,7 +19,7 @@ def test_shipped_workloads_load(path):
 
 def test_log_normal_has_the_arithmetic_mean_sigma_and_clip():
     rng = np.random.default_rng(0)
-    values = LogNormal(mean=100, sigma=0.8, max=1e6).sample(rng, 200_000)
+    values = LogNormal(mean=100, sigma=0.8, max=1e6).sample_floats(rng, 200_000)
     assert values.mean() == pytest.approx(100, rel=0.01)
     assert np.log(values).std() == pytest.approx(0.8, rel=0.01)
     integers = LogNormal(mean=3, sigma=2, max=10).sample_integers(rng, 1000)

@@ -28,7 +28,7 @@ def test_tenant_key_rotation_and_limit(tmp_path, keys_file):
     run_keys_command(tmp_path, "limit", "acme", "--max-concurrent-turns", 5)
     run_keys_command(tmp_path, "limit", "acme", "--max-turns-per-minute", 0)
     create_node_configs(tmp_path)
-    store.reload()
+    store.reload_keys()
     assert store.find_tenant(old_key) is None
     assert store.find_tenant(new_key).max_concurrent_turns == 5
     assert store.find_tenant(new_key).max_turns_per_minute is None
@@ -67,6 +67,6 @@ def test_failed_reload_keeps_the_previous_keys(tmp_path, keys_file):
     store = KeyStore(keys_file)
     keys_file.write_text("{")
     with pytest.raises(UsageError):
-        store.reload()
+        store.reload_keys()
     assert store.find_tenant(load_cluster_file(tmp_path).api_key).name == "default"
     assert store.find_tenant("") is store.find_tenant("\udcff") is None

@@ -14,12 +14,12 @@ from stickymoe.model.history_file import parse_history_lines
 from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
 from stickymoe.model.sampling import SamplingParams
-from tests.support import stand_in
+from tests.support import model_properties
 
 
 @pytest.fixture(scope="module", params=["synthetic-small", "synthetic-large"])
 def probe(request):
-    return stand_in.StandInProbe(load_model(request.param), seed=0)
+    return model_properties.ModelProbe(load_model(request.param), seed=0)
 
 
 @pytest.fixture(autouse=True)
@@ -36,9 +36,11 @@ def test_golden_replies(probe):
 
 def test_routing_is_skewed_and_depends_on_the_topic(probe):
     topic_counts = probe.count_routing_by_topic(dialogue_count=6, turn_count=1).values()
-    assert 0.28 <= stand_in.compute_top5_share(sum(topic_counts)) <= 0.32
+    assert 0.28 <= model_properties.compute_top5_share(sum(topic_counts)) <= 0.32
     assert np.count_nonzero(sum(topic_counts), axis=1).min() >= 60
-    changes = [stand_in.count_changed_hot_experts(*pair) for pair in combinations(topic_counts, 2)]
+    changes = [
+        model_properties.count_changed_hot_experts(*pair) for pair in combinations(topic_counts, 2)
+    ]
     assert np.mean(changes) >= 2
 
 
@@ -87,4 +89,4 @@ def test_replies_are_printable_and_usually_stop(probe):
 @pytest.mark.parametrize("temperature", [0, 1])
 def test_replies_do_not_loop(probe, temperature):
     for turn in probe.generate_replies(2, max_tokens=500, temperature=temperature):
-        assert stand_in.compute_repeat_fraction(turn.reply) < 0.1
+        assert model_properties.compute_repeat_fraction(turn.reply) < 0.1

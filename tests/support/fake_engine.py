@@ -55,7 +55,7 @@ class FakeEngine:
         if self.refusal is not None:
             raise self.refusal
         self.requests.append(request)
-        self.generations.append(FakeGeneration(partial(self._generate, request, on_tokens)))
+        self.generations.append(FakeGeneration(partial(self._generate_tokens, request, on_tokens)))
         return self.generations[-1]
 
     def drop_cache(self, cache_key):
@@ -64,7 +64,7 @@ class FakeEngine:
     def get_load(self):
         return EngineLoad(0.0, self.running_count, 0.0, self.pressure > 1, self.pressure)
 
-    async def _generate(self, request, on_tokens, generation):
+    async def _generate_tokens(self, request, on_tokens, generation):
         context_ids = request.prompt_token_ids.tolist()
         matches = map(operator.eq, self.caches.get(request.cache_key, []), context_ids)
         cached_count = sum(itertools.takewhile(bool, matches))

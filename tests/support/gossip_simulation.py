@@ -107,7 +107,10 @@ class GossipSimulation:
         start_ns = time.perf_counter_ns()
         core = self.cores[name]
         failed_nodes = core.update_liveness() - core.alive_nodes
-        messages = [(peer, msgspec.msgpack.encode(beat)) for peer, beat in core.create_heartbeats()]
+        messages = [
+            (peer, msgspec.msgpack.encode(heartbeat))
+            for peer, heartbeat in core.create_heartbeats()
+        ]
         self.cpu_ns += time.perf_counter_ns() - start_ns
         self.failure_reports += [(name, node) for node in failed_nodes]
         for receiver, encoded in messages:

@@ -1,4 +1,4 @@
-"""A stand-in for the engine, whose KV is a hash of the key and of all earlier tokens."""
+"""A fake engine, whose KV is a hash of the key and of all earlier tokens."""
 
 import zlib
 

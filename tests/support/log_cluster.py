@@ -8,8 +8,8 @@ from stickymoe.errors import UnavailableError
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
+from tests.support.transports import FINGERPRINT
 
-FINGERPRINT = "test-fingerprint"
 WAIT_TIMEOUT_S = 60
 
 

@@ -2,17 +2,17 @@
 
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import Accept, Read
-from tests.turn_log.simulation.races import SETTLE_TIME_MS, ScriptedCluster
+from tests.turn_log.simulation.races import DELIVERY_TIME_MS, ScriptedCluster
 
 
 async def record_traffic(cluster, operation):
     """Return the request counts of `operation`, and the number of entries that it transfers."""
     messages = []
-    await cluster.scheduler.sleep(SETTLE_TIME_MS)
+    await cluster.scheduler.sleep(DELIVERY_TIME_MS)
     cluster.network.request_counts.clear()
     cluster.network.response_callbacks.append(lambda _, *pair: messages.extend(pair))
     await operation
-    await cluster.scheduler.sleep(SETTLE_TIME_MS)
+    await cluster.scheduler.sleep(DELIVERY_TIME_MS)
     entry_count = sum(len(getattr(message, "entries", ())) for message in messages)
     return dict(cluster.network.request_counts), entry_count
 

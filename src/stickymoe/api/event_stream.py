@@ -55,7 +55,7 @@ class EventStream:
         self._pending_token_count += token_count
         transport = self._transport
         if transport is None:
-            self._open_task = self._open_task or asyncio.create_task(self._open())
+            self._open_task = self._open_task or asyncio.create_task(self._open_response())
         elif not (
             transport.is_closing() or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
         ):
@@ -75,7 +75,7 @@ class EventStream:
             await self._response.write_eof(self.take_pending_events() + final_event)
         return self._response
 
-    async def _open(self) -> None:
+    async def _open_response(self) -> None:
         await self._send_headers()
         self._transport = self._request.transport
         if self._pending_token_count:

@@ -17,12 +17,14 @@ class LoadSteps:
     def create_single(cls, dialogue_count: int) -> "LoadSteps":
         return cls(dialogue_count, dialogue_count, resolution=dialogue_count)
 
-    def choose_next_load(self, verdicts: Mapping[int, bool]) -> int | None:
+    def choose_next_load(self, is_met_by_load: Mapping[int, bool]) -> int | None:
         """Return the next dialogue count, given whether each measured count met the SLO."""
-        if not verdicts:
+        if not is_met_by_load:
             return self.start
-        highest_pass = max((count for count, met in verdicts.items() if met), default=0)
-        lowest_failure = min((count for count, met in verdicts.items() if not met), default=None)
+        highest_pass = max((count for count, met in is_met_by_load.items() if met), default=0)
+        lowest_failure = min(
+            (count for count, met in is_met_by_load.items() if not met), default=None
+        )
         if lowest_failure is None:
             next_count = min(highest_pass + self.increment, self.maximum)
             return next_count if next_count > highest_pass else None

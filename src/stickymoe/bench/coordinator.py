@@ -51,7 +51,7 @@ class Coordinator:
     async def set_workload(self, options: BenchOptions, config: generator.GeneratorConfig) -> None:
         self._options, self._config = options, config
         command = generator.SetWorkload(config.workload, config.judge_partial_turns)
-        await self._broadcast(command, NoneType)
+        await self._broadcast_command(command, NoneType)
 
     async def run_step(self, dialogue_count: int) -> StepResult:
         """Measure one window. Dialogues of earlier steps continue, and are not loaded again."""
@@ -63,25 +63,25 @@ class Coordinator:
         faults = plan_faults(workload, cluster, home_counts)
         await self.barrier.wait_for_shards()
         clock = WindowClock(self._plan_window())
-        await self._broadcast(generator.StartStep(clock.window), NoneType)
+        await self._broadcast_command(generator.StartStep(clock.window), NoneType)
         async with self._schedule_faults(faults, clock):
             server_usage, _ = await asyncio.gather(
                 measure_server_usage(self._session, cluster, clock), self._wait_for_window(clock)
             )
             await self._wait_for_measured_turns(clock)
             await self.barrier.wait_for_shards()  # Keep the load on other shards' measured turns.
-            processes = await self._broadcast(generator.StopStep(), ProcessResult)
+            processes = await self._broadcast_command(generator.StopStep(), ProcessResult)
         applied_faults = [fault for fault in faults if fault.start_s < clock.get_time()]
         return StepResult(dialogue_count, history_load_s, processes, server_usage, applied_faults)
 
     async def check_histories(self, verify_fraction: float, output_directory: Path) -> Audit:
         print_status("Checking every saved history")
         command = generator.CheckHistories(verify_fraction, str(output_directory))
-        return sum(await self._broadcast(command, Audit), Audit())
+        return sum(await self._broadcast_command(command, Audit), Audit())
 
     async def _load_history(self, dialogue_count: int) -> Counter[str]:
         command = generator.LoadHistory(dialogue_count)
-        load = asyncio.create_task(self._broadcast(command, dict[str, int]))
+        load = asyncio.create_task(self._broadcast_command(command, dict[str, int]))
         loaded_count, progress_time = 0, time.monotonic()
         try:
             with show_progress("Loading history", dialogue_count) as update_progress:
@@ -161,10 +161,10 @@ class Coordinator:
                 update_progress(ended_count, _describe_progress(progress))
 
     async def _get_progress(self) -> generator.Progress:
-        parts = await self._broadcast(generator.GetProgress(), generator.Progress)
+        parts = await self._broadcast_command(generator.GetProgress(), generator.Progress)
         return sum(parts, generator.Progress())
 
-    async def _broadcast(self, command: generator.Command, result_type: type[T]) -> list[T]:
+    async def _broadcast_command(self, command: generator.Command, result_type: type[T]) -> list[T]:
         return await asyncio.gather(
             *(worker.call(command, result_type) for worker in self._workers)
         )

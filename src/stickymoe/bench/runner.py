@@ -45,13 +45,15 @@ async def run_benchmark(
     expected_peak = min(load_steps.maximum, EXPECTED_SEARCH_GROWTH * load_steps.start)
     async with open_population(options, workload, expected_peak) as population:
         run = await population.start_run(options, workload)
-        verdicts: dict[int, bool] = {}
-        while (dialogue_count := load_steps.choose_next_load(verdicts)) is not None:
+        is_met_by_load: dict[int, bool] = {}
+        while (dialogue_count := load_steps.choose_next_load(is_met_by_load)) is not None:
             run.steps.append(await population.run_step(dialogue_count))
             report = build_step_report(run.description, run.steps[-1])
-            verdicts[dialogue_count] = report.meets_slo
+            is_met_by_load[dialogue_count] = report.meets_slo
             on_step(run, report)
-        await population.audit_runs(max(filter(verdicts.get, verdicts), default=min(verdicts)))
+        await population.audit_runs(
+            max(filter(is_met_by_load.get, is_met_by_load), default=min(is_met_by_load))
+        )
     return run
 
 

@@ -127,7 +127,7 @@ class Schedule:
         """Return when a turn whose `busy_timeout_s` has expired is due again."""
         assert isinstance(self.workload, SyntheticWorkload)
         rng = create_rng(turn.seed, RandomStream.RESEND_TIME, postponed_count)
-        think_s = float(self.workload.think_time_s.sample(rng, 1)[0])
+        think_s = float(self.workload.think_time_s.sample_floats(rng, 1)[0])
         return self.advance_time(now_s, think_s, turn.dialogue.entry_site)
 
     def get_topic_index(self, topic_quantile: float, time_s: float) -> int:
@@ -177,7 +177,7 @@ class Schedule:
     ) -> list[TurnShape]:
         message_tokens = workload.message_tokens.sample_integers(rng, turn_count).tolist()
         reply_tokens = workload.reply_tokens.sample_integers(rng, turn_count).tolist()
-        think_times = workload.think_time_s.sample(rng, turn_count).tolist()
+        think_times = workload.think_time_s.sample_floats(rng, turn_count).tolist()
         return self.truncate_dialogue(map(TurnShape, message_tokens, reply_tokens, think_times))
 
     def _draw_steady_state(

@@ -41,12 +41,12 @@ class LogNormal(_Table, frozen=True):
     sigma: Annotated[float, Meta(ge=0, le=5)]
     max: NonNegative
 
-    def sample(self, rng: np.random.Generator, count: int) -> NDArray[np.float64]:
+    def sample_floats(self, rng: np.random.Generator, count: int) -> NDArray[np.float64]:
         factors = rng.lognormal(-(self.sigma**2) / 2, self.sigma, count)
         return np.minimum(self.mean * factors, self.max)
 
     def sample_integers(self, rng: np.random.Generator, count: int) -> NDArray[np.int64]:
-        return np.maximum(np.rint(self.sample(rng, count)), 1).astype(np.int64)
+        return np.maximum(np.rint(self.sample_floats(rng, count)), 1).astype(np.int64)
 
     @property
     def upper_bound(self) -> float:

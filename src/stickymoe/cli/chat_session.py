@@ -77,7 +77,7 @@ class ChatSession:
         resources = contextlib.AsyncExitStack()
         with asyncio.Runner() as runner:
             try:
-                client = runner.run(self._connect(resources))
+                client = runner.run(self._open_client(resources))
                 while (message := _read_message()) is not None:
                     try:
                         runner.run(self._send_message(client, message))
@@ -93,7 +93,7 @@ class ChatSession:
             finally:
                 runner.run(resources.aclose())
 
-    async def _connect(self, resources: contextlib.AsyncExitStack) -> ClusterClient:
+    async def _open_client(self, resources: contextlib.AsyncExitStack) -> ClusterClient:
         session = await resources.enter_async_context(create_session())
         for index, url in enumerate(self._urls):
             if await NodeClient(session, url, self._api_key, HEALTH_TIMEOUT_S).is_ready():

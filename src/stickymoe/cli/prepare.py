@@ -8,11 +8,13 @@ from typing import Annotated
 
 import typer
 
+from stickymoe.config.topology import DEFAULT_MODEL
+
 PROGRESS_INTERVAL_S = 10.0
 
 
 def prepare_model(
-    model_name: Annotated[str, typer.Option("--model", metavar="NAME")] = "synthetic-small",
+    model_name: Annotated[str, typer.Option("--model", metavar="NAME")] = DEFAULT_MODEL,
 ) -> None:
     """Pack a model and compile the kernels, so that nodes on this machine start quickly."""
     from stickymoe.engine.warmup import prepare_engine

@@ -11,14 +11,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from stickymoe.config.topology import DEFAULT_MODEL
 from stickymoe.errors import UsageError
 
 if TYPE_CHECKING:
     from stickymoe.model.backend import Backend
     from stickymoe.model.history_file import HistoryLine
     from stickymoe.model.model import Model
-
-DEFAULT_MODEL = "synthetic-small"
 
 
 class BackendName(StrEnum):

@@ -13,7 +13,7 @@ from stickymoe.config.files import write_private_file
 from stickymoe.errors import UsageError
 
 VALIDITY = timedelta(days=3650)
-CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+MAX_CLOCK_SKEW = timedelta(days=1)
 AUTHORITY_NAME = "stickymoe cluster CA"
 
 
@@ -90,7 +90,7 @@ def _create_builder(
         .issuer_name(x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, AUTHORITY_NAME)]))
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_before(now - MAX_CLOCK_SKEW)
         .not_valid_after(now + VALIDITY)
         .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
         .add_extension(key_usage, critical=True)

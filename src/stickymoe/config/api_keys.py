@@ -61,9 +61,9 @@ class KeyStore:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self.reload()
+        self.reload_keys()
 
-    def reload(self) -> None:
+    def reload_keys(self) -> None:
         """Read the file again. On UsageError the previous keys stay in effect."""
         api_keys = load_file(self._path, ApiKeys, "json")
         self._admin_key_hashes = frozenset(api_keys.admin_key_hashes)

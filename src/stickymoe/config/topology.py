@@ -14,6 +14,7 @@ from stickymoe.config.policies import Policies
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
 
 MIN_SITE_COUNT = 3
+DEFAULT_MODEL = "synthetic-small"
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("one-metro.toml")
 
 # Site names become file names and certificate DNS names.
@@ -65,7 +66,7 @@ SAME_SITE_LINK = Link(rtt_ms=0.0, bandwidth_mbps=math.inf)
 class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """A cluster's description. Construction checks everything that is independent of the model."""
 
-    model: str = "synthetic-small"
+    model: str = DEFAULT_MODEL
     emulate_links: bool = False
     sites: tuple[Site, ...]
     links: tuple[LinkRule, ...] = ()

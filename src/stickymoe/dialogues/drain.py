@@ -79,11 +79,11 @@ class Drainer:
         async with self._move_lock:
             try:
                 if self._draining.is_set() and self._home.is_home_of(key):
-                    await self._move(key)
+                    await self._move_dialogue(key)
             except RetryableError as error:
                 logger.debug("dialogue move deferred", extra={"reason": error.message})
 
-    async def _move(self, key: str) -> None:
+    async def _move_dialogue(self, key: str) -> None:
         target = self._balancer.select_drain_target(key)
         token_count = count_context_tokens(self._home.open_view(key).payloads)
         is_copied = self._costs.is_copy_faster(target, token_count)

@@ -108,7 +108,7 @@ class Home:
                 return Redirect(None)
             elif is_next_index and self._is_presumed_home(call, view):
                 return await self._start_turn(call, view, prompt_ids, sink)
-            elif (outcome := await self._confirm(call, view)) is not None:
+            elif (outcome := await self._confirm_history(call, view)) is not None:
                 return outcome
 
     async def read_saved_turn(self, call: TurnCall) -> CompleteEvent | None:
@@ -124,7 +124,7 @@ class Home:
 
     async def take_over(self, key: str, view: DialogueLog) -> None:
         await view.take_over()
-        self._retain(key, view)
+        self._retain_view(key, view)
 
     def release(self, key: str) -> None:
         """Drop this node's state for a dialogue that is deleted or homed elsewhere."""
@@ -176,7 +176,7 @@ class Home:
         is_handed_over = call.handover is not None and view.home == call.handover.source
         return view.home == self._address.name or call.is_new_dialogue or is_handed_over
 
-    async def _confirm(
+    async def _confirm_history(
         self, call: TurnCall, view: DialogueLog, turn: RunningTurn | None = None
     ) -> TurnOutcome | None:
         """Return None if this node is now the home and `call.index` is the next index."""
@@ -195,7 +195,7 @@ class Home:
         if self._views.get(call.key) is None and self._balancer.is_declining(call.excluded_nodes):
             return Redirect(None)
         if is_hinted_home:
-            self._retain(call.key, view)
+            self._retain_view(call.key, view)
             return None
         if turn is not None and (call.index == 0 or call.handover is not None):
             turn.require_generation()  # After a refusal, the turn is free to start elsewhere.
@@ -219,7 +219,7 @@ class Home:
             raise TurnConflictError(f"index={call.index} holds a different request")
         return record.to_complete_event(call.index, view.saved_on)
 
-    def _retain(self, key: str, view: DialogueLog) -> None:
+    def _retain_view(self, key: str, view: DialogueLog) -> None:
         self._views.put(key, view, VIEW_OVERHEAD_BYTES + sum(map(len, view.payloads)))
         self._balancer.committed_load.record(key, count_context_tokens(view.payloads))
 
@@ -251,14 +251,14 @@ class Home:
 
     async def _complete_turn(self, turn: RunningTurn, view: DialogueLog) -> TurnOutcome:
         call = turn.call
-        if (outcome := await self._confirm(call, view, turn)) is not None:
+        if (outcome := await self._confirm_history(call, view, turn)) is not None:
             return outcome
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
         reply, result = await turn.stream_reply()
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
         await view.append(call.index, encode_record(self._create_record(turn, reply, result)))
-        self._retain(call.key, view)
+        self._retain_view(call.key, view)
         self._standby.update_copy(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
         saved = self._find_saved_turn(call, view)

@@ -62,7 +62,7 @@ class Connector:
         """Keep the peer's channels connected to `node_name` until the tasks are cancelled."""
         return [
             self._tasks.spawn_task(
-                self._redial(node_name, peer_index + connection * PEER_SLOT_COUNT)
+                self._redial_channel(node_name, peer_index + connection * PEER_SLOT_COUNT)
             )
             for connection in range(self._exchange.peers[peer_index].connection_count)
         ]
@@ -78,12 +78,12 @@ class Connector:
                     continue
                 if self._free_inbound_indices:
                     self._tasks.spawn_task(
-                        self._serve(tcp_socket, self._free_inbound_indices.pop())
+                        self._serve_channel(tcp_socket, self._free_inbound_indices.pop())
                     )
                 else:
                     tcp_socket.close()
 
-    async def _serve(self, tcp_socket: socket.socket, channel_index: int) -> None:
+    async def _serve_channel(self, tcp_socket: socket.socket, channel_index: int) -> None:
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 session, node_name = await self._handshaker.perform_handshake(tcp_socket, True)
@@ -94,18 +94,18 @@ class Connector:
             tcp_socket.close()
             self._free_inbound_indices.append(channel_index)
 
-    async def _redial(self, node_name: str, channel_index: int) -> None:
+    async def _redial_channel(self, node_name: str, channel_index: int) -> None:
         delay_s = _MIN_REDIAL_DELAY_S
         while True:
             try:
-                await self._dial(node_name, channel_index)
+                await self._dial_channel(node_name, channel_index)
                 delay_s = _MIN_REDIAL_DELAY_S
             except (OSError, KeyError) as error:
                 logger.debug("expert dial failed", extra={"peer": node_name, "error": repr(error)})
                 delay_s = min(2 * delay_s, _MAX_REDIAL_DELAY_S)
             await asyncio.sleep(delay_s)
 
-    async def _dial(self, node_name: str, channel_index: int) -> None:
+    async def _dial_channel(self, node_name: str, channel_index: int) -> None:
         loop = asyncio.get_running_loop()
         node = self._config.get_node(node_name)
         addresses = await loop.getaddrinfo(node.host, node.expert_port, type=socket.SOCK_STREAM)

@@ -49,7 +49,7 @@ class OutgoingConnection(Connection):
         self._has_received_item = False
         # The TCP and TLS handshakes take two round trips before the first frame's one-way delay.
         self._last_delivery_ns = time.monotonic_ns() + peer.link.state.rtt_ns * 5 // 2
-        self._connect_task = context.tasks.spawn_task(self._connect(tls_context))
+        self._connect_task = context.tasks.spawn_task(self._open_connection(tls_context))
         context.connections.add(self)
 
     async def call(
@@ -113,7 +113,7 @@ class OutgoingConnection(Connection):
         else:
             self._attach_stream(transport)
 
-    async def _connect(self, tls_context: ssl.SSLContext) -> None:
+    async def _open_connection(self, tls_context: ssl.SSLContext) -> None:
         host, port = self.peer.address.host, self.peer.address.peer_port
         try:
             await self._loop.create_connection(lambda: self, host, port, ssl=tls_context)

@@ -12,7 +12,7 @@ from stickymoe.turn_log.core.reconfiguration import advance_shard_map
 from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
 
 KEY = "key"
-SETTLE_TIME_MS = 20
+DELIVERY_TIME_MS = 20
 
 
 class ScriptedCluster(SimulatedCluster):
@@ -29,7 +29,7 @@ class ScriptedCluster(SimulatedCluster):
             for node in self.nodes:
                 self.start_node(node)
             await self.wait_until_caught_up()
-            await self.scheduler.sleep(SETTLE_TIME_MS)
+            await self.scheduler.sleep(DELIVERY_TIME_MS)
             await script(self)
             await self.checker.run_read(self.create_proposer("d"))
 
@@ -41,12 +41,12 @@ class ScriptedCluster(SimulatedCluster):
     async def create_home(self, node):
         proposer = self.create_proposer(node)
         await self.checker.run_take_over(proposer, node)
-        await self.scheduler.sleep(SETTLE_TIME_MS)
+        await self.scheduler.sleep(DELIVERY_TIME_MS)
         return proposer
 
     async def start_append(self, proposer):
         task = self.scheduler.spawn_task(self.checker.run_append(proposer))
-        await self.scheduler.sleep(SETTLE_TIME_MS)
+        await self.scheduler.sleep(DELIVERY_TIME_MS)
         return task
 
     async def abandon_append(self):

@@ -54,7 +54,7 @@ def count_changed_hot_experts(first_counts, second_counts):
     return changed.sum(axis=1).mean()
 
 
-class StandInProbe:
+class ModelProbe:
     """Generates workload-like dialogues with the kernels, and inspects them with NumPy."""
 
     def __init__(self, model, seed):
