@@ -1,26 +1,24 @@
-from types import SimpleNamespace
+import time
 
 import numpy as np
+import pytest
 
-from stickymoe.engine.batching import mark_updated
-from stickymoe.engine.batching_policy import choose_batching
-from stickymoe.engine.pacing import collect_updates, configure_pacing
-from stickymoe.engine.state import FINISHED_LENGTH, RUNNING, Scheduler, Sequence
+from stickymoe.engine.pacing import TICK_NS, choose_buffer_ns, collect_updates, mark_updated
+from stickymoe.engine.state import FINISHED_LENGTH, RUNNING, EngineStatistics, Scheduler, Sequence
 from stickymoe.experts.state import NEVER_NS, Exchange
 from stickymoe.native.atomic import create_lock
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
-from tests.support.engines import MODEL
 
 
-def create_scheduler():
+def create_scheduler(buffer_ns=10 * TICK_NS):
     return Scheduler(
         exchange=Exchange(lock=create_lock()),
         sequences=allocate_array(Sequence, 1),
         updated_sequences=create_index_list(1),
-        max_held_tokens=2,
-        pace_ns=10**12,
+        statistics=EngineStatistics(),
+        buffer_ns=buffer_ns,
     )
 
 
@@ -33,41 +31,29 @@ def collect_after_update(scheduler, **fields):
     return tuple(updates[1:]) if collect_updates(scheduler, get_pointer(updates)) else None
 
 
-def test_buffer_is_bounded_and_delays_neither_the_first_token_nor_the_end():
+def test_buffer_delays_neither_the_first_token_nor_the_end():
     scheduler = create_scheduler()
     assert collect_after_update(scheduler, length=1) == (1, RUNNING)
-    assert collect_after_update(scheduler, length=3) is None
-    assert scheduler.notification_ns == scheduler.sequences[0].release_ns
-    assert collect_after_update(scheduler, length=4) == (2, RUNNING)
-    assert collect_after_update(scheduler, release_ns=0) == (3, RUNNING)
+    assert collect_after_update(scheduler, length=3, release_ns=NEVER_NS - 1) is None
+    assert scheduler.notification_ns == NEVER_NS - 1
     assert collect_after_update(scheduler, length=6, status=FINISHED_LENGTH) == (6, FINISHED_LENGTH)
     assert scheduler.updated_sequences.count == 0
 
 
-def test_only_a_busy_and_slow_home_holds_tokens():
-    scheduler = create_scheduler()
-    for pass_s, running_count, is_paced in [
-        (0.12, 1, False),
-        (0.04, 99, False),
-        (0.12, 99, True),
-    ]:
-        configure_pacing(
-            scheduler, SimpleNamespace(pass_s=pass_s, token_gap_s=pass_s), running_count
-        )
-        assert (scheduler.max_held_tokens > 0) == is_paced
+@pytest.mark.parametrize(
+    ("held_count", "released_count", "tick_count"), [(1, 1, 2), (6, 1, 2), (10, 1, 1), (30, 3, 1)]
+)
+def test_release_rate_follows_the_buffer_level(held_count, released_count, tick_count):
+    scheduler, start_ns = create_scheduler(), time.monotonic_ns()
+    assert collect_after_update(scheduler, length=held_count) == (released_count, RUNNING)
+    release_tick, remainder_ns = divmod(scheduler.sequences[0].release_ns, TICK_NS)
+    assert remainder_ns == 0
+    assert (
+        start_ns // TICK_NS <= release_tick - tick_count <= (time.monotonic_ns() + 10**6) // TICK_NS
+    )
 
 
-def test_frame_rate_is_bounded_by_cohorts_or_by_a_send_interval():
-    far_home = SimpleNamespace(remote_waits_per_row=20.0, expert_wait_s=0.12)
-    near_home = SimpleNamespace(remote_waits_per_row=20.0, expert_wait_s=0.07)
-    cloud_home = SimpleNamespace(remote_waits_per_row=4.0, expert_wait_s=0.03)
-    assert choose_batching(MODEL.config, 4, 2, far_home) == (1, 0)
-    assert choose_batching(MODEL.config, 160, 2, far_home) == (20, 0)
-    assert choose_batching(MODEL.config, 160, 2, near_home) == (32, 0)
-    assert choose_batching(MODEL.config, 160, 2, cloud_home) == (1, 6_000_000)
-
-
-def test_busy_home_with_many_workers_does_not_step_single_rows():
-    cloud_home = SimpleNamespace(remote_waits_per_row=4.0, expert_wait_s=0.03)
-    assert choose_batching(MODEL.config, 30, 8, cloud_home) == (1, 6_000_000)
-    assert choose_batching(MODEL.config, 160, 8, cloud_home) == (3, 2_000_000)
+@pytest.mark.parametrize(("running_count", "released_count"), [(1, 5), (99, 1)])
+def test_only_a_busy_home_holds_tokens(running_count, released_count):
+    scheduler = create_scheduler(choose_buffer_ns(running_count))
+    assert collect_after_update(scheduler, length=5) == (released_count, RUNNING)

@@ -43,7 +43,7 @@ async def test_replies_match_reference_for_all_sampling_options(tmp_path, monkey
     pass_count, accepted_count = statistics["decode_rows"], statistics["accepted_tokens"]
     assert pass_count / 2 < accepted_count < statistics["drafted_tokens"]
     assert statistics["decode_tokens"] == len(requests) + pass_count + accepted_count
-    assert statistics["remote_waits"] <= 24 * pass_count < statistics["remote_row_waits"]
+    assert statistics["remote_waits"] <= 24 * pass_count
 
 
 async def test_prompt_lookup_matches_reference(tmp_path, monkeypatch):
@@ -110,42 +110,27 @@ async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypa
         assert_matches_reference(request, result)
 
 
-def choose_parameters(policy="auto", is_paced=False, leased_fraction=0, **fields):
-    defaults = {"utilization": 0.1, "remote_waits_per_row": 20, "pass_s": 0.08}
-    return choose_speculation(
-        policy, MODEL.config, SimpleNamespace(**defaults | fields), is_paced, leased_fraction
-    )
+def choose_parameters(policy="auto", is_paced=False, is_mostly_local=False, **fields):
+    monitor = SimpleNamespace(**{"decode_utilization": 0.1, "pass_s": 0.08} | fields)
+    forecast = SimpleNamespace(is_mostly_local=is_mostly_local)
+    return choose_speculation(policy, MODEL.config, monitor, forecast, is_paced)
 
 
-@pytest.mark.parametrize(
-    "fields",
-    [
-        {"policy": "off"},
-        {"pass_s": 0.14},
-        {"remote_waits_per_row": 5},
-        {"pass_s": 0},
-    ],
-)
-def test_speculation_is_disabled_without_a_benefit(fields):
+@pytest.mark.parametrize("fields", [{"policy": "off"}, {"pass_s": 0}])
+def test_speculation_is_disabled_by_policy_and_until_a_pass_is_measured(fields):
     assert choose_parameters().is_enabled
     assert not choose_parameters(**fields).is_enabled
 
 
-def test_paced_home_keeps_probable_drafts_under_load():
-    parameters = choose_parameters(is_paced=True, utilization=0.9, pass_s=0.14)
-    assert parameters.is_enabled
-    assert parameters.min_probability >= 0.5
+@pytest.mark.parametrize(
+    "fields",
+    [{"decode_utilization": 0.5}, {"pass_s": 0.002}, {"pass_s": 0.14}, {"is_mostly_local": True}],
+)
+def test_threshold_rises_with_the_cost_of_a_draft_row(fields):
+    assert choose_parameters().min_probability < choose_parameters(**fields).min_probability < 1
 
 
-def test_a_node_short_of_kv_memory_drafts_more_until_it_is_saturated():
-    scarce = choose_parameters(utilization=0.7, leased_fraction=0.9)
-    assert scarce.min_probability < choose_parameters(utilization=0.7).min_probability
-    assert choose_parameters(utilization=1, leased_fraction=0.9) == choose_parameters(utilization=1)
-
-
-def test_threshold_rises_with_utilization_and_relative_row_cost():
-    idle, loaded, busy = (
-        choose_parameters("always", utilization=value).min_probability for value in (0, 0.4, 1)
-    )
-    assert idle < loaded < busy < 1
-    assert choose_parameters(pass_s=0.002).min_probability > idle
+@pytest.mark.parametrize("fields", [{"is_paced": True}, {"policy": "always"}])
+def test_long_passes_do_not_raise_the_threshold_if_paced_or_always(fields):
+    parameters = choose_parameters(pass_s=0.14, **fields)
+    assert parameters.min_probability <= choose_parameters().min_probability

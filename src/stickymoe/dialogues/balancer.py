@@ -21,6 +21,8 @@ _NEAR_TOKEN_GAP_S = 0.075
 _LOAD_FACTOR_PER_S = 10.0
 _MAX_LOAD_FACTOR = 1.4
 _MAX_STANDBY_CACHE_FRACTION = 0.55
+_OVERFLOW_HOME_TOKENS_PER_CORE = 800_000
+"""A home that needs prefill peers has later first tokens, so it fills only beyond this load."""
 
 
 def _get_load_factor(forecast: Forecast | None) -> float:
@@ -29,6 +31,8 @@ def _get_load_factor(forecast: Forecast | None) -> float:
     """
     if forecast is None:
         return 1.0
+    if forecast.needs_prefill_peers:
+        return _MAX_LOAD_FACTOR
     excess_s = forecast.token_gap_s - _NEAR_TOKEN_GAP_S
     return min(1 + _LOAD_FACTOR_PER_S * max(0.0, excess_s), _MAX_LOAD_FACTOR)
 
@@ -163,6 +167,8 @@ class HomeBalancer:
         forecast, load = self._get_forecast(), self._engine.get_load()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
         committed_tokens = self.committed_load.committed_tokens * _get_load_factor(forecast)
+        if forecast is not None and forecast.needs_prefill_peers:
+            committed_tokens += _OVERFLOW_HOME_TOKENS_PER_CORE * site.cores_per_node
         return LoadReport(
             core_count=site.cores_per_node,
             committed_tokens_per_core=committed_tokens / site.cores_per_node,

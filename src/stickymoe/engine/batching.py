@@ -1,5 +1,6 @@
 """Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
 
+from stickymoe.engine.pacing import mark_updated
 from stickymoe.engine.state import (
     FINISHED_LENGTH,
     FINISHED_STOPPED,
@@ -20,20 +21,11 @@ from stickymoe.native.libc import copy_elements, zero_elements
 
 TOKEN_BUDGET_NS = 120_000_000
 """The token gap that decode deadlines aim for; the SLO allows 150 ms for the slowest tenth."""
-_MAX_COHORT_WAIT_NS = 8_000_000
+_COHORT_WAIT_PER_TOKEN_NS = 8_000_000
 _MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_PIPELINED_CHUNKS = 48
 """Beyond this many chunks on the node, a sequence gets one chunk at a time."""
 _MAX_CHUNKS = 128
-
-
-@kernel
-def mark_updated(scheduler: Scheduler, sequence: Sequence) -> None:
-    due_ns = scheduler.exchange.now_ns + scheduler.send_interval_ns
-    scheduler.notification_ns = min(scheduler.notification_ns, due_ns)
-    if not sequence.is_updated:
-        sequence.is_updated = True
-        append_index(scheduler.updated_sequences, sequence.index)
 
 
 @kernel
@@ -117,11 +109,21 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
 
 
 @kernel
+def _get_cohort_wait_ns(scheduler: Scheduler) -> int:
+    wait_ns = scheduler.max_cohort_wait_ns
+    for position in range(scheduler.decode_sequences.count):
+        sequence = scheduler.sequences[scheduler.decode_sequences.values[position]]
+        held_count = sequence.length - sequence.released_length
+        wait_ns = min(wait_ns, held_count * _COHORT_WAIT_PER_TOKEN_NS)
+    return wait_ns
+
+
+@kernel
 def create_cohorts(scheduler: Scheduler) -> None:
     """Start the next token of the waiting sequences, once they are enough or have waited enough.
 
     A cohort of `cohort_size` or more starts again as soon as it has sampled. A smaller one waits
-    a little on every token, so the cohort behind it catches up and absorbs it.
+    for the cohort behind it, for a time that grows with the emptiest of its jitter buffers.
     """
     waiting = scheduler.decode_sequences
     now_ns = scheduler.exchange.now_ns
@@ -129,7 +131,9 @@ def create_cohorts(scheduler: Scheduler) -> None:
         scheduler.cohort_deadline_ns = NEVER_NS
         return
     cohort_size = scheduler.cohort_size
-    scheduler.cohort_deadline_ns = min(scheduler.cohort_deadline_ns, now_ns + _MAX_COHORT_WAIT_NS)
+    if scheduler.cohort_deadline_ns == NEVER_NS:
+        scheduler.cohort_start_ns = now_ns
+        scheduler.cohort_deadline_ns = now_ns + _get_cohort_wait_ns(scheduler)
     if waiting.count < cohort_size and now_ns < scheduler.cohort_deadline_ns:
         return
     while waiting.count > 0 and scheduler.free_batches.count > 0:
@@ -140,7 +144,7 @@ def create_cohorts(scheduler: Scheduler) -> None:
             sequence = scheduler.sequences[pop_index(waiting)]
             _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - remaining_count)
         batch.layer_budget_ns = TOKEN_BUDGET_NS // scheduler.decoder.num_layers
-        batch.deadline_ns = scheduler.cohort_deadline_ns - _MAX_COHORT_WAIT_NS
+        batch.deadline_ns = scheduler.cohort_start_ns
     scheduler.cohort_deadline_ns = NEVER_NS
 
 

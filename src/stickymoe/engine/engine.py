@@ -19,7 +19,7 @@ from stickymoe.engine.interface import (
     TokenCallback,
 )
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
-from stickymoe.engine.pacing import configure_pacing
+from stickymoe.engine.pacing import choose_buffer_ns
 from stickymoe.engine.prefill_planning import PrefillPlanner
 from stickymoe.engine.prefill_split import PrefillNode
 from stickymoe.engine.segment_client import SegmentClient
@@ -32,7 +32,7 @@ from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.registry import Model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.tasks import TaskSet
-from stickymoe.ticks import get_aligned_delay_s
+from stickymoe.ticks import get_aligned_delay_s, get_tick_phase_ns
 from stickymoe.transport.transport import Transport
 
 
@@ -151,13 +151,15 @@ class Engine:
             self._monitor.record_sample()
             self._admission.decode_limiter.record_sample(self._monitor)
             if self._policies.pacing:
-                configure_pacing(self._scheduler, self._monitor, self._admission.running_count)
+                self._scheduler.buffer_ns = choose_buffer_ns(self._admission.running_count)
+                self._scheduler.tick_phase_ns = get_tick_phase_ns()
+            forecast = self._get_forecast()
             speculation = choose_speculation(
                 self._policies.speculation,
                 self._model_config,
                 self._monitor,
-                is_paced=self._scheduler.max_held_tokens > 0,
-                leased_fraction=self._kv_cache.get_leased_fraction(),
+                forecast,
+                is_paced=self._scheduler.buffer_ns > 0,
             )
             self._scheduler.drafter.set_fields(**speculation._asdict())
             if self._policies.batching == "cohorts":
@@ -166,5 +168,6 @@ class Engine:
                     self._admission.running_count,
                     self._core_count,
                     self._monitor,
+                    forecast,
                 )
                 self._scheduler.set_fields(**parameters._asdict())

@@ -19,11 +19,13 @@ class LoadMonitor:
         self._position_ns = position_ns
         self._previous = self._read_counters()
         self.utilization = 0.0
+        self.decode_utilization = 0.0
+        """Excludes prefill attention, which fills any idle time during a rebuild."""
         self.token_gap_s = 0.0
         """A stream's mean time per token. Decays while idle."""
         self.pass_s = 0.0
         """The mean duration of a decode pass, which yields one or more tokens."""
-        self.remote_waits_per_row = 0.0
+        self.rows_per_sequence = 1.0
         self.expert_wait_s = 0.0
         """The part of a decode pass that is spent waiting for experts."""
         self.slowdown = 1.0
@@ -45,6 +47,8 @@ class LoadMonitor:
         token_count = change["decode_rows"] + change["accepted_tokens"]
         token_gap_s = change["decode_latency_ns"] / max(1, token_count) / 1e9
         self.utilization += _SMOOTHING * (utilization - self.utilization)
+        utilization -= change["prefill_attention_ns"] / (change["wall_ns"] * self._core_count)
+        self.decode_utilization += _SMOOTHING * (utilization - self.decode_utilization)
         self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
         serving_ns = change["expert_ns"] + change["send_ns"] + change["receive_ns"]
         serving_fraction = min(
@@ -55,8 +59,8 @@ class LoadMonitor:
             row_count = change["decode_rows"] + change["drafted_tokens"]
             wait_s = change["decode_expert_wait_ns"] / row_count / 1e9
             self.expert_wait_s += _SMOOTHING * (wait_s - self.expert_wait_s)
-            waits = change["remote_row_waits"] / row_count
-            self.remote_waits_per_row += _SMOOTHING * (waits - self.remote_waits_per_row)
+            rows_per_sequence = row_count / change["decode_rows"]
+            self.rows_per_sequence += _SMOOTHING * (rows_per_sequence - self.rows_per_sequence)
             pass_s = change["decode_latency_ns"] / change["decode_rows"] / 1e9
             self.pass_s += (_SMOOTHING if self.pass_s else 1) * (pass_s - self.pass_s)
         estimated_ns = change["prefill_attention_positions"] * self._position_ns

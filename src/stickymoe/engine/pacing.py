@@ -1,13 +1,12 @@
-"""Hands generated tokens to the event loop, through a small jitter buffer per sequence.
+"""Hands generated tokens to the event loop, through a jitter buffer per sequence.
 
-On a busy home a long prefill stretches a few token gaps of every stream. So a sequence holds back
-up to `max_held_tokens`, and releases one whenever its client has had none for `pace_ns`. The first
-token and the end of a reply are never delayed.
+A pass yields a varying number of tokens, and a long prefill pauses every stream of a busy home. So
+a sequence releases its tokens at the rate that would empty its buffer in `buffer_ns`, but at least
+one in two ticks. The first token and the end of a reply are never delayed.
 """
 
 import numpy as np
 
-from stickymoe.engine.load_monitor import LoadMonitor
 from stickymoe.engine.state import RUNNING, Scheduler, Sequence
 from stickymoe.experts.sockets import lock_exchange
 from stickymoe.native.atomic import release_lock
@@ -15,33 +14,45 @@ from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index
 from stickymoe.native.libc import eventfd_write
 from stickymoe.native.pointer import Pointer
+from stickymoe.ticks import TICK_NS
 
 UPDATE_FIELD_COUNT = 3
-_EARLY_RELEASE_NS = 10_000_000
-"""Tokens due within this time are released together, to share one wakeup of the event loop."""
-_MIN_HELD_TOKENS, _MAX_HELD_TOKENS = 3, 4
-_MIN_PACED_PASS_S = 0.08
+_PHASE_TOLERANCE_NS = 1_000_000
+_BUFFER_NS = 600_000_000
+_MIN_TOKENS_PER_TICK = 0.75
 _MIN_PACED_SEQUENCES = 8
-_PACE_RATIO, _MIN_PACE_S, _MAX_PACE_S = 1.22, 0.115, 0.138
 
 
-def configure_pacing(scheduler: Scheduler, monitor: LoadMonitor, running_count: int) -> None:
-    """Buffer only on a busy home whose decode passes are near the 150 ms SLO."""
-    is_paced = monitor.pass_s > _MIN_PACED_PASS_S and running_count >= _MIN_PACED_SEQUENCES
-    scheduler.max_held_tokens = _MAX_HELD_TOKENS if is_paced else 0
-    needs_refill = is_paced and monitor.pass_s > _MIN_PACE_S
-    scheduler.min_held_tokens = _MIN_HELD_TOKENS if needs_refill else 0
-    pace_s = min(max(_PACE_RATIO * monitor.token_gap_s, _MIN_PACE_S), _MAX_PACE_S)
-    scheduler.pace_ns = int(1e9 * pace_s)
+def choose_buffer_ns(running_count: int) -> int:
+    return _BUFFER_NS if running_count >= _MIN_PACED_SEQUENCES else 0
 
 
 @kernel
-def _get_releasable_length(scheduler: Scheduler, sequence: Sequence) -> int:
-    if sequence.status != RUNNING:
-        return sequence.length
-    is_due = sequence.release_ns <= scheduler.exchange.now_ns + _EARLY_RELEASE_NS
-    paced_length = min(sequence.released_length + is_due, sequence.length)
-    return max(paced_length, sequence.length - scheduler.max_held_tokens)
+def mark_updated(scheduler: Scheduler, sequence: Sequence) -> None:
+    due_ns = sequence.release_ns if sequence.status == RUNNING else 0
+    scheduler.notification_ns = min(scheduler.notification_ns, due_ns)
+    if not sequence.is_updated:
+        sequence.is_updated = True
+        append_index(scheduler.updated_sequences, sequence.index)
+
+
+@kernel
+def _release_tokens(scheduler: Scheduler, sequence: Sequence) -> bool:
+    """Advance `released_length` over the tokens that are due. Return whether there are any."""
+    now_ns, held_count = scheduler.exchange.now_ns, sequence.length - sequence.released_length
+    if sequence.status != RUNNING or scheduler.buffer_ns == 0 or held_count == 0:
+        sequence.released_length = sequence.length
+        return held_count > 0
+    if sequence.release_ns > now_ns:
+        return False
+    if sequence.release_ns > 0:
+        scheduler.statistics.buffer_underrun_ns += max(0, now_ns - sequence.release_ns)
+    tokens_per_tick = held_count * TICK_NS / scheduler.buffer_ns
+    sequence.released_length += max(1, round(tokens_per_tick))
+    tick_count = 1 if tokens_per_tick > _MIN_TOKENS_PER_TICK else 2
+    tick = (now_ns + _PHASE_TOLERANCE_NS - scheduler.tick_phase_ns) // TICK_NS
+    sequence.release_ns = (tick + tick_count) * TICK_NS + scheduler.tick_phase_ns
+    return True
 
 
 @kernel
@@ -56,15 +67,12 @@ def collect_updates(scheduler: Scheduler, updates: Pointer[np.int64]) -> int:
     indices.count = 0
     for position in range(sequence_count):
         sequence = scheduler.sequences[indices.values[position]]
-        length = _get_releasable_length(scheduler, sequence)
         status = sequence.status if sequence.batch_count == 0 else RUNNING
-        if length > sequence.released_length or status != RUNNING:
-            sequence.released_length = length
-            sequence.release_ns = scheduler.exchange.now_ns + scheduler.pace_ns
+        if _release_tokens(scheduler, sequence) or status != RUNNING:
             update = updates + update_count * UPDATE_FIELD_COUNT
-            update[0], update[1], update[2] = sequence.index, length, status
+            update[0], update[1], update[2] = sequence.index, sequence.released_length, status
             update_count += 1
-        sequence.is_updated = length < sequence.length
+        sequence.is_updated = sequence.released_length < sequence.length
         if sequence.is_updated:
             append_index(indices, sequence.index)
             scheduler.notification_ns = min(scheduler.notification_ns, sequence.release_ns)

@@ -86,6 +86,8 @@ class EngineStatistics(Struct):
     accepted_tokens: int
     decode_latency_ns: int
     """Time from the first layer to sampling, summed over `decode_rows`."""
+    buffer_underrun_ns: int
+    """Time by which paced tokens were released after they were due."""
     decode_attention_positions: int
     prefill_attention_positions: int
     decode_attention_ns: int
@@ -114,14 +116,14 @@ class Scheduler(Struct):
     """Sequences that wait for a cohort."""
     updated_sequences: IndexList
     """Sequences with tokens or a status that the event loop has not collected."""
-    max_held_tokens: int
-    min_held_tokens: int
-    """A sequence that holds fewer tokens drafts more, to refill its jitter buffer."""
-    pace_ns: int
+    buffer_ns: int
+    tick_phase_ns: int
     cohort_size: int
+    max_cohort_wait_ns: int
+    cohort_start_ns: int
     cohort_deadline_ns: int
     send_interval_ns: int
-    """How long decode requests, and tokens for the event loop, may wait to share a write."""
+    """How long decode requests may wait to share a write."""
 
     batches: Pointer[Batch]
     free_batches: IndexList

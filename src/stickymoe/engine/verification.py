@@ -13,7 +13,8 @@ from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 
-_REFILL_THRESHOLD_RATIO = 0.35
+_STARTUP_TOKENS, _STARTUP_THRESHOLD_RATIO = 10, 0.35
+"""A new reply drafts more, to fill its jitter buffer."""
 
 
 @kernel
@@ -99,9 +100,8 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
 def _write_draft(scheduler: Scheduler, sequence: Sequence, row: Row) -> None:
     decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
     threshold = drafter.min_probability + row.position * drafter.min_probability_per_position
-    held_count = sequence.length + draft.accepted_count - sequence.released_length
-    if held_count < scheduler.min_held_tokens:
-        threshold *= _REFILL_THRESHOLD_RATIO
+    if scheduler.buffer_ns and row.position < sequence.prompt_length + _STARTUP_TOKENS:
+        threshold *= max(threshold, _STARTUP_THRESHOLD_RATIO)
     max_position = sequence.max_length - 2  # The row at this position samples the last token.
     if drafter.table.size:
         draft_from_table(drafter.table, decoder, draft, row, max_position, threshold)

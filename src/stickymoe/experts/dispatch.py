@@ -207,7 +207,6 @@ def _count_calls(exchange: Exchange, batch: ExpertBatch, call_count: int) -> Non
             if batch.is_decode and call // exchange.top_k != last_waiting_row:
                 last_waiting_row = call // exchange.top_k
                 sequence_index = batch.sequence_indices[last_waiting_row]
-                statistics.remote_row_waits += 1
                 statistics.remote_waits += sequence_index != last_waiting_sequence
                 last_waiting_sequence = sequence_index
 

@@ -133,7 +133,6 @@ class ExpertStatistics(Struct):
     remote_expert_calls: int
     remote_waits: int
     """Dispatches in which a decoding sequence waited for a peer, whatever its row count."""
-    remote_row_waits: int
     served_expert_calls: int
     hedged_requests: int
     duplicate_responses: int

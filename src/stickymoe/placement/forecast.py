@@ -17,13 +17,16 @@ from stickymoe.slo import MAX_SLOWEST_TENTH_GAP_S, MAX_TTFT_S
 _SLOWEST_TENTH_DEVIATIONS = 1.755
 # The fraction of each SLO that the network may use; the rest is for compute and queues.
 _NETWORK_BUDGET = 0.9
+_PREFILL_PEER_COUNT = 2
+# From the entry node, to start the segment, for its KV, for the last row, and two for a loss.
+_SEGMENT_ROUND_TRIPS = 6
 
 
 class Forecast(msgspec.Struct, frozen=True):
     """Expected values for one pass through every layer."""
 
     meets_slo: bool
-    """Whether `tail_token_gap_s` and `prefill_s` leave time to compute within the SLO."""
+    """Whether the network leaves time to compute tokens and a prompt within the SLO."""
     token_gap_s: float
     """For a decode row that travels alone."""
     tail_token_gap_s: float
@@ -35,6 +38,13 @@ class Forecast(msgspec.Struct, frozen=True):
     remote_waits_per_token: float
     sent_rows_per_token: float
     """Each row sent by the home costs `Network.row_bytes`."""
+    needs_prefill_peers: bool = False
+    """Whether only a peer, nearer to the experts, can compute a prompt within the SLO."""
+
+    @property
+    def is_mostly_local(self) -> bool:
+        """Whether a single row waits far less than a cohort."""
+        return self.token_gap_s <= self.cohort_token_gap_s / 2
 
 
 def compute_forecast(
@@ -43,6 +53,26 @@ def compute_forecast(
     """Return the forecast of `network.sites[home]`, or None if an expert has no holder."""
     if not placement.any(0).all():
         return None
+    forecast = _forecast_home(network, placement, popularity, home)
+    if forecast.meets_slo or not network.policies.parallel_prefill:
+        return forecast
+    rtts_s = network.rtts_s[home]
+    for peer in np.argsort(rtts_s)[: _PREFILL_PEER_COUNT + 1]:
+        prefill_s = _forecast_home(network, placement, popularity, peer).prefill_s
+        if _meets_slo(forecast.tail_token_gap_s, prefill_s + _SEGMENT_ROUND_TRIPS * rtts_s[peer]):
+            return msgspec.structs.replace(forecast, meets_slo=True, needs_prefill_peers=True)
+    return forecast
+
+
+def _meets_slo(tail_gap_s: float, prefill_s: float) -> bool:
+    return bool(
+        max(tail_gap_s / MAX_SLOWEST_TENTH_GAP_S, prefill_s / MAX_TTFT_S) <= _NETWORK_BUDGET
+    )
+
+
+def _forecast_home(
+    network: Network, placement: Placement, popularity: FloatArray, home: int
+) -> Forecast:
     first_hops, sites = network.choose_paths()[0][home], np.arange(len(placement))
     # The dispatcher ranks holders by measured latency, which small decode calls dominate.
     delays_s = network.rtts_s[home, first_hops] + network.rtts_s[first_hops, sites]
@@ -56,9 +86,8 @@ def compute_forecast(
     )
     local_probabilities = routing.compute_probabilities(shares[:, [home]])
     tail_gap_s = gap_s + _SLOWEST_TENTH_DEVIATIONS * deviation_s
-    slo_fraction = max(tail_gap_s / MAX_SLOWEST_TENTH_GAP_S, prefill_s / MAX_TTFT_S)
     return Forecast(
-        meets_slo=slo_fraction <= _NETWORK_BUDGET,
+        meets_slo=_meets_slo(tail_gap_s, prefill_s),
         token_gap_s=gap_s,
         tail_token_gap_s=tail_gap_s,
         cohort_token_gap_s=cohort_s,

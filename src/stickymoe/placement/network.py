@@ -6,6 +6,7 @@ from typing import Self
 
 import numpy as np
 
+from stickymoe.config.policies import Policies
 from stickymoe.config.topology import Link, Site, Topology
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.groups import count_model_copies, get_layer_limit
@@ -28,7 +29,7 @@ class Network:
     rtts_s: FloatArray
     seconds_per_byte: FloatArray
     model_config: ModelConfig
-    allows_relays: bool
+    policies: Policies
 
     @classmethod
     def from_topology(
@@ -37,8 +38,7 @@ class Network:
         costs = np.array(
             [[_compute_link_cost(topology.get_link(a.name, b.name)) for b in sites] for a in sites]
         )
-        allows_relays = topology.policies.gather == "auto"
-        return cls(tuple(sites), costs[..., 0], costs[..., 1], model_config, allows_relays)
+        return cls(tuple(sites), costs[..., 0], costs[..., 1], model_config, topology.policies)
 
     @property
     def row_bytes(self) -> int:
@@ -58,7 +58,7 @@ class Network:
         home calls directly. A relay is also nearer to the site than the home is, so none loops.
         """
         direct_s = self.rtts_s + self.seconds_per_byte * self.row_bytes * _REFERENCE_ROW_COUNT
-        overhead_s = RELAY_OVERHEAD_S if self.allows_relays else np.inf
+        overhead_s = RELAY_OVERHEAD_S if self.policies.gather == "auto" else np.inf
         relayed_s = direct_s[:, :, None] + direct_s[None] + overhead_s
         relayed_s[relayed_s.min(1) < direct_s] = np.inf
         fastest_s = np.minimum(direct_s, relayed_s.min(1))
