@@ -80,7 +80,7 @@ def test_a_retry_whose_cache_is_incomplete_loses_its_interactive_deadlines():
     assert controller.get_load().prefill_backlog_s > 2
 
 
-def test_rebuilds_do_not_queue_while_kv_memory_is_scarce():
+def test_rebuilds_leave_scarce_kv_memory_to_warm_turns():
     request = dataclasses.replace(create_request("key", 6000), new_token_count=100)
     assert len(reserve_until_busy(create_controller(leased_fraction=0.5), request, 0)) > 1
     controller = create_controller(leased_fraction=0.8)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from stickymoe.dialogues.selection import HANDOVER_MARGIN, HANDOVER_PRESSURE
 from stickymoe.engine.decode_limiter import TARGET_TOKEN_GAP_S, DecodeLimiter
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
 
@@ -48,8 +49,10 @@ def test_nothing_is_refused_below_capacity_after_an_overload(seed):
     assert simulate_node(limiter, 2, seed)[1] == 0
 
 
-def test_a_slow_network_refuses_nothing_on_a_lightly_loaded_node():
-    assert simulate_node(DecodeLimiter(), 0.2, 0, network_gap_s=0.4)[1] == 0
+def test_a_lightly_loaded_node_on_a_slow_network_neither_refuses_nor_attracts_turns():
+    limiter = DecodeLimiter()
+    assert simulate_node(limiter, 0.2, 0, network_gap_s=0.4)[1] == 0
+    assert HANDOVER_PRESSURE - HANDOVER_MARGIN < limiter.get_pressure() <= HANDOVER_PRESSURE
 
 
 def test_long_passes_that_yield_several_tokens_leave_headroom():

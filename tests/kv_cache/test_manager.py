@@ -110,3 +110,14 @@ async def test_random_interleavings_and_restarts_never_give_wrong_kv(tmp_path, s
     usage = manager.get_usage()
     assert usage.memory_used_bytes == usage.disk_used_bytes == usage.cache_count == 0
     assert list(tmp_path.iterdir()) == []
+
+
+async def test_the_cache_of_a_refused_turn_is_not_the_next_victim(tmp_path):
+    manager, token_ids = create_manager(tmp_path, 2, 0), create_tokens(200)
+    for key in "refused", "idle":
+        await run_turn(manager, key, token_ids)
+    await asyncio.sleep(0.01)
+    manager.mark_used("refused")
+    await run_turn(manager, "new", token_ids)
+    assert manager.get_entry("refused") and not manager.get_entry("idle")
+    await manager.close()

@@ -149,6 +149,7 @@ class HomeBalancer:
         size_mib = token_count * self._kv_mib_per_token
         return (
             report is not None
+            and not report.is_draining
             and report.cache_fraction < _MAX_STANDBY_CACHE_FRACTION
             and report.pressure + size_mib / self._sites_by_node[node].kv_memory_mib <= 1
         )

@@ -21,7 +21,8 @@ from stickymoe.model.config import ModelConfig
 
 _MAX_BACKGROUND_BACKLOG_S = 4.0
 _MAX_LEASED_FRACTION = 0.95
-_MAX_QUEUEING_LEASED_FRACTION = 0.7
+_MAX_LEASED_FRACTION_FOR_REBUILD = 0.75
+"""A rebuild holds its lease for seconds before it decodes, and is late in any case."""
 
 
 @dataclass(eq=False)
@@ -53,8 +54,9 @@ class AdmissionController:
 
     def reserve(self, request: GenerationRequest, num_cached_tokens: int) -> Reservation:
         """Admit the turn, or raise `BusyError`."""
-        self._check_capacity(request.cache_key)
         prompt_length = len(request.prompt_token_ids)
+        is_rebuild = num_cached_tokens < prompt_length - request.new_token_count - MAX_BATCH_ROWS
+        self._check_capacity(request.cache_key, is_rebuild)
         prefill = self._planner.plan_turn(request, num_cached_tokens, may_use_peers=True)
         self._check_backlog(prefill, request)
         decode_pass_s = self._costs.estimate_decode_token_s(prompt_length) / self._core_count
@@ -87,7 +89,7 @@ class AdmissionController:
         self._gate.record_end(reservation.cache_key, time.monotonic())
 
     def get_load(self) -> EngineLoad:
-        pressure, _ = self._find_scarcest_resource()
+        pressure, _ = self._find_scarcest_resource(is_rebuild=False)
         return EngineLoad(
             utilization=self._monitor.utilization,
             running_count=self.running_count,
@@ -96,38 +98,32 @@ class AdmissionController:
             pressure=pressure,
         )
 
-    def _check_capacity(self, key: str) -> None:
-        pressure, resource = self._find_scarcest_resource()
+    def _check_capacity(self, key: str, is_rebuild: bool) -> None:
+        pressure, resource = self._find_scarcest_resource(is_rebuild)
         if not self._gate.try_admit(key, pressure, time.monotonic()):
             raise BusyError(
                 f"the home's {resource} is at capacity with {self.running_count} running turns",
                 self._gate.get_retry_after_s(),
             )
 
-    def _find_scarcest_resource(self) -> tuple[float, str]:
+    def _find_scarcest_resource(self, is_rebuild: bool) -> tuple[float, str]:
         if self.running_count == 0:
             return 0.0, "compute"
+        memory_limit = _MAX_LEASED_FRACTION_FOR_REBUILD if is_rebuild else _MAX_LEASED_FRACTION
         return max(
             (self.decode_limiter.get_pressure(), "compute"),
             ((self.running_count + 1) / MAX_NUM_SEQS, "compute"),
-            (self._get_leased_fraction() / _MAX_LEASED_FRACTION, "KV memory"),
+            (
+                self._get_leased_fraction() / memory_limit,
+                "KV memory for rebuilds" if is_rebuild else "KV memory",
+            ),
         )
 
     def _check_backlog(self, prefill: PrefillPlan, request: GenerationRequest) -> None:
         if prefill.prefill_class is PrefillClass.INTERACTIVE:
             return
-        backlog_s, limit_s = (
-            self._planner.get_backlog_s(prefill.prefill_class),
-            _MAX_BACKGROUND_BACKLOG_S,
-        )
-        history_length = len(request.prompt_token_ids) - request.new_token_count
-        is_rebuild = prefill.num_cached_tokens < history_length - MAX_BATCH_ROWS
-        if request.new_token_count == 0:
-            backlog_s, limit_s = (
-                self._planner.get_backlog_s(PrefillClass.SHORT, PrefillClass.LONG),
-                0,
-            )
-        elif is_rebuild and self._get_leased_fraction() > _MAX_QUEUEING_LEASED_FRACTION:
-            limit_s = 0  # A queued rebuild holds a lease that a warm turn could use.
-        if backlog_s > limit_s:
+        classes, limit_s = [prefill.prefill_class], _MAX_BACKGROUND_BACKLOG_S
+        if request.new_token_count == 0:  # No user waits for it.
+            classes, limit_s = [PrefillClass.SHORT, PrefillClass.LONG], 0
+        if (backlog_s := self._planner.get_backlog_s(*classes)) > limit_s:
             raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued")

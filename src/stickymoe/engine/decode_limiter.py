@@ -14,6 +14,8 @@ _LOAD_ELASTICITY = 0.5
 _TIME_CONSTANT_S = 5.0
 # Refusals do not shorten the wait for experts, so a pass may always compute for this long.
 _MIN_COMPUTE_S = 0.035
+_MAX_NETWORK_PRESSURE = 0.88
+"""A node that is slow only because of the network keeps its turns, but attracts no others."""
 # One stall, such as a dead peer's timeout, must not close the node for many seconds.
 _MAX_SAMPLED_GAP_S = 1.25 * TARGET_TOKEN_GAP_S
 _MIN_LIMIT_S, _MAX_LIMIT_S = 0.015, 0.15
@@ -37,7 +39,9 @@ class DecodeLimiter:
 
     def get_pressure(self) -> float:
         """Return the forecast time per token over its target. Above 1, the node is full."""
-        measured = min(self._mean_gap_s / TARGET_TOKEN_GAP_S, self._mean_compute_s / _MIN_COMPUTE_S)
+        gap_ratio = self._mean_gap_s / TARGET_TOKEN_GAP_S
+        measured = min(gap_ratio, self._mean_compute_s / _MIN_COMPUTE_S)
         growth = (self.load_s - self._mean_load_s) / max(self._mean_load_s, _MIN_LIMIT_S)
         forecast = measured * (1 + _LOAD_ELASTICITY * growth)
-        return min(max(forecast, self.load_s / _MAX_LIMIT_S), self.load_s / _MIN_LIMIT_S)
+        bounded = min(max(forecast, self.load_s / _MAX_LIMIT_S), self.load_s / _MIN_LIMIT_S)
+        return max(bounded, min(gap_ratio, _MAX_NETWORK_PRESSURE))

@@ -44,6 +44,7 @@ class EngineGeneration:
         self._sequence: RunningSequence | None = None
         self._is_aborted = False
         self._stop_token_count: int | None = None
+        kv_cache.mark_used(request.cache_key)
         cached_count = kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
         if not cached_count and (parent_key := request.parent_cache_key):
             cached_count = kv_cache.count_cached_tokens(parent_key, request.prompt_token_ids)

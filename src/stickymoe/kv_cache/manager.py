@@ -112,6 +112,11 @@ class KvCacheManager:
         entry = self.get_entry(key)
         return entry.count_reusable_tokens(prompt_token_ids) if entry else 0
 
+    def mark_used(self, key: str) -> None:
+        """Keep a cache from aging towards eviction while its turn is being refused."""
+        if entry := self.get_entry(key):
+            entry.last_used_s = time.monotonic()
+
     def acquire(
         self, key: str, prompt_token_ids: TokenIds, total_token_count: int
     ) -> CacheLease | None:
