@@ -26,7 +26,8 @@ and the check for each.
 | A node killed while salvaging a corrupt log never resumed, so one damaged record became the loss of its whole replica. Its peers repaired it. | Tracing the false alarm below. | Every start salvages the keys that are still missing. |
 
 Not fixed: damage inside an idle dialogue's entries is found by a scan of four dialogues a second,
-which is 69 hours for a million. The replica counts as healthy until then.
+which is 69 hours for a million. The replica counts as healthy until then. (Fixed later:
+[turn-log-damage.md](turn-log-damage.md).)
 
 ## Mistakes in the audit
 
@@ -148,6 +149,25 @@ the target sites, so this run does not reproduce the stall or show recovery from
 
 Verdict: both changes are accepted. The product's weakness remains, and is listed under "Limits" in
 `docs/guarantees.md`.
+
+## Closing four gaps
+
+These additions were written by the model that also changed the log's [repair of damage](turn-log-damage.md).
+
+| Gap | Addition |
+| --- | --- |
+| Long contexts | Four more clients send 1,000-4,000 tokens a message, with every behaviour of the others. Twelve faults hit a 3,000-token prefill on 3,000 tokens of history. The context limit rose from 4,096 to 12,288, and KV memory from 8 to 12 MiB to hold it. |
+| `Idempotency-Key` | Half of the OpenAI requests have one. Two requests race for a key, and both are then resent: exactly one may be served. |
+| Tenants | Three. A fifth of the dialogues run in two tenants at once, with one id and the same keys, and half of those start with identical requests. Any leak then fails an existing check. Probing for 404 would miss a shared history index. |
+| Partitions | `partial_partition` and `partial_one_way` cut a site from a random proper subset of the others, which includes the probe's home. |
+
+Three checks became stricter. A single-site fault no longer ends when old damage is reported. An oversized
+turn now exceeds the limit only by its history. And ending a partition used to heal every concurrent one,
+which shortened them; each now removes only its own blocks.
+
+One short run on three shared cores, `--rounds 10 --clients 32 --long-clients 2 --seed 3 --turns 500`:
+1,860 turns and 18 faults, no violation. 47 turns had a long message and 326 a key; the longest prompt had
+9,525 tokens. Still not checked: that tenants share no KV cache, tenant limits, and `GET /v1/responses/{id}`.
 
 ## Separate machines
 
