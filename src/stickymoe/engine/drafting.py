@@ -33,13 +33,11 @@ from stickymoe.native.pointer import Pointer, cast_pointer
 from stickymoe.native.struct import Struct
 
 MAX_DRAFT_TOKENS = MAX_LOGIT_ROWS - 1
-_SCORE_SCALE = 2.15
+_SCORE_SCALE = 2.2
 """A base-2 softmax with this scale approximates the argmax under unit Gaussian errors."""
 _MIN_VARIANCE = 1e-6
 _REJECTED_ROW_VARIANCE = 0.4
 """The error of logits that were computed with wrong ancestors, in `noise_variance`s."""
-_LOOKUP_PROBABILITIES = (0.0, 0.2, 0.45, 0.6)
-"""The acceptance of prompt lookup, by the number of matching tokens."""
 
 
 class DraftToken(Struct):
@@ -174,37 +172,3 @@ def draft_from_table(
             copy_elements(draft.tokens + draft.token_count, draft.tokens + stack_top, 1)
         draft.token_count += 1
         stack_top += 1
-
-
-@kernel
-def _find_longest_match(token_ids: Pointer[np.int32], position: int) -> tuple[int, int]:
-    """Return the end and length of the latest longest earlier match of the tokens to `position`."""
-    best_end, best_length, max_length = 0, 0, len(_LOOKUP_PROBABILITIES) - 1
-    for end in range(position - 1, -1, -1):
-        length, limit = 0, min(max_length, end + 1)
-        while length < limit and token_ids[end - length] == token_ids[position - length]:
-            length += 1
-        if length > best_length:
-            best_end, best_length = end, length
-    return best_end, best_length
-
-
-@kernel
-def draft_from_prompt(
-    draft: Draft,
-    token_ids: Pointer[np.int32],
-    position: int,
-    max_position: int,
-    min_probability: float,
-) -> None:
-    """Append to the empty `draft` what followed an earlier match of the tokens up to `position`."""
-    end, match_length = _find_longest_match(token_ids, position)
-    probability, max_length = 1.0, len(_LOOKUP_PROBABILITIES) - 1
-    for index in range(min(MAX_DRAFT_TOKENS, position - end, max_position - position)):
-        probability *= _LOOKUP_PROBABILITIES[min(match_length + index, max_length)]
-        if probability <= min_probability:
-            return
-        token = draft.tokens[index]
-        token.token_id, token.position = token_ids[end + index + 1], position + index + 1
-        token.probability = probability
-        draft.token_count += 1

@@ -5,7 +5,8 @@ rows have the same position, so each branch rewrites its KV just before it atten
 path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequence's length.
 """
 
-from stickymoe.engine.drafting import draft_from_prompt, draft_from_table, learn_from_rows
+from stickymoe.engine.drafting import draft_from_table, learn_from_rows
+from stickymoe.engine.prompt_lookup import draft_from_prompt
 from stickymoe.engine.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
@@ -97,7 +98,7 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
 
 
 @kernel
-def _write_draft(scheduler: Scheduler, sequence: Sequence, row: Row) -> None:
+def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: Row) -> None:
     decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
     threshold = drafter.min_probability + row.position * drafter.min_probability_per_position
     if scheduler.buffer_ns and row.position < sequence.prompt_length + _STARTUP_TOKENS:
@@ -106,7 +107,8 @@ def _write_draft(scheduler: Scheduler, sequence: Sequence, row: Row) -> None:
     if drafter.table.size:
         draft_from_table(drafter.table, decoder, draft, row, max_position, threshold)
     else:
-        draft_from_prompt(draft, sequence.token_ids, row.position + 1, max_position, threshold)
+        token_ids, position = sequence.token_ids, row.position + 1
+        draft_from_prompt(worker.workspace, draft, token_ids, position, max_position, threshold)
 
 
 @kernel
@@ -124,5 +126,5 @@ def verify_drafts(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
                 rows, count = batch.rows + first_row, end_row - first_row
                 states = batch.hidden_states + first_row * decoder.hidden_size
                 learn_from_rows(table, decoder, workspace, sequence.draft, rows, count, states)
-            _write_draft(scheduler, sequence, last_row)
+            _write_draft(scheduler, worker, sequence, last_row)
         first_row = end_row
