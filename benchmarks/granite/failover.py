@@ -2,7 +2,7 @@
 
 Downloads the model (2.7 GB) on first use. Run from the repository root:
 
-    python -m benchmarks.granite_failover
+    python -m benchmarks.granite.failover
 """
 
 import asyncio

@@ -1,0 +1,1 @@
+"""Benchmarks of a real checkpoint: throughput, latency across sites and failover."""
