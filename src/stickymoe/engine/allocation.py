@@ -48,6 +48,7 @@ def create_scheduler(
         decode_sequences=create_index_list(MAX_NUM_SEQS),
         updated_sequences=create_index_list(MAX_NUM_SEQS),
         cohort_size=1,
+        max_cohort_count=HOME_BATCH_COUNT,
         cohort_deadline_ns=NEVER_NS,
         notification_ns=NEVER_NS,
         batches=batches,

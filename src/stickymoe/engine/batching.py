@@ -127,7 +127,8 @@ def create_cohorts(scheduler: Scheduler) -> None:
     """
     waiting = scheduler.decode_sequences
     now_ns = scheduler.exchange.now_ns
-    if waiting.count == 0 or scheduler.free_batches.count == 0:
+    is_at_limit = scheduler.cohort_count >= scheduler.max_cohort_count
+    if waiting.count == 0 or scheduler.free_batches.count == 0 or is_at_limit:
         scheduler.cohort_deadline_ns = NEVER_NS
         return
     cohort_size = scheduler.cohort_size
@@ -140,6 +141,7 @@ def create_cohorts(scheduler: Scheduler) -> None:
         cohort_count = max(1, min(waiting.count // cohort_size, scheduler.free_batches.count))
         sequence_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
         batch = _create_batch(scheduler, 0, True)
+        scheduler.cohort_count += 1
         for remaining_count in range(sequence_count - 1, -1, -1):
             sequence = scheduler.sequences[pop_index(waiting)]
             _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - remaining_count)
@@ -191,6 +193,7 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
         sequence_count += 1
     if batch.experts.is_decode:
         latency_ns = scheduler.exchange.now_ns - batch.start_ns
+        scheduler.cohort_count -= 1
         scheduler.statistics.decode_batches += 1
         scheduler.statistics.decode_rows += sequence_count
         scheduler.statistics.drafted_tokens += row_count - sequence_count

@@ -8,7 +8,7 @@ import math
 from typing import NamedTuple
 
 from stickymoe.engine.load_monitor import LoadMonitor
-from stickymoe.experts.allocation import LARGE_EXPERT_BYTES
+from stickymoe.experts.allocation import HOME_BATCH_COUNT, LARGE_EXPERT_BYTES
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.forecast import Forecast
@@ -32,6 +32,7 @@ class BatchingParameters(NamedTuple):
     cohort_size: int
     max_cohort_wait_ns: int = 8_000_000
     send_interval_ns: int = 0
+    max_cohort_count: int = HOME_BATCH_COUNT
 
 
 def choose_batching(
@@ -43,12 +44,12 @@ def choose_batching(
 ) -> BatchingParameters:
     """Return the parameters for `running_count` sequences.
 
-    A large model's time goes to reading its weights, which two cohorts do twice per token. Where a
+    A large model's time goes to reading its weights, so all sequences share one cohort. Where a
     small model's rows wait at most layers anyway, they travel in a fixed number of cohorts. Where
     most layers are local, each further row adds waits, so cohorts are small and share writes.
     """
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
-        return BatchingParameters(max(1, running_count // 2))
+        return BatchingParameters(MAX_BATCH_ROWS, max_cohort_wait_ns=0, max_cohort_count=1)
     if running_count <= _MAX_UNBATCHED_SEQUENCES:
         return BatchingParameters(1)
     if forecast is None or not forecast.is_mostly_local:

@@ -51,6 +51,7 @@ class Executor:
         self, scheduler: Scheduler, workers: list[Worker], kv_pool: NDArray[np.uint8]
     ) -> None:
         self.scheduler = scheduler
+        scheduler.worker_count = len(workers)
         self._kv_pool = kv_pool
         self._free_stream_indices = list(range(KV_STREAM_COUNT))
         self.drafts = DraftPool(scheduler.drafter, scheduler.decoder, len(workers))

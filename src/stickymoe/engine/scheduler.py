@@ -31,7 +31,8 @@ from stickymoe.native.libc import copy_elements
 _SLICE_NS = 100_000
 """A peer's request waits for a running slice at each of its layers, so slices are short."""
 _PREFILL_TILE_ROWS = 4
-_DENSE_TILE_ROWS = 16
+_DENSE_TILE_ROWS = 4
+_MAX_DENSE_TILE_COUNT = 16
 
 
 @kernel
@@ -68,9 +69,19 @@ def find_runnable_batch(scheduler: Scheduler) -> int:
 
 
 @kernel
+def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
+    """Each dense slice reads the whole matrix, so use the fewest that occupy every worker."""
+    batch_count = scheduler.cohort_count + scheduler.prefill_batch_count
+    row_count = batch.experts.calls.row_count * batch_count
+    tile_count = -(-row_count // (_DENSE_TILE_ROWS * scheduler.worker_count))
+    return _DENSE_TILE_ROWS * min(max(tile_count, 1), _MAX_DENSE_TILE_COUNT)
+
+
+@kernel
 def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
     """Assign the next rows of `batch` to `worker`. Return their estimated time in nanoseconds."""
-    row_ns, position_ns, tile_rows = scheduler.costs.dense_row_ns, 0.0, _DENSE_TILE_ROWS
+    row_ns, position_ns = scheduler.costs.dense_row_ns, 0.0
+    tile_rows = _count_min_dense_rows(scheduler, batch)
     if batch.stage == ATTEND and batch.experts.is_decode:
         row_ns, position_ns, tile_rows = 0.0, scheduler.costs.decode_position_ns, 1
     elif batch.stage == ATTEND:

@@ -130,6 +130,9 @@ class Scheduler(Struct):
     ready_batches: IndexList
     """Batches with unclaimed rows in their current stage."""
     prefill_batch_count: int
+    cohort_count: int
+    max_cohort_count: int
+    worker_count: int
 
     update_fd: int
     """An eventfd that tells the event loop to collect `updated_sequences`."""
