@@ -11,13 +11,7 @@ def test_early_and_late_timers_stay_on_consecutive_periods(monkeypatch, interval
     rng = random.Random(tick_count)
     period_ns = tick_count * TICK_NS
     for _ in range(200):
-        due_ns = rng.randrange(10**9, 10**10) * period_ns
+        due_ns = rng.randrange(10**9, 10**10) * period_ns + get_tick_phase_ns()
         now_ns = due_ns + int(rng.uniform(-0.49, 0.49) * period_ns)
-        monkeypatch.setattr(time, "time_ns", lambda now_ns=now_ns: now_ns)
+        monkeypatch.setattr(time, "monotonic_ns", lambda now_ns=now_ns: now_ns)
         assert now_ns + round(1e9 * get_aligned_delay_s(interval_s)) == due_ns + period_ns
-
-
-def test_phase_is_the_monotonic_time_of_a_tick(monkeypatch):
-    monkeypatch.setattr(time, "time_ns", lambda: 10**10 * TICK_NS + 5)
-    monkeypatch.setattr(time, "monotonic_ns", lambda: 7 * TICK_NS + 105)
-    assert get_tick_phase_ns() == 100

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from typing import cast
 
 from stickymoe.tasks import TaskSet
-from stickymoe.ticks import TICK_NS
 from stickymoe.transport import frames
 from stickymoe.transport.clock import ClockOffset
 from stickymoe.transport.frames import Frame, Message, ProtocolError
@@ -29,9 +28,6 @@ _MAX_UNSENT_SOCKET_BYTES = 128 << 10
 _MESSAGE_OVERHEAD_BYTES = 32
 _FRAME_OVERHEAD_BYTES = 102  # frame header, TLS record, TCP and IP
 
-# Emulated delivery of deferrable frames is rounded up, so that they share timer wake-ups.
-_COARSE_DELIVERY_INTERVAL_NS = TICK_NS // 8 + 1
-
 
 @dataclass
 class ConnectionContext:
@@ -41,7 +37,6 @@ class ConnectionContext:
     timer: PreciseTimer
     connections: set["Connection"] = field(default_factory=set)
     tasks: TaskSet = field(default_factory=TaskSet)
-    tick_phase_ns: int = 0
 
 
 class Connection(asyncio.Protocol, ABC):
@@ -72,10 +67,6 @@ class Connection(asyncio.Protocol, ABC):
     @abstractmethod
     def check_timeouts(self) -> None:
         """Advance the timeouts by `TICK_INTERVAL_S`."""
-
-    @abstractmethod
-    def _is_deferrable(self, frame: Frame) -> bool:
-        """Return whether no call's latency, and no first token, depends on `frame`."""
 
     @abstractmethod
     def _handle_message(self, message: Message, frame: Frame) -> None: ...
@@ -184,9 +175,6 @@ class Connection(asyncio.Protocol, ABC):
             for frame in self._parser.parse_frames(data):
                 self._clock.add_sample(frame.sent_ns, now_ns, frame.clock_bound_ns)
                 due_ns = frame.sent_ns + frame.delay_ns - self._clock.offset_ns
-                if frame.delay_ns and due_ns > now_ns and self._is_deferrable(frame):
-                    since_tick_ns = (due_ns - self._context.tick_phase_ns) % TICK_NS
-                    due_ns += -since_tick_ns % _COARSE_DELIVERY_INTERVAL_NS
                 self._held_frames.append((due_ns, frame))
         except ProtocolError as error:
             self._reject_peer(error)

@@ -65,9 +65,6 @@ class IncomingConnection(Connection):
         if self._silence_s > timeout_s + TICK_INTERVAL_S + self.peer.link.max_response_delay_s:
             self.close(f"no frame received for {self._silence_s:.1f} s")
 
-    def _is_deferrable(self, frame: frames.Frame) -> bool:
-        return len(frame.messages) == 1 and isinstance(frame.messages[0], frames.Notification)
-
     def _handle_message(self, message: frames.Message, frame: frames.Frame) -> None:
         if isinstance(message, frames.Notification):
             self._deliver_notification(message)

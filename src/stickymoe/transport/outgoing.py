@@ -41,7 +41,6 @@ class OutgoingConnection(Connection):
         super().__init__(context)
         self.peer = peer
         self._calls: dict[int, _PendingCall] = {}
-        self._unanswered_call_ids: set[int] = set()
         self._call_ids = itertools.count()
         self._idle_s = 0.0
         self._last_ping_ns = 0
@@ -58,14 +57,12 @@ class OutgoingConnection(Connection):
         payload = frames.encode_payload(request)
         call_id = next(self._call_ids)
         call = self._calls[call_id] = _PendingCall(method, on_item, self._loop.create_future())
-        self._unanswered_call_ids.add(call_id)
         self._record_use()
         try:
             payload = await self._send_fragments(call_id, payload)
             self.send_message(frames.Request(call_id, method.name, payload), len(payload))
             outcome = await call.outcome
         finally:
-            self._unanswered_call_ids.discard(call_id)
             if self._calls.pop(call_id, None):
                 self._fragments.pop_payload(call_id)
                 self.send_message(frames.Cancel(call_id))
@@ -128,13 +125,9 @@ class OutgoingConnection(Connection):
         if time.monotonic_ns() - self._last_ping_ns > CLOCK_REFRESH_INTERVAL_NS:
             self.send_ping()
 
-    def _is_deferrable(self, frame: frames.Frame) -> bool:
-        return not self._unanswered_call_ids and not self._is_ping_pending
-
     def _handle_message(self, message: frames.Message, frame: frames.Frame) -> None:
         if isinstance(message, frames.Item):
             self._has_received_item = True
-            self._unanswered_call_ids.discard(message.call_id)
             self._deliver_item(message)
         elif isinstance(message, frames.Response):
             payload = self._fragments.pop_payload(message.call_id, message.payload)

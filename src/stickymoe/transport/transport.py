@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import UsageError
-from stickymoe.ticks import get_aligned_delay_s, get_tick_phase_ns
+from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.connection import TICK_INTERVAL_S, ConnectionContext
 from stickymoe.transport.frames import MAX_ITEM_BYTES, encode_payload
 from stickymoe.transport.incoming import Handlers, IncomingConnection
@@ -200,6 +200,5 @@ class Transport:
     async def _check_timeouts(self) -> None:
         while True:
             await asyncio.sleep(get_aligned_delay_s(TICK_INTERVAL_S))
-            self._context.tick_phase_ns = get_tick_phase_ns()
             for connection in list(self._context.connections):
                 connection.check_timeouts()
