@@ -64,6 +64,7 @@ def create_logit_table(decoder: Decoder) -> LogitTable:
         return LogitTable()
     bias = np.array([decoder.logit_bias[index] for index in range(decoder.vocab_size)], np.float32)
     is_candidate = np.isfinite(bias)
+    is_candidate[decoder.eos_token_id] = True
     candidate_ids = np.flatnonzero(is_candidate)
     padding = -len(candidate_ids) % LANES
     size = len(candidate_ids) + padding

@@ -28,13 +28,10 @@ def find_sequence_end(batch: Batch, first_row: int) -> int:
 
 
 @kernel
-def _find_branch_end(batch: Batch, first_row: int, end_row: int) -> int:
-    """Return the next row that repeats a position of its sequence, or `end_row`."""
-    rows, indices = batch.rows, batch.sequence_indices
-    for row in range(first_row + 1, end_row):
-        if rows[row].position <= rows[row - 1].position and indices[row] == indices[row - 1]:
-            return row
-    return end_row
+def _has_branches(batch: Batch, first_row: int, end_row: int) -> bool:
+    """Return whether these rows of one sequence are not a chain of consecutive positions."""
+    depth: int = batch.rows[end_row - 1].position - batch.rows[first_row].position
+    return depth < end_row - 1 - first_row
 
 
 @kernel
@@ -43,7 +40,7 @@ def _save_kv(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int)
     decoder, size = scheduler.decoder, scheduler.decoder.kv_row_bytes
     while first_row < slice_end:
         end_row = find_sequence_end(batch, first_row)
-        if _find_branch_end(batch, first_row, end_row) < end_row:
+        if _has_branches(batch, first_row, end_row):
             draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
             for index, row in enumerate(range(first_row + 1, end_row)):
                 offset = (index * decoder.num_layers + batch.experts.layer) * size
@@ -88,7 +85,7 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
                 break
             if row.position > parent.position + 1 or row.token_id != parent.sampled_token_id:
                 continue
-            if _find_branch_end(batch, row_index, end_row) < end_row:
+            if _has_branches(batch, row_index, end_row):
                 _restore_kv(scheduler, batch, first_row, row_index)
         parent = row
         sequence.token_ids[row.position + 1] = row.sampled_token_id
