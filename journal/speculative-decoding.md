@@ -29,7 +29,7 @@ An edge site holds 25% of the experts, and that drafter loses to the table. Low-
 measured because they do not fit: five sites of 384 slots have 77 spare each, or 0.4 bit per weight.
 
 Built: the table for vocabularies up to 1,024 tokens, and prompt lookup above that. The table is
-learned online and shared by a node's sequences.
+learned online and shared by a node's sequences. [Both were later improved](draft-prediction.md).
 
 ## Trees
 
