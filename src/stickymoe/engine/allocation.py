@@ -4,12 +4,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.engine.drafting import create_drafter
+from stickymoe.engine.idle_workers import MAX_WAKEUP_COUNT
 from stickymoe.engine.state import Batch, CostModel, EngineStatistics, Scheduler, Sequence, Worker
 from stickymoe.experts.allocation import HOME_BATCH_COUNT, create_calls
 from stickymoe.experts.state import NEVER_NS, Exchange
 from stickymoe.kernels.packed_model import PackedModel
 from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder, Row
 from stickymoe.kernels.workspace import allocate_aligned
+from stickymoe.native.atomic import create_semaphore
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.struct import allocate_array
 
@@ -63,6 +65,8 @@ def create_workers(model: PackedModel, worker_count: int) -> list[Worker]:
     return [
         Worker(
             workspace=model.create_workspace(),
+            semaphore=create_semaphore(),
+            wakeups=create_index_list(MAX_WAKEUP_COUNT),
             expert_addresses=addresses,
             calls=create_calls(decoder),
             sums=allocate_aligned(np.int32, MAX_BATCH_ROWS * decoder.hidden_size),

@@ -3,36 +3,26 @@
 import numpy as np
 
 from stickymoe.engine.batching import finish_sequence
+from stickymoe.engine.idle_workers import unlock_and_wake_poller
 from stickymoe.engine.state import FINISHED_ABORTED, Scheduler, Sequence
 from stickymoe.experts.sockets import lock_exchange
-from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, remove_index
-from stickymoe.native.libc import eventfd_write
 from stickymoe.native.pointer import Pointer
-
-
-@kernel
-def _unlock_and_wake(scheduler: Scheduler) -> None:
-    is_asleep = scheduler.poll_deadline_ns > scheduler.exchange.now_ns
-    scheduler.poll_deadline_ns = 0
-    release_lock(scheduler.exchange.lock)
-    if is_asleep:
-        eventfd_write(scheduler.exchange.wakeup_fd, 1)
 
 
 @kernel
 def add_sequence(scheduler: Scheduler, sequence: Sequence) -> None:
     lock_exchange(scheduler.exchange)
     append_index(scheduler.prefill_sequences, sequence.index)
-    _unlock_and_wake(scheduler)
+    unlock_and_wake_poller(scheduler, scheduler.exchange.now_ns)
 
 
 @kernel
 def abort_sequence(scheduler: Scheduler, sequence: Sequence) -> None:
     lock_exchange(scheduler.exchange)
     finish_sequence(scheduler, sequence, FINISHED_ABORTED)
-    _unlock_and_wake(scheduler)
+    unlock_and_wake_poller(scheduler, scheduler.exchange.now_ns)
 
 
 @kernel
@@ -42,7 +32,7 @@ def set_kv_stream_open(scheduler: Scheduler, stream_index: int, is_open: bool) -
         append_index(scheduler.exchange.open_kv_streams, stream_index)
     else:
         remove_index(scheduler.exchange.open_kv_streams, stream_index)
-    _unlock_and_wake(scheduler)
+    unlock_and_wake_poller(scheduler, scheduler.exchange.now_ns)
 
 
 @kernel
@@ -53,4 +43,4 @@ def mark_layers_loaded(
     lock_exchange(scheduler.exchange)
     for layer in range(layer_count):
         kv_lengths[layer] = max(kv_lengths[layer], token_count)
-    _unlock_and_wake(scheduler)
+    unlock_and_wake_poller(scheduler, scheduler.exchange.now_ns)

@@ -23,6 +23,7 @@ from stickymoe.errors import BusyError
 from stickymoe.experts.allocation import KV_STREAM_COUNT
 from stickymoe.experts.state import NO_PEER, KvRange
 from stickymoe.kernels.structs import Row
+from stickymoe.native.index_list import create_index_list
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
 
@@ -64,7 +65,7 @@ class Executor:
         self._updates = np.zeros((MAX_NUM_SEQS, UPDATE_FIELD_COUNT), np.int64)
         self._updates_pointer = get_pointer(self._updates)
         self._update_fd = scheduler.update_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-        scheduler.semaphore_fd = os.eventfd(0, os.EFD_SEMAPHORE | os.EFD_CLOEXEC)
+        scheduler.parked_workers = create_index_list(len(workers))
 
     def start(self) -> None:
         asyncio.get_running_loop().add_reader(self._update_fd, self._publish_updates)
@@ -75,12 +76,10 @@ class Executor:
         """Stop the workers, each after its current slice."""
         self.scheduler.is_stopping = True
         os.eventfd_write(self.scheduler.exchange.wakeup_fd, 1)
-        os.eventfd_write(self.scheduler.semaphore_fd, len(self._threads))
         for thread in filter(threading.Thread.is_alive, self._threads):
             thread.join()
         asyncio.get_running_loop().remove_reader(self._update_fd)
         os.close(self._update_fd)
-        os.close(self.scheduler.semaphore_fd)
 
     def start_sequence(
         self,

@@ -137,8 +137,9 @@ class Scheduler(Struct):
     update_fd: int
     """An eventfd that tells the event loop to collect `updated_sequences`."""
     notification_ns: int
-    semaphore_fd: int
-    sleeping_worker_count: int
+    parked_workers: IndexList
+    """A stack of the addresses of their semaphores."""
+    waking_worker_count: int
     is_polling: bool
     poll_deadline_ns: int
     next_poll_ns: int
@@ -149,6 +150,9 @@ class Worker(Struct):
     """The private buffers of one thread, and the slice that it has claimed."""
 
     workspace: Workspace
+    semaphore: Pointer[np.int64]
+    wakeups: IndexList
+    """Entries taken from `parked_workers`, to be woken outside the lock."""
     expert_addresses: Pointer[np.int64]
     calls: Calls
     sums: Pointer[np.int32]

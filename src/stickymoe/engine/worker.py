@@ -1,11 +1,11 @@
 """The step loop. Every compute thread runs it, without the GIL, for the life of the node.
 
 A step does the pending expert I/O and then one short task: expert calls if any wait, otherwise
-the most urgent slice. The lock is held except during tasks and system calls. Of the idle workers,
-one waits on the sockets and the others on a semaphore.
+the most urgent slice. The lock is held except during tasks and system calls.
 """
 
 from stickymoe.engine.batching import create_cohorts, create_prefill_chunks
+from stickymoe.engine.idle_workers import park_worker, unlock_and_wake_workers
 from stickymoe.engine.scheduler import (
     claim_slice,
     find_runnable_batch,
@@ -25,7 +25,7 @@ from stickymoe.kernels.experts import run_experts
 from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import remove_index
-from stickymoe.native.libc import eventfd_read, eventfd_write, prctl, zero_elements
+from stickymoe.native.libc import eventfd_write, prctl, zero_elements
 
 _POLL_INTERVAL_NS = 60_000
 _MAX_SLEEP_NS = 1_000_000_000
@@ -38,22 +38,18 @@ _TIMER_SLACK_NS = 10_000
 
 
 @kernel
-def _unlock_for_task(scheduler: Scheduler, cost_ns: float) -> None:
-    """Release the lock, and wake an idle worker if other tasks would wait long for this one."""
-    queue_length = scheduler.exchange.local_requests.count
+def _unlock_for_task(
+    scheduler: Scheduler, worker: Worker, cost_ns: float, extra_task_count: int
+) -> None:
+    """Release the lock, and wake idle workers if other tasks would wait long for this one.
+
+    Each ready batch counts as one task. The caller's batch can use `extra_task_count` more workers.
+    """
+    task_count = scheduler.exchange.local_requests.count + extra_task_count
     if find_runnable_batch(scheduler) >= 0:
-        queue_length += scheduler.ready_batches.count
-    wakeup_fd = -1
-    if queue_length * cost_ns >= _MIN_WAKEUP_TASK_NS:
-        if scheduler.sleeping_worker_count > 0:
-            scheduler.sleeping_worker_count -= 1
-            wakeup_fd = scheduler.semaphore_fd
-        elif scheduler.poll_deadline_ns > scheduler.exchange.now_ns:
-            scheduler.poll_deadline_ns = 0
-            wakeup_fd = scheduler.exchange.wakeup_fd
-    release_lock(scheduler.exchange.lock)
-    if wakeup_fd >= 0:
-        eventfd_write(wakeup_fd, 1)
+        task_count += scheduler.ready_batches.count
+    is_long_wait = task_count * cost_ns >= _MIN_WAKEUP_TASK_NS
+    unlock_and_wake_workers(scheduler, worker, task_count if is_long_wait else 0)
 
 
 @kernel
@@ -69,7 +65,7 @@ def _run_local_request(scheduler: Scheduler, worker: Worker) -> None:
     addresses = worker.expert_addresses + request.batch.layer * exchange.num_experts
     start_ns = exchange.now_ns
     cost_ns = float(request.call_count * exchange.call_cost_ns * _EXPERT_READ_FACTOR)
-    _unlock_for_task(scheduler, cost_ns)
+    _unlock_for_task(scheduler, worker, cost_ns, 0)
     zero_elements(worker.sums, calls.row_count * exchange.hidden_size)
     run_experts(
         scheduler.decoder,
@@ -90,7 +86,9 @@ def _run_local_request(scheduler: Scheduler, worker: Worker) -> None:
 def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     exchange, statistics = scheduler.exchange, scheduler.statistics
     start_ns = exchange.now_ns
-    _unlock_for_task(scheduler, claim_slice(scheduler, batch, worker))
+    cost_ns = claim_slice(scheduler, batch, worker)
+    unclaimed_row_count = batch.experts.calls.row_count - batch.claimed_row_count
+    _unlock_for_task(scheduler, worker, cost_ns, unclaimed_row_count // (2 * worker.row_count))
     run_stage(scheduler, batch, worker)
     lock_exchange(exchange)
     if batch.stage != ATTEND:
@@ -134,13 +132,7 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
     )
     if not scheduler.is_polling:
         return _poll_until(scheduler, min(deadline_ns, start_ns + _MAX_SLEEP_NS))
-    if deadline_ns < scheduler.poll_deadline_ns and start_ns < scheduler.poll_deadline_ns:
-        scheduler.poll_deadline_ns = 0
-        eventfd_write(exchange.wakeup_fd, 1)
-    scheduler.sleeping_worker_count += 1
-    release_lock(exchange.lock)
-    eventfd_read(scheduler.semaphore_fd, worker.sums)
-    lock_exchange(exchange)
+    park_worker(scheduler, worker, deadline_ns)
     return exchange.now_ns - start_ns
 
 
@@ -186,4 +178,4 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
         else:
             start_ns += _wait_for_work(scheduler, worker)
         scheduler.statistics.busy_ns += exchange.now_ns - start_ns
-    release_lock(exchange.lock)
+    unlock_and_wake_workers(scheduler, worker, scheduler.waking_worker_count + 1)

@@ -1,19 +1,25 @@
-"""Atomic operations on `Pointer[np.int64]`, and a mutex, for kernels."""
+"""Atomic operations on `Pointer[np.int64]`, a mutex and a semaphore, for kernels."""
 
+import ctypes
 from typing import Any
 
 import numpy as np
 
-from stickymoe.native.compiler import inline_kernel, intrinsic
-from stickymoe.native.libc import declare_function
+from stickymoe.native.compiler import inline_kernel, intrinsic, kernel
+from stickymoe.native.libc import declare_function, get_monotonic_ns
 from stickymoe.native.pointer import Pointer, get_pointer
 
 _MUTEX_WORDS = 8
-_SPIN_COUNT = 300
+_SEMAPHORE_WORDS = 8
+_SPIN_NS = 40_000
+"""About the CPU time of a sleep and a wakeup in a virtual machine, which bounds spinning's loss."""
 
 _pthread_mutex_lock = declare_function("pthread_mutex_lock")
 _pthread_mutex_trylock = declare_function("pthread_mutex_trylock")
 _pthread_mutex_unlock = declare_function("pthread_mutex_unlock")
+_sem_post = declare_function("sem_post")
+_sem_trywait = declare_function("sem_trywait")
+_sem_wait = declare_function("sem_wait")
 
 
 @intrinsic
@@ -32,20 +38,45 @@ def create_lock() -> Pointer[np.int64]:
     return get_pointer(np.zeros(_MUTEX_WORDS, np.int64))
 
 
-@inline_kernel
-def try_acquire_lock(lock: Pointer[np.int64]) -> bool:
-    return _pthread_mutex_trylock(lock) == 0
-
-
-@inline_kernel
-def acquire_lock(lock: Pointer[np.int64]) -> None:
-    """Spin briefly before sleeping: most critical sections are shorter than a context switch."""
-    for _ in range(_SPIN_COUNT):
-        if try_acquire_lock(lock):
+@kernel
+def _acquire_contended_lock(lock: Pointer[np.int64]) -> None:
+    deadline_ns = get_monotonic_ns() + _SPIN_NS
+    while get_monotonic_ns() < deadline_ns:
+        if _pthread_mutex_trylock(lock) == 0:
             return
     _pthread_mutex_lock(lock)
 
 
 @inline_kernel
+def acquire_lock(lock: Pointer[np.int64]) -> None:
+    """Spin briefly before sleeping: most critical sections are shorter than a wakeup."""
+    if _pthread_mutex_trylock(lock) != 0:
+        _acquire_contended_lock(lock)
+
+
+@inline_kernel
 def release_lock(lock: Pointer[np.int64]) -> None:
     _pthread_mutex_unlock(lock)
+
+
+def create_semaphore() -> Pointer[np.int64]:
+    """Allocate a `sem_t` with the value 0."""
+    semaphore = get_pointer(np.zeros(_SEMAPHORE_WORDS, np.int64))
+    ctypes.CDLL(None).sem_init(ctypes.c_void_p(semaphore.address), 0, 0)
+    return semaphore
+
+
+@kernel
+def acquire_semaphore(semaphore: Pointer[np.int64]) -> None:
+    """Spin briefly before sleeping. A release during the spin needs no system call."""
+    deadline_ns = get_monotonic_ns() + _SPIN_NS
+    while get_monotonic_ns() < deadline_ns:
+        if _sem_trywait(semaphore) == 0:
+            return
+    while _sem_wait(semaphore) != 0:  # A signal interrupts the wait.
+        pass
+
+
+@inline_kernel
+def release_semaphore(semaphore: Pointer[np.int64]) -> None:
+    _sem_post(semaphore)

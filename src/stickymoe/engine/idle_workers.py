@@ -1,0 +1,56 @@
+"""Parks idle workers, and wakes as many as there is work for (journal/worker-wakeups.md).
+
+One idle worker, the *poller*, waits on the sockets. Each other one parks on its own semaphore. The
+last to park is the first to be woken, because it may still be spinning and has the warmest caches.
+Every function is called with the lock.
+"""
+
+import numpy as np
+
+from stickymoe.engine.state import Scheduler, Worker
+from stickymoe.experts.sockets import lock_exchange
+from stickymoe.native.atomic import acquire_semaphore, release_lock, release_semaphore
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import append_index, pop_index
+from stickymoe.native.libc import eventfd_write
+from stickymoe.native.pointer import cast_pointer, get_address
+
+MAX_WAKEUP_COUNT = 4
+"""Each wakeup delays the waker's own task, so the woken workers wake any others."""
+
+
+@kernel
+def unlock_and_wake_poller(scheduler: Scheduler, deadline_ns: int) -> None:
+    """Release the lock, and wake the poller if it would sleep past `deadline_ns`."""
+    exchange = scheduler.exchange
+    is_late = scheduler.poll_deadline_ns > max(deadline_ns, exchange.now_ns)
+    if is_late:
+        scheduler.poll_deadline_ns = 0
+    release_lock(exchange.lock)
+    if is_late:
+        eventfd_write(exchange.wakeup_fd, 1)
+
+
+@kernel
+def unlock_and_wake_workers(scheduler: Scheduler, worker: Worker, task_count: int) -> None:
+    """Release the lock, and wake workers for `task_count` tasks, the poller last."""
+    wakeups = worker.wakeups
+    wakeup_count = min(task_count - scheduler.waking_worker_count, MAX_WAKEUP_COUNT)
+    while wakeups.count < wakeup_count and scheduler.parked_workers.count > 0:
+        append_index(wakeups, pop_index(scheduler.parked_workers))
+        scheduler.waking_worker_count += 1
+    needs_poller = wakeups.count < wakeup_count
+    unlock_and_wake_poller(scheduler, 0 if needs_poller else scheduler.poll_deadline_ns)
+    for position in range(wakeups.count):
+        release_semaphore(cast_pointer(wakeups.values[position], np.int64))
+    wakeups.count = 0
+
+
+@kernel
+def park_worker(scheduler: Scheduler, worker: Worker, deadline_ns: int) -> None:
+    """Sleep until another worker has a task to share. The poller wakes by `deadline_ns`."""
+    append_index(scheduler.parked_workers, get_address(worker.semaphore))
+    unlock_and_wake_poller(scheduler, deadline_ns)
+    acquire_semaphore(worker.semaphore)
+    lock_exchange(scheduler.exchange)
+    scheduler.waking_worker_count -= 1
