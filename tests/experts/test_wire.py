@@ -18,7 +18,7 @@ PROBE_FRAME = HEADER.pack(0, 7, HEADER.size, 0, 0, 5)
 async def exchange_bytes(node, credentials, content, fingerprint=MODEL.fingerprint):
     """Send `content` and return the first header of the response, or b"" if the node closes."""
     context = ssl.create_default_context(cafile=node.transport.config.ca_file)
-    context.set_alpn_protocols([f"stickymoe-experts/1/{fingerprint}"])
+    context.set_alpn_protocols([f"stickymoe-experts/2/{fingerprint}"])
     if credentials is not None:
         context.load_cert_chain(credentials.certificate_file, credentials.key_file)
     address = node.transport.config.address
@@ -55,7 +55,7 @@ async def test_only_members_with_the_same_model_can_connect(tmp_path):
         HEADER.pack(0, 1, 2**31 - 1, 1, 0, 1),
         HEADER.pack(0, 1, -8, 0, 0, 1),
         HEADER.pack(0, 1, HEADER.size, 0, 24, 1),
-        HEADER.pack(0, 1, HEADER.size, 0, 0, 3),
+        HEADER.pack(0, 1, HEADER.size, 0, 0, 33),
         HEADER.pack(0, 1, HEADER.size, 0, 0, 99),
     ],
     ids=["random", "oversized", "negative-size", "layer", "unsolicited-response", "kind"],

@@ -108,6 +108,7 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
         channels=channels,
         open_channels=create_index_list(CHANNEL_COUNT),
         frame_calls=Calls(),
+        frame_sums=allocate_aligned(np.int32, MAX_BATCH_ROWS * decoder.hidden_size),
         next_flush_ns=NEVER_NS,
         next_delivery_ns=NEVER_NS,
     )

@@ -1,7 +1,5 @@
 """Validates received frames and acts on each once the emulated link has delivered it."""
 
-import numpy as np
-
 from stickymoe.experts.channel import HEADER_BYTES, Channel, FrameHeader
 from stickymoe.experts.dispatch import combine_sums, free_request, start_batch
 from stickymoe.experts.frames import (
@@ -11,10 +9,11 @@ from stickymoe.experts.frames import (
     REFUSAL,
     RELAY_REQUEST,
     REQUEST,
-    RESPONSE,
     get_frame_bytes,
+    is_response,
     queue_empty_frame,
     unpack_request,
+    unpack_response,
 )
 from stickymoe.experts.kv_streams import receive_fragment
 from stickymoe.experts.sockets import close_channel
@@ -62,8 +61,7 @@ def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -
     if not request.is_relayed:
         sample_ns = max(0, exchange.now_ns - request.sent_ns)
         record_latency(exchange, exchange.peers[peer_index], sample_ns, _RESPONSE_SMOOTHING)
-    payload = cast_pointer(frame, np.uint8) + HEADER_BYTES
-    combine_sums(exchange, request, cast_pointer(payload, np.int32))
+    combine_sums(exchange, request, unpack_response(exchange, frame))
     return True
 
 
@@ -73,7 +71,7 @@ def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> b
     is_outbound = not channel.is_inbound
     if not is_outbound and frame.kind in (REQUEST, RELAY_REQUEST):
         return _serve_request(exchange, channel, frame)
-    if is_outbound and frame.kind in (RESPONSE, REFUSAL):
+    if is_outbound and (is_response(frame.kind) or frame.kind == REFUSAL):
         return _accept_response(exchange, channel, frame)
     if not is_outbound and frame.kind == PROBE:
         queue_empty_frame(exchange, channel, PROBE_RESPONSE, frame.request_id)

@@ -2,18 +2,16 @@
 
 import numpy as np
 
-from stickymoe.experts.channel import Channel
 from stickymoe.experts.channel_choice import choose_channel, choose_duplicate_channel
 from stickymoe.experts.frames import (
     REFUSAL,
     RELAY_REQUEST,
     REQUEST,
-    RESPONSE,
-    get_frame_bytes,
     map_calls,
     pack_request,
     queue_empty_frame,
     queue_frame,
+    queue_response,
 )
 from stickymoe.experts.replica_choice import choose_replicas
 from stickymoe.experts.state import (
@@ -26,7 +24,7 @@ from stickymoe.experts.state import (
 )
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index, remove_index
-from stickymoe.native.libc import copy_elements, zero_elements
+from stickymoe.native.libc import zero_elements
 from stickymoe.native.pointer import Pointer, cast_pointer
 
 RETRY_DELAY_NS = 20_000_000
@@ -36,16 +34,6 @@ _MIN_TIMEOUT_NS = 50_000_000
 _MAX_HEDGE_CREDIT = 64.0
 _MAX_RESPONSE_DELAY_NS = 200_000
 """A response waits at most this long for queued requests, to share a write with theirs."""
-
-
-@kernel
-def _queue_response(exchange: Exchange, batch: ExpertBatch, channel: Channel) -> None:
-    request_id, row_count = batch.origin_request_id, batch.calls.row_count
-    flush_ns = exchange.now_ns + _MAX_RESPONSE_DELAY_NS
-    payload = queue_frame(exchange, channel, RESPONSE, request_id, batch.layer, row_count, flush_ns)
-    if payload:
-        copy_elements(cast_pointer(payload, np.int32), batch.sums, row_count * exchange.hidden_size)
-        exchange.has_responses = True
 
 
 @kernel
@@ -66,12 +54,12 @@ def finish_batch(exchange: Exchange, batch: ExpertBatch) -> None:
     if batch.has_failed:
         queue_empty_frame(exchange, channel, REFUSAL, batch.origin_request_id)
         return
-    _queue_response(exchange, batch, channel)
-    byte_count = get_frame_bytes(exchange, RESPONSE, batch.calls.row_count)
+    flush_ns = exchange.now_ns + _MAX_RESPONSE_DELAY_NS
+    byte_count = queue_response(exchange, channel, batch, flush_ns)
     duplicate_channel = choose_duplicate_channel(exchange, channel, byte_count)
     if duplicate_channel.index != channel.index:
         statistics.duplicate_responses += 1
-        _queue_response(exchange, batch, duplicate_channel)
+        queue_response(exchange, duplicate_channel, batch, flush_ns)
 
 
 @kernel

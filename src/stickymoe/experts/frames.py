@@ -1,7 +1,8 @@
 """The payloads of expert frames.
 
 A request holds `row_count` quantized input rows, then their float32 gate weights, then their int16
-expert ids, with -1 for calls sent elsewhere. A response holds one int32 partial sum per row.
+expert ids, with -1 for calls sent elsewhere. A response holds one int32 partial sum per row,
+bit-packed to the width of the largest, because responses are most of the traffic.
 """
 
 import numpy as np
@@ -14,17 +15,23 @@ from stickymoe.experts.channel import (
     can_append_frame,
     get_next_output_frame,
 )
-from stickymoe.experts.state import Calls, Exchange, Request
+from stickymoe.experts.state import Calls, Exchange, ExpertBatch, Request
+from stickymoe.kernels.bit_packing import (
+    WORD_BITS,
+    count_packed_bytes,
+    find_bit_count,
+    pack_bits,
+    unpack_bits,
+)
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer, cast_pointer, get_address
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 REQUEST = np.uint8(1)
 RELAY_REQUEST = np.uint8(2)
 """A request whose receiver forwards the calls that it cannot compute."""
-RESPONSE = np.uint8(3)
 REFUSAL = np.uint8(4)
 PROBE = np.uint8(5)
 """Measures a peer that gets no requests. `request_id` is the time at which it was sent."""
@@ -32,6 +39,13 @@ PROBE_RESPONSE = np.uint8(6)
 KV_FRAGMENT = np.uint8(7)
 """The next bytes of a `KvStream`, in rows of `KV_ROW_BYTES`."""
 KV_ROW_BYTES = 1024
+_RESPONSE_KIND_OFFSET = 32
+"""The kind of a response is this plus the bit count of its sums."""
+
+
+@kernel
+def is_response(kind: np.uint8) -> bool:
+    return bool(_RESPONSE_KIND_OFFSET < kind <= _RESPONSE_KIND_OFFSET + WORD_BITS)
 
 
 @kernel
@@ -39,8 +53,9 @@ def get_frame_bytes(exchange: Exchange, kind: np.uint8, row_count: int) -> int:
     row_bytes = 0
     if kind in (REQUEST, RELAY_REQUEST):
         row_bytes = exchange.input_row_bytes + 6 * exchange.top_k
-    elif kind == RESPONSE:
-        row_bytes = 4 * exchange.hidden_size
+    elif is_response(kind):
+        bit_count = int(kind) - _RESPONSE_KIND_OFFSET
+        return HEADER_BYTES + count_packed_bytes(row_count * exchange.hidden_size, bit_count)
     elif kind == KV_FRAGMENT:
         row_bytes = KV_ROW_BYTES
     return (HEADER_BYTES + row_count * row_bytes + 7) & -8
@@ -127,3 +142,26 @@ def unpack_request(exchange: Exchange, frame: FrameHeader, target: Calls) -> boo
         target.topk_ids[call] = source.topk_ids[call]
         is_valid &= source.topk_ids[call] < exchange.num_experts
     return is_valid
+
+
+@kernel
+def queue_response(exchange: Exchange, channel: Channel, batch: ExpertBatch, flush_ns: int) -> int:
+    """Queue the sums of a served batch if `channel` has room. Return the frame's byte count."""
+    request_id, row_count = batch.origin_request_id, batch.calls.row_count
+    value_count = row_count * exchange.hidden_size
+    bit_count = find_bit_count(batch.sums, value_count)
+    kind = np.uint8(_RESPONSE_KIND_OFFSET + bit_count)
+    payload = queue_frame(exchange, channel, kind, request_id, batch.layer, row_count, flush_ns)
+    if payload:
+        pack_bits(batch.sums, value_count, bit_count, cast_pointer(payload, np.uint32))
+        exchange.has_responses = True
+    return get_frame_bytes(exchange, kind, row_count)
+
+
+@kernel
+def unpack_response(exchange: Exchange, frame: FrameHeader) -> Pointer[np.int32]:
+    """Return the sums of `frame`, which stay valid until the next call."""
+    words = cast_pointer(get_address(frame) + HEADER_BYTES, np.uint32)
+    bit_count = int(frame.kind) - _RESPONSE_KIND_OFFSET
+    unpack_bits(words, int(frame.row_count) * exchange.hidden_size, bit_count, exchange.frame_sums)
+    return exchange.frame_sums

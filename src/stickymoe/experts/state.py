@@ -197,6 +197,7 @@ class Exchange(Struct):
     channels: Pointer[Channel]
     open_channels: IndexList
     frame_calls: Calls
+    frame_sums: Pointer[np.int32]
     poller: Poller
     wakeup_fd: int
     next_flush_ns: int
