@@ -16,6 +16,8 @@ from stickymoe.native.index_list import create_index_list
 from stickymoe.native.struct import allocate_array
 
 MAX_NUM_SEQS = 4096
+_SPIN_EXPERT_CALLS = 75
+"""Idle workers spin for about one task: 60 us for `synthetic-small`, 1 ms for Granite."""
 
 
 def create_scheduler(
@@ -51,6 +53,7 @@ def create_scheduler(
         updated_sequences=create_index_list(MAX_NUM_SEQS),
         cohort_size=1,
         max_cohort_count=HOME_BATCH_COUNT,
+        max_spin_ns=int(_SPIN_EXPERT_CALLS * costs.expert_call_ns),
         cohort_deadline_ns=NEVER_NS,
         notification_ns=NEVER_NS,
         batches=batches,

@@ -29,6 +29,9 @@ from stickymoe.native.struct import allocate_array
 
 logger = logging.getLogger(__name__)
 
+_MIN_PINNED_WORKERS = 3
+"""Two pinned workers often wait behind the event loop (journal/worker-wakeups.md)."""
+
 
 @dataclass(slots=True)
 class RunningSequence:
@@ -71,6 +74,7 @@ class Executor:
         asyncio.get_running_loop().add_reader(self._update_fd, self._publish_updates)
         for thread in self._threads:
             thread.start()
+        self._pin_workers()
 
     def close(self) -> None:
         """Stop the workers, each after its current slice."""
@@ -165,6 +169,17 @@ class Executor:
         finally:
             set_kv_stream_open(self.scheduler, index, False)
             self._free_stream_indices.append(index)
+
+    def _pin_workers(self) -> None:
+        """Give each worker its own CPU, if the process has exactly that many.
+
+        In a virtual machine Linux avoids halted vCPUs, and queues a woken worker behind its waker.
+        """
+        cpu_ids = os.sched_getaffinity(0)
+        if len(cpu_ids) == len(self._threads) >= _MIN_PINNED_WORKERS:
+            for thread, cpu_id in zip(self._threads, cpu_ids, strict=True):
+                assert thread.native_id is not None
+                os.sched_setaffinity(thread.native_id, {cpu_id})
 
     def _run_worker(self, worker: Worker) -> None:
         try:

@@ -2,21 +2,30 @@
 
 One idle worker, the *poller*, waits on the sockets. Each other one parks on its own semaphore. The
 last to park is the first to be woken, because it may still be spinning and has the warmest caches.
-Every function is called with the lock.
+Idle workers spin only while another is busy, whose task may end a stage and so create more tasks.
+Every public function is called with the lock.
 """
 
 import numpy as np
 
 from stickymoe.engine.state import Scheduler, Worker
 from stickymoe.experts.sockets import lock_exchange
-from stickymoe.native.atomic import acquire_semaphore, release_lock, release_semaphore
+from stickymoe.native.atomic import (
+    acquire_semaphore,
+    release_lock,
+    release_semaphore,
+    try_acquire_semaphore,
+)
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index
-from stickymoe.native.libc import eventfd_write
+from stickymoe.native.libc import eventfd_write, get_monotonic_ns, sched_yield
 from stickymoe.native.pointer import cast_pointer, get_address
+from stickymoe.native.poller import wait_for_events
 
 MAX_WAKEUP_COUNT = 4
 """Each wakeup delays the waker's own task, so the woken workers wake any others."""
+_MAX_UNYIELDING_SPIN_NS = 100_000
+"""On a shared CPU a yield can cost a whole time slice, which only a long spin justifies."""
 
 
 @kernel
@@ -47,10 +56,43 @@ def unlock_and_wake_workers(scheduler: Scheduler, worker: Worker, task_count: in
 
 
 @kernel
+def _continue_spin(scheduler: Scheduler, start_ns: int, max_spin_ns: int) -> bool:
+    """Return whether to keep spinning. Called without the lock."""
+    elapsed_ns = get_monotonic_ns() - start_ns
+    if scheduler.busy_worker_count == 0 or elapsed_ns >= max_spin_ns:
+        return False
+    if elapsed_ns > _MAX_UNYIELDING_SPIN_NS:
+        sched_yield()
+    return True
+
+
+@kernel
+def spin_on_sockets(scheduler: Scheduler) -> None:
+    """As the poller, spin until a descriptor is readable or the poll's deadline."""
+    exchange = scheduler.exchange
+    start_ns = exchange.now_ns
+    spin_ns = min(scheduler.poll_deadline_ns - start_ns, scheduler.max_spin_ns)
+    if spin_ns > 0:
+        release_lock(exchange.lock)
+        while _continue_spin(scheduler, start_ns, spin_ns):
+            if wait_for_events(exchange.poller, 0):
+                break
+        lock_exchange(exchange)
+        scheduler.statistics.spin_ns += exchange.now_ns - start_ns
+
+
+@kernel
 def park_worker(scheduler: Scheduler, worker: Worker, deadline_ns: int) -> None:
     """Sleep until another worker has a task to share. The poller wakes by `deadline_ns`."""
+    start_ns = scheduler.exchange.now_ns
     append_index(scheduler.parked_workers, get_address(worker.semaphore))
     unlock_and_wake_poller(scheduler, deadline_ns)
-    acquire_semaphore(worker.semaphore)
+    is_woken = False
+    while not is_woken and _continue_spin(scheduler, start_ns, scheduler.max_spin_ns):
+        is_woken = try_acquire_semaphore(worker.semaphore)
+    spin_ns = get_monotonic_ns() - start_ns
+    if not is_woken:
+        acquire_semaphore(worker.semaphore)
     lock_exchange(scheduler.exchange)
     scheduler.waking_worker_count -= 1
+    scheduler.statistics.spin_ns += spin_ns

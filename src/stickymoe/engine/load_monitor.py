@@ -42,7 +42,7 @@ class LoadMonitor:
         change = {name: value - self._previous[name] for name, value in current.items()}
         self._previous = current
         # Workers count time in which they were preempted; the process counts the event loop.
-        busy_ns = max(change["busy_ns"], change["process_ns"])
+        busy_ns = max(change["busy_ns"], change["process_ns"] - change["spin_ns"])
         utilization = min(1.0, busy_ns / (change["wall_ns"] * self._core_count))
         token_count = change["decode_rows"] + change["accepted_tokens"]
         token_gap_s = change["decode_latency_ns"] / max(1, token_count) / 1e9

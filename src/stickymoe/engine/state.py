@@ -97,7 +97,8 @@ class EngineStatistics(Struct):
     send_ns: int
     receive_ns: int
     busy_ns: int
-    """All the time that workers were awake."""
+    """All the time that workers were not idle."""
+    spin_ns: int
 
 
 class Scheduler(Struct):
@@ -140,6 +141,8 @@ class Scheduler(Struct):
     parked_workers: IndexList
     """A stack of the addresses of their semaphores."""
     waking_worker_count: int
+    busy_worker_count: int
+    max_spin_ns: int
     is_polling: bool
     poll_deadline_ns: int
     next_poll_ns: int

@@ -5,7 +5,7 @@ the most urgent slice. The lock is held except during tasks and system calls.
 """
 
 from stickymoe.engine.batching import create_cohorts, create_prefill_chunks
-from stickymoe.engine.idle_workers import park_worker, unlock_and_wake_workers
+from stickymoe.engine.idle_workers import park_worker, spin_on_sockets, unlock_and_wake_workers
 from stickymoe.engine.scheduler import (
     claim_slice,
     find_runnable_batch,
@@ -104,22 +104,24 @@ def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
 
 @kernel
 def _poll_until(scheduler: Scheduler, deadline_ns: int) -> int:
-    """Read the sockets, waiting for input until `deadline_ns`. Return the time spent asleep."""
+    """Read the sockets, waiting for input until `deadline_ns`. Return the idle time."""
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
     scheduler.is_polling = True
     scheduler.poll_deadline_ns = deadline_ns
-    sleep_ns = poll_channels(exchange, deadline_ns - start_ns)
+    spin_on_sockets(scheduler)
+    idle_ns = exchange.now_ns - start_ns
+    idle_ns += poll_channels(exchange, deadline_ns - exchange.now_ns)
     scheduler.is_polling = False
     scheduler.poll_deadline_ns = 0
     scheduler.next_poll_ns = exchange.now_ns + _POLL_INTERVAL_NS
-    scheduler.statistics.receive_ns += exchange.now_ns - start_ns - sleep_ns
-    return sleep_ns
+    scheduler.statistics.receive_ns += exchange.now_ns - start_ns - idle_ns
+    return idle_ns
 
 
 @kernel
 def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
-    """Return the time spent asleep."""
+    """Return the idle time."""
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
     deadline_ns = min(
@@ -167,6 +169,7 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
     exchange = scheduler.exchange
     prctl(_PR_SET_TIMERSLACK, _TIMER_SLACK_NS, 0, 0, 0)
     lock_exchange(exchange)
+    scheduler.busy_worker_count += 1
     while not scheduler.is_stopping:
         start_ns = exchange.now_ns
         _process_events(scheduler)
@@ -176,6 +179,8 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
         elif batch_index >= 0:
             _run_slice(scheduler, scheduler.batches[batch_index], worker)
         else:
+            scheduler.busy_worker_count -= 1
             start_ns += _wait_for_work(scheduler, worker)
+            scheduler.busy_worker_count += 1
         scheduler.statistics.busy_ns += exchange.now_ns - start_ns
     unlock_and_wake_workers(scheduler, worker, scheduler.waking_worker_count + 1)

@@ -66,13 +66,13 @@ def create_semaphore() -> Pointer[np.int64]:
     return semaphore
 
 
-@kernel
+@inline_kernel
+def try_acquire_semaphore(semaphore: Pointer[np.int64]) -> bool:
+    return _sem_trywait(semaphore) == 0
+
+
+@inline_kernel
 def acquire_semaphore(semaphore: Pointer[np.int64]) -> None:
-    """Spin briefly before sleeping. A release during the spin needs no system call."""
-    deadline_ns = get_monotonic_ns() + _SPIN_NS
-    while get_monotonic_ns() < deadline_ns:
-        if _sem_trywait(semaphore) == 0:
-            return
     while _sem_wait(semaphore) != 0:  # A signal interrupts the wait.
         pass
 

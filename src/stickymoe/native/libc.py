@@ -46,6 +46,7 @@ eventfd_read = declare_function("eventfd_read")
 eventfd_write = declare_function("eventfd_write")
 ppoll = declare_function("ppoll")
 prctl = declare_function("prctl")
+sched_yield = declare_function("sched_yield")
 usleep = declare_function("usleep")
 
 
