@@ -85,13 +85,6 @@ def _gather_queries(
 
 
 @inline_kernel
-def _scatter_outputs(tile: AttentionTile, head_dim: int, outputs: Pointer[np.float32]) -> None:
-    for slot in range(TILE_QUERIES):
-        output = outputs + tile.output_indices[slot] * head_dim
-        copy_elements(output, tile.outputs + slot * head_dim, head_dim)
-
-
-@inline_kernel
 def _attend_head(
     decoder: Decoder,
     workspace: Workspace,
@@ -115,7 +108,6 @@ def _attend_head(
             pace_prefetcher(tile.prefetcher, head_dim, segment_count, tile.group_count)
             compute_scores(tile, head_dim)
             compute_outputs(tile, head_dim)
-            _scatter_outputs(tile, head_dim, workspace.float_rows)
 
 
 @kernel
@@ -135,7 +127,7 @@ def attend_rows(
     """
     head_bytes, kv_head_count = get_head_bytes(decoder.head_dim), decoder.num_key_value_heads
     tile, prefetcher = workspace.attention_tile, workspace.attention_tile.prefetcher
-    tile.block_bytes, start = kv_head_count * head_bytes, 0
+    tile.block_bytes, tile.outputs, start = kv_head_count * head_bytes, workspace.float_rows, 0
     _plan_prefetch(decoder, prefetcher, rows, row_count)
     while start < row_count:
         end, group_count = _find_sequence_end(rows, start, row_count)

@@ -11,7 +11,13 @@ value, which is not narrow and so repeats the pass.
 import numpy as np
 
 from stickymoe.kernels.attention_prefetch import prefetch_segments
-from stickymoe.kernels.attention_tile import GROUP_SCORES, TILE_QUERIES, get_block_head
+from stickymoe.kernels.attention_tile import (
+    GROUP_SCORES,
+    MASKED_SCORE,
+    TILE_QUERIES,
+    TILE_SCORES,
+    get_block_head,
+)
 from stickymoe.kernels.kv_blocks import get_key_group_bytes
 from stickymoe.kernels.kv_layout import BLOCK_GROUPS, GROUP_SIZE
 from stickymoe.kernels.lowering import add_byte_products, pack_to_int16, round_to_int32
@@ -40,7 +46,6 @@ from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.pointer import Pointer, cast_pointer
 
 _MAX_NARROW_SCORE = 2**14
-_INT16_MAX = np.int16(2**15 - 1)
 _INT32_MAX = np.int32(2**31 - 1)
 
 # One iteration of the inner loop covers the channels of the smallest head.
@@ -103,7 +108,7 @@ def _store_scores(tile: AttentionTile, head_dim: int, is_shifted: bool) -> None:
     segments, cursor = tile.prefetcher.segments, tile.prefetcher.cursor
     step = 0 if is_shifted else tile.prefetcher.key_step
     offsets, scales = _load_query_constants(tile, head_dim)
-    minima = scaled_minima = fill_tile(_INT16_MAX, TILE_QUERIES, GROUP_SIZE)
+    minima = scaled_minima = fill_tile(MASKED_SCORE, TILE_QUERIES, GROUP_SIZE)
     keys = tile.head_kv
     for group in range(tile.group_count):
         if group % BLOCK_GROUPS == 0:
@@ -118,29 +123,30 @@ def _store_scores(tile: AttentionTile, head_dim: int, is_shifted: bool) -> None:
         log_scales = load_vector(cast_pointer(keys, np.int16) + -GROUP_SIZE, GROUP_SIZE)
         if group >= first_masked_group:
             positions = get_lane_indices(np.int16, GROUP_SIZE) + group * GROUP_SIZE
-            scores = _mask_future(tile, positions, scores, _INT16_MAX)
+            scores = _mask_future(tile, positions, scores, MASKED_SCORE)
             log_scales = select_lanes(log_scales, positions <= tile.last_position, 0)
         store_tile(target, GROUP_SIZE, scores)
-        store_vector(target + TILE_QUERIES * GROUP_SIZE, log_scales)
+        store_vector(target + TILE_SCORES, log_scales)
         target += GROUP_SCORES
         minima = select_min(minima, scores)
         scaled_minima = select_min(scaled_minima, subtract_saturating(scores, log_scales))
     tile.prefetcher.cursor = cursor
-    store_tile(tile.minima, 1, reduce_min(minima))
-    store_tile(tile.scaled_minima, 1, reduce_min(scaled_minima))
+    for index, rows in enumerate((minima, scaled_minima)):
+        broadcast_rows = fill_tile(reduce_min(rows), TILE_QUERIES, GROUP_SIZE)
+        store_tile(tile.minima + index * TILE_SCORES, GROUP_SIZE, broadcast_rows)
 
 
 @inline_kernel
 def _are_narrow(minima: Pointer[np.int16]) -> bool:
     magnitude = 0
     for query in range(TILE_QUERIES):
-        magnitude = max(magnitude, abs(int(np.int64(minima[query]))))
+        magnitude = max(magnitude, abs(int(np.int64(minima[query * GROUP_SIZE]))))
     return magnitude <= _MAX_NARROW_SCORE
 
 
 @kernel
 def compute_scores(tile: AttentionTile, head_dim: int) -> None:
-    """Fill `tile.scores`, `tile.minima` and `tile.scaled_minima`. Later positions weigh 0."""
+    """Fill `tile.scores` and `tile.minima`. Positions after a query's get `MASKED_SCORE`."""
     compute_row_offsets(tile.queries, head_dim, TILE_QUERIES, tile.offsets)
     if head_dim == _STEP_CHANNELS:
         _store_scores(tile, _STEP_CHANNELS, False)

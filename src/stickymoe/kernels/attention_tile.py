@@ -14,8 +14,11 @@ from stickymoe.native.pointer import Pointer
 TILE_QUERIES = 4
 
 # Per group, `tile.scores` has one row for each query and then one of value log scales.
-SCORE_ROWS = TILE_QUERIES + 1
-GROUP_SCORES = SCORE_ROWS * GROUP_SIZE
+TILE_SCORES = TILE_QUERIES * GROUP_SIZE
+GROUP_SCORES = TILE_SCORES + GROUP_SIZE
+
+# A negated score that has weight 0.
+MASKED_SCORE = np.int16(2**15 - 1)
 
 
 @inline_kernel

@@ -1,9 +1,19 @@
-"""The second attention pass: 15-bit softmax weights and the weighted sum of the values."""
+"""The second attention pass: 15-bit softmax weights and the weighted sum of the values.
+
+Each sweep over the sequence sums 16 channels. The first also converts scores to weights between
+its products, so that the vector pipes that cannot multiply have work too.
+"""
 
 import numpy as np
 
 from stickymoe.kernels.attention_prefetch import prefetch_segments
-from stickymoe.kernels.attention_tile import GROUP_SCORES, TILE_QUERIES, get_block_head
+from stickymoe.kernels.attention_tile import (
+    GROUP_SCORES,
+    MASKED_SCORE,
+    TILE_QUERIES,
+    TILE_SCORES,
+    get_block_head,
+)
 from stickymoe.kernels.kv_blocks import decode_log_scale, get_head_bytes
 from stickymoe.kernels.kv_layout import (
     BLOCK_GROUPS,
@@ -11,6 +21,7 @@ from stickymoe.kernels.kv_layout import (
     GROUP_SIZE,
     VALUE_GROUP_BYTES,
     VALUE_LANES,
+    VALUE_RUN,
 )
 from stickymoe.kernels.lowering import add_int16_pairs, look_up_weights
 from stickymoe.kernels.lowering_values import (
@@ -35,72 +46,100 @@ from stickymoe.native.libc import zero_elements
 from stickymoe.native.pointer import Pointer
 
 # Weights are computed this many groups before their use, which hides their latency.
-WEIGHT_LEAD_GROUPS = 2
+_LEAD_GROUPS = 2
+LEAD_SCORES = _LEAD_GROUPS * GROUP_SCORES
 
 
 @inline_kernel
 def _convert_scores(
-    scores: Pointer[np.int16], minima: Tile, scaled_minima: Tile, denominators: Tile
+    scores: Pointer[np.int16], minima: Pointer[np.int16], query: int, denominators: Tile
 ) -> Tile:
-    """Replace one group of `scores` with its weights, and return the updated `denominators`."""
-    rows = load_tile(scores, GROUP_SIZE, TILE_QUERIES, GROUP_SIZE)
-    log_scales = load_vector(scores + TILE_QUERIES * GROUP_SIZE, GROUP_SIZE)
-    scaled_weights = look_up_weights(subtract_saturating(rows, log_scales) - scaled_minima)
-    store_tile(scores, GROUP_SIZE, encode_weights(scaled_weights))
-    return add_int16_pairs(denominators, view_lanes(look_up_weights(rows - minima), np.int32))
+    """Replace one query's `scores` in a group with weights. Return its updated `denominators`."""
+    log_scales = load_vector(scores + TILE_SCORES, GROUP_SIZE)
+    scores, minima = scores + query * GROUP_SIZE, minima + query * GROUP_SIZE
+    row, scaled_minimum = (
+        load_vector(scores, GROUP_SIZE),
+        load_vector(minima + TILE_SCORES, GROUP_SIZE),
+    )
+    scaled_weights = look_up_weights(subtract_saturating(row, log_scales) - scaled_minimum)
+    weights = look_up_weights(row - load_vector(minima, GROUP_SIZE))
+    store_vector(scores, encode_weights(scaled_weights))
+    return add_int16_pairs(denominators, view_lanes(weights, np.int32))
+
+
+@inline_kernel
+def _add_run(
+    sums: Tile,
+    denominators: Tile,
+    index: int,
+    operands: tuple[Pointer[np.int16], Pointer[np.uint8], Pointer[np.int16], bool],
+) -> tuple[Tile, Tile]:
+    """Add run `index` of a group. The first sweep also converts query `index` of a later group."""
+    weights, values_end, minima, is_first_sweep = operands
+    if is_first_sweep:
+        denominators = _convert_scores(weights + LEAD_SCORES, minima, index, denominators)
+    run_end = values_end + -index * VALUE_RUN * VALUE_LANES
+    return add_weighted_values(sums, weights + index * VALUE_RUN, run_end), denominators
 
 
 @inline_kernel
 def _add_values(
-    tile: AttentionTile, head_dim: int, channel: int, start_group: int, denominators: Tile
-) -> Tile:
-    """Add 16 channels of up to `MAX_SUM_GROUPS` groups to `tile.numerators`.
-
-    The pass over channel 0 also computes the weights, on the pipes that do not multiply, and
-    returns the updated `denominators`.
-    """
-    minima = load_tile(tile.minima, 1, TILE_QUERIES, 1)
-    scaled_minima = load_tile(tile.scaled_minima, 1, TILE_QUERIES, 1)
+    tile: AttentionTile, head_dim: int, channel: int, start_group: int, is_first_sweep: bool
+) -> None:
+    """Add 16 channels of up to `MAX_SUM_GROUPS` groups to the numerators and denominators."""
     segments, cursor = tile.prefetcher.segments, tile.prefetcher.cursor
-    step = tile.prefetcher.value_step
-    convert_count = 0 if channel else tile.group_count - WEIGHT_LEAD_GROUPS
+    step, minima = tile.prefetcher.value_step, tile.minima
     weights, values_end = tile.scores + start_group * GROUP_SCORES, tile.head_kv
+    end_offset = get_head_bytes(head_dim) - channel * BLOCK_SIZE
     sums = fill_tile(np.int32(0), TILE_QUERIES, SUM_LANES)
+    first = second = third = fourth = fill_tile(np.int32(0), 1, LANES)
     for group in range(start_group, min(start_group + MAX_SUM_GROUPS, tile.group_count)):
         if group % BLOCK_GROUPS == 0:
-            values_end = get_block_head(tile, group) + (
-                get_head_bytes(head_dim) - channel * BLOCK_SIZE
-            )
+            values_end = get_block_head(tile, group) + end_offset
         cursor = prefetch_segments(segments, cursor, step)
-        if group < convert_count:
-            scores = weights + WEIGHT_LEAD_GROUPS * GROUP_SCORES
-            denominators = _convert_scores(scores, minima, scaled_minima, denominators)
-        sums = add_weighted_values(sums, weights, values_end)
+        operands = weights, values_end, minima, is_first_sweep
+        sums, first = _add_run(sums, first, 0, operands)
+        sums, second = _add_run(sums, second, 1, operands)
+        sums, third = _add_run(sums, third, 2, operands)
+        sums, fourth = _add_run(sums, fourth, 3, operands)
         weights, values_end = weights + GROUP_SCORES, values_end + -VALUE_GROUP_BYTES
     tile.prefetcher.cursor = cursor
     numerators = load_tile(tile.numerators + channel, head_dim, TILE_QUERIES, VALUE_LANES)
     store_tile(tile.numerators + channel, head_dim, numerators + reduce_value_sums(sums))
-    return denominators
+    for query, denominators in enumerate((first, second, third, fourth)):
+        total = load_vector(tile.denominators + query, 1) + reduce_sum(denominators)
+        store_vector(tile.denominators + query, total)
+
+
+@inline_kernel
+def _convert_leading_groups(tile: AttentionTile) -> None:
+    """Start the first sweep's pipeline, and pad the scores for its end with weights of 0."""
+    padding = tile.scores + tile.group_count * GROUP_SCORES
+    for start in range(0, LEAD_SCORES, GROUP_SCORES):
+        store_vector(padding + start, fill_tile(MASKED_SCORE, 1, TILE_SCORES))
+        store_vector(padding + (start + TILE_SCORES), fill_tile(np.int16(0), 1, GROUP_SIZE))
+    for query in range(TILE_QUERIES):
+        denominators = fill_tile(np.int32(0), 1, LANES)
+        for start in range(0, LEAD_SCORES, GROUP_SCORES):
+            denominators = _convert_scores(tile.scores + start, tile.minima, query, denominators)
+        store_vector(tile.denominators + query, reduce_sum(denominators))
 
 
 @kernel
 def compute_outputs(tile: AttentionTile, head_dim: int) -> None:
-    """Fill `tile.outputs` from the results of `compute_scores`."""
+    """Write each query's row of `tile.outputs` from the results of `compute_scores`."""
     zero_elements(tile.numerators, TILE_QUERIES * head_dim)
-    denominators = fill_tile(np.int32(0), TILE_QUERIES, LANES)
-    minima = load_tile(tile.minima, 1, TILE_QUERIES, 1)
-    scaled_minima = load_tile(tile.scaled_minima, 1, TILE_QUERIES, 1)
-    for group in range(min(WEIGHT_LEAD_GROUPS, tile.group_count)):
-        scores = tile.scores + group * GROUP_SCORES
-        denominators = _convert_scores(scores, minima, scaled_minima, denominators)
-    for channel in range(0, head_dim, VALUE_LANES):
+    _convert_leading_groups(tile)
+    for start_group in range(0, tile.group_count, MAX_SUM_GROUPS):
+        _add_values(tile, head_dim, 0, start_group, True)
+    for channel in range(VALUE_LANES, head_dim, VALUE_LANES):
         for start_group in range(0, tile.group_count, MAX_SUM_GROUPS):
-            denominators = _add_values(tile, head_dim, channel, start_group, denominators)
+            _add_values(tile, head_dim, channel, start_group, False)
     for query in range(TILE_QUERIES):
-        log_scale = tile.minima[query] - tile.scaled_minima[query]
-        store_vector(tile.outputs + query, decode_log_scale(log_scale))
-    scales = load_tile(tile.outputs, 1, TILE_QUERIES, 1)
-    factors = scales / convert_lanes(reduce_sum(denominators), np.float32)
-    for channel in range(0, head_dim, LANES):
-        sums = load_tile(tile.numerators + channel, head_dim, TILE_QUERIES, LANES)
-        store_tile(tile.outputs + channel, head_dim, convert_lanes(sums, np.float32) * factors)
+        minima = tile.minima + query * GROUP_SIZE
+        denominator = convert_lanes(load_vector(tile.denominators + query, 1), np.float32)
+        factor = decode_log_scale(minima[0] - minima[TILE_SCORES]) / denominator
+        outputs = tile.outputs + tile.output_indices[query] * head_dim
+        for channel in range(0, head_dim, LANES):
+            sums = load_vector(tile.numerators + (query * head_dim + channel), LANES)
+            store_vector(outputs + channel, convert_lanes(sums, np.float32) * factor)

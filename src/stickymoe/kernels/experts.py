@@ -6,14 +6,20 @@ down matrix. A call is an index into `topk_ids`: one row for one expert.
 
 import numpy as np
 
-from stickymoe.kernels.linear import apply_linear
+from stickymoe.kernels.linear import PREFETCH_BYTES, apply_linear
 from stickymoe.kernels.lowering import round_to_int32
 from stickymoe.kernels.quantization import SCALE_BYTES, quantize_row
 from stickymoe.kernels.softmax import approximate_exp2
 from stickymoe.kernels.structs import Decoder, Workspace
 from stickymoe.kernels.tile import LANES
 from stickymoe.kernels.tile_math import apply_column_hadamard, convert_lanes, select_max, select_min
-from stickymoe.kernels.tile_memory import load_tile, load_vector, store_tile, store_vector
+from stickymoe.kernels.tile_memory import (
+    load_tile,
+    load_vector,
+    prefetch_bytes,
+    store_tile,
+    store_vector,
+)
 from stickymoe.model.config import EXPERT_ROTATION_SIZE
 from stickymoe.model.moe import EXPERT_OUTPUT_LIMIT
 from stickymoe.model.weights import EXPERT_ROTATION_STRIDE, EXPERT_SUM_SCALE
@@ -26,6 +32,10 @@ _ROTATION_ROWS = EXPERT_ROTATION_SIZE // EXPERT_ROTATION_STRIDE
 
 # Bounds the float32 activations of one GEMM, so that they stay in the L2 cache.
 _MAX_GEMM_ROWS = 64
+
+# Weights that are prefetched per activation, so that memory is not idle between the two GEMMs.
+_PREFETCH_BYTES_PER_CHANNEL = 4
+_PREFETCH_STEP_BYTES = _PREFETCH_BYTES_PER_CHANNEL * LANES
 
 
 @inline_kernel
@@ -49,9 +59,10 @@ def _group_calls(
 
 
 @inline_kernel
-def _activate_row(gates: Pointer[np.float32], width: int) -> None:
+def _activate_row(gates: Pointer[np.float32], width: int, upcoming: Pointer[np.uint8]) -> None:
     """Replace `gates`, which the up channels follow, with the rotated SwiGLU activations."""
     for start in range(0, width, LANES):
+        prefetch_bytes(upcoming + start * _PREFETCH_BYTES_PER_CHANNEL, _PREFETCH_STEP_BYTES)
         gate, up = load_vector(gates + start, LANES), load_vector(gates + (width + start), LANES)
         store_vector(gates + start, (gate * up) / (approximate_exp2(gate) + 1))
     for start in range(0, width, EXPERT_ROTATION_SIZE):
@@ -87,15 +98,16 @@ def _run_expert(
         copy_elements(rows + row_count * input_bytes, expert_input, input_bytes)
         row_count, call = row_count + 1, workspace.next_calls[call]
 
+    down_weights = weights + 2 * width * input_bytes
     stride, call = apply_linear(workspace, weights, size, 2 * width, rows, row_count), first_call
     for index in range(row_count):
         gates, row = workspace.float_rows + index * stride, rows + index * (width + SCALE_BYTES)
-        _activate_row(gates, width)
+        lead_bytes = PREFETCH_BYTES + index * width * _PREFETCH_BYTES_PER_CHANNEL
+        _activate_row(gates, width, down_weights + min(lead_bytes, size * width))
         quantize_row(gates, width, row)
         cast_pointer(row + width, np.float32)[0] *= topk_weights[call]
         call = workspace.next_calls[call]
 
-    down_weights = weights + 2 * width * input_bytes
     stride, call = apply_linear(workspace, down_weights, width, size, rows, row_count), first_call
     for index in range(row_count):
         sums = expert_sums + call // top_k * size

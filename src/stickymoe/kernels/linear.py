@@ -31,7 +31,7 @@ PANEL_WIDTH = 64
 OUTPUT_PADDING = LANES
 
 _STEP_BYTES = 4 * PANEL_WIDTH
-_PREFETCH_DISTANCE_WORDS = 1024  # See journal/expert-gemm.md.
+PREFETCH_BYTES = 8192  # See journal/expert-gemm.md.
 
 
 def round_up_to_panels(output_size: int) -> int:
@@ -67,7 +67,7 @@ def _multiply_panel(
     row_stride = word_count + 1
     sums = fill_tile(load_tile(row_offsets, 1, tile_rows, 1), tile_rows, PANEL_WIDTH)
     for word in range(word_count):
-        prefetch_bytes(panel + _PREFETCH_DISTANCE_WORDS, _STEP_BYTES)
+        prefetch_bytes(panel + PREFETCH_BYTES // 4, _STEP_BYTES)
         sums = add_byte_products(sums, rows + word, row_stride, load_vector(panel, PANEL_WIDTH))
         panel += PANEL_WIDTH
     channel_scales = view_lanes(load_vector(panel, PANEL_WIDTH), np.float32)
@@ -99,6 +99,8 @@ def apply_linear(
             outputs = workspace.float_rows + (row * stride + channel)
             if row + 4 <= row_count:
                 row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 4)
+            elif row + 3 <= row_count:
+                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 3)
             elif row + 2 <= row_count:
                 row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 2)
             else:

@@ -57,17 +57,17 @@ def _emit_load(builder: Any, pointer: Any, offset: int, element: Any, count: int
 
 def _emit_products_vnni(builder: Any, sums: list[list[Any]], weights: Any, values_end: Any) -> None:
     """The registers of a query are [half of the channels, weight byte], with 2 lanes a channel."""
-    for run in range(GROUP_SIZE // VALUE_RUN):
-        offsets = [-(2 * run + half + 1) * CACHE_LINE_BYTES for half in (0, 1)]
-        halves = [_emit_load(builder, values_end, offset, INT32, LANES) for offset in offsets]
-        for query, registers in enumerate(sums):
-            for byte in 0, 1:
-                offset = query * _ROW_BYTES + run * _RUN_BYTES + byte * VALUE_RUN
-                run_weights = _emit_load(builder, weights, offset, _INT64, 1)
-                factors = builder.bitcast(emit_shuffle(builder, run_weights, [0] * 8), _WORDS)
-                for half, values in enumerate(halves):
-                    index = 2 * half + byte
-                    registers[index] = emit_byte_dot(builder, registers[index], factors, values)
+    offsets = -CACHE_LINE_BYTES, -2 * CACHE_LINE_BYTES
+    halves = [_emit_load(builder, values_end, offset, INT32, LANES) for offset in offsets]
+    for query, registers in enumerate(sums):
+        for byte in 0, 1:
+            run_weights = _emit_load(
+                builder, weights, query * _ROW_BYTES + byte * VALUE_RUN, _INT64, 1
+            )
+            factors = builder.bitcast(emit_shuffle(builder, run_weights, [0] * 8), _WORDS)
+            for half, values in enumerate(halves):
+                index = 2 * half + byte
+                registers[index] = emit_byte_dot(builder, registers[index], factors, values)
 
 
 def _emit_products_portable(
@@ -75,22 +75,20 @@ def _emit_products_portable(
 ) -> None:
     """Each register of a query has four channels, with 4 lanes a channel."""
     for quarter in range(4):
-        for run in range(GROUP_SIZE // VALUE_RUN):
-            offset = quarter % 2 * 2 * LANES - (2 * run + quarter // 2 + 1) * CACHE_LINE_BYTES
-            narrow_values = _emit_load(builder, values_end, offset, _INT8, 2 * LANES)
-            values = builder.sext(narrow_values, ir.VectorType(_INT16, 2 * LANES))
-            for query, registers in enumerate(sums):
-                offset = query * _ROW_BYTES + run * _RUN_BYTES
-                run_weights = _emit_load(builder, weights, offset, _INT16, VALUE_RUN)
-                factors = emit_shuffle(builder, run_weights, list(range(VALUE_RUN)) * 4)
-                registers[quarter] = emit_int16_dot(builder, registers[quarter], factors, values)
+        offset = quarter % 2 * 2 * LANES - (quarter // 2 + 1) * CACHE_LINE_BYTES
+        narrow_values = _emit_load(builder, values_end, offset, _INT8, 2 * LANES)
+        values = builder.sext(narrow_values, ir.VectorType(_INT16, 2 * LANES))
+        for query, registers in enumerate(sums):
+            run_weights = _emit_load(builder, weights, query * _ROW_BYTES, _INT16, VALUE_RUN)
+            factors = emit_shuffle(builder, run_weights, list(range(VALUE_RUN)) * 4)
+            registers[quarter] = emit_int16_dot(builder, registers[quarter], factors, values)
 
 
 @tile_intrinsic
 def add_weighted_values(_typing_context: Any, sums: Any, weights: Any, values_end: Any) -> Any:
-    """Add one group's products to `sums`, which has one row of `SUM_LANES` per query.
+    """Add the products of 8 positions to `sums`, which has one row of `SUM_LANES` per query.
 
-    `weights` points to the rows of `encode_weights`. 16 channels of values precede `values_end`.
+    `weights` points into the rows of `encode_weights`. 16 channels of values precede `values_end`.
     """
     emit_products = select_emitter(_emit_products_vnni, _emit_products_portable)
 

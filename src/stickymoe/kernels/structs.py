@@ -87,10 +87,11 @@ class AttentionTile(Struct):
     offsets: Pointer[np.int32]
     score_shifts: Pointer[np.int32]
     scores: Pointer[np.int16]  # Negated. The value pass replaces them with weights.
+    # Rows that repeat each query's minimum: of its scores, then of those minus the log scales.
     minima: Pointer[np.int16]
-    scaled_minima: Pointer[np.int16]  # Of each negated score minus its value log scale.
+    denominators: Pointer[np.int32]
     numerators: Pointer[np.int64]
-    outputs: Pointer[np.float32]
+    outputs: Pointer[np.float32]  # By [output index, channel].
 
 
 class Workspace(Struct):

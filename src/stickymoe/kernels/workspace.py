@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.kernels.attention_prefetch import MIN_LEAD_SEGMENTS, SEGMENT_BYTES
-from stickymoe.kernels.attention_tile import SCORE_ROWS, TILE_QUERIES
-from stickymoe.kernels.kv_layout import SCALE_BYTES_PER_POSITION
+from stickymoe.kernels.attention_tile import GROUP_SCORES, TILE_QUERIES, TILE_SCORES
+from stickymoe.kernels.attention_values import LEAD_SCORES
+from stickymoe.kernels.kv_layout import GROUP_SIZE, SCALE_BYTES_PER_POSITION
 from stickymoe.kernels.linear import OUTPUT_PADDING, round_up_to_panels
 from stickymoe.kernels.quantization import SCALE_BYTES
 from stickymoe.kernels.sampling import MAX_LOGIT_ROWS
@@ -28,17 +29,17 @@ def allocate_aligned(dtype: type[np.generic], *shape: int) -> NDArray[Any]:
 def _create_attention_tile(head_dim: int) -> AttentionTile:
     max_head_bytes = MAX_CONTEXT_TOKENS * (2 * head_dim + SCALE_BYTES_PER_POSITION)
     segment_count = 2 * max_head_bytes // SEGMENT_BYTES + MIN_LEAD_SEGMENTS
+    score_count = MAX_CONTEXT_TOKENS // GROUP_SIZE * GROUP_SCORES + LEAD_SCORES
     return AttentionTile(
         queries=allocate_aligned(np.uint8, TILE_QUERIES, head_dim + SCALE_BYTES),
         positions=allocate_aligned(np.int16, TILE_QUERIES),
         prefetcher=Prefetcher(segments=allocate_aligned(np.int64, segment_count)),
         offsets=allocate_aligned(np.int32, TILE_QUERIES),
-        scores=allocate_aligned(np.int16, MAX_CONTEXT_TOKENS, SCORE_ROWS),
+        scores=allocate_aligned(np.int16, score_count),
         score_shifts=allocate_aligned(np.int32, TILE_QUERIES),
-        minima=allocate_aligned(np.int16, TILE_QUERIES),
-        scaled_minima=allocate_aligned(np.int16, TILE_QUERIES),
+        minima=allocate_aligned(np.int16, 2, TILE_SCORES),
+        denominators=allocate_aligned(np.int32, TILE_QUERIES),
         numerators=allocate_aligned(np.int64, TILE_QUERIES, head_dim),
-        outputs=allocate_aligned(np.float32, TILE_QUERIES, head_dim),
         output_indices=allocate_aligned(np.int32, TILE_QUERIES),
     )
 
