@@ -167,7 +167,10 @@ which shortened them; each now removes only its own blocks.
 
 One short run on three shared cores, `--rounds 10 --clients 32 --long-clients 2 --seed 3 --turns 500`:
 1,860 turns and 18 faults, no violation. 47 turns had a long message and 326 a key; the longest prompt had
-9,525 tokens. Still not checked: that tenants share no KV cache, tenant limits, and `GET /v1/responses/{id}`.
+9,525 tokens. A second run, with 64 clients and nine chosen faults (five partial partitions, six in a long
+prefill, one with damaged entries), found none in 2,272 turns. It had only 2 `busy` responses; the first had 42.
+
+Still not checked: that tenants share no KV cache, tenant limits, and `GET /v1/responses/{id}`.
 
 ## Separate machines
 

@@ -54,6 +54,10 @@ of later scans, the same work takes about 28 minutes; that figure is computed.
 and 120,752 crashes, no violation. Schedules without `--damage` are unchanged. Removing the digest check
 from the repair fails a scripted race, in which the peer holds a superseded entry.
 
+A one-off fuzz overwrote 1 or 16 single bytes, or 4 KiB, of a file with 260 turns, 2,500 times. 2,119
+were repaired without a salvage, 258 were harmless and 112 were salvaged on opening. In 9 the repair's own
+write hit damage, which leads to a salvage, and in 2 the copy found further damage. None went undetected.
+
 ## Not done
 
 - The scan reads through the page cache, so it sees damage on the medium only after eviction or a reboot.
