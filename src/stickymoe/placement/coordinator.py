@@ -91,7 +91,7 @@ class Coordinator:
         if not count_model_copies(sites, self._model_config):
             return True
         self._update_popularity(node_reports)
-        has_slow_links = any(report.rtts_s or report.queue_delays_s for report in node_reports)
+        has_slow_links = any(reports.keys() & (r.rtts_s | r.queue_delays_s) for r in node_reports)
         move_count = self._choose_move_count(sites, has_slow_links)
         has_backup = bool(self._neighborhood.find_backup_sites())
         problem, current, target = await asyncio.to_thread(

@@ -125,12 +125,17 @@ class PlacementService:
     def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
         site = self._neighborhood.topology.get_site(self._node_config.get_node(node).site)
         if site in self._neighborhood.group:
+            if not self._can_ignore_site(site.name):
+                self._replan_event.set()
             if not is_alive:
                 self._flap_detector.record_failure(node)
-            self._replan_event.set()
         if site.name in self._peer_table.peers or site in self._neighborhood.get_peer_sites():
             self._schedule_peer_update()
             self._refresh_event.set()
+
+    def _can_ignore_site(self, site: str) -> bool:
+        """Return whether `site` is flapping, and this node needs no repair of coverage."""
+        return site in self._flap_detector.find_flapping_sites() and self.get_forecast() is not None
 
     def _schedule_peer_update(self) -> None:
         if self._is_running and self._peer_update is None:
@@ -170,9 +175,7 @@ class PlacementService:
         )
 
     async def _apply_assignment(self, coordinator: str, encoded_mask: bytes) -> bool:
-        """Refuse a flapping coordinator, unless this node needs a repair of coverage."""
-        coordinator_site = self._node_config.get_node(coordinator).site
-        if coordinator_site in self._flap_detector.find_flapping_sites() and self.get_forecast():
+        if self._can_ignore_site(self._node_config.get_node(coordinator).site):
             return False
         is_applied = self._is_running and await self._loader.apply_assignment(
             decode_mask(encoded_mask, self._model_config),
