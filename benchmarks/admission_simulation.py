@@ -17,19 +17,21 @@ from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
 
+from msgspec.structs import replace
+
 from stickymoe.bench.schedule import PlannedTurn, Schedule
 from stickymoe.bench.workload import load_workload
 from stickymoe.dialogues import selection
 from stickymoe.engine.costs import TurnCosts
-from stickymoe.engine.decode_limiter import DecodeLimiter
+from stickymoe.engine.decode_limiter import TARGET_TOKEN_GAP_S, DecodeLimiter
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
 from stickymoe.engine.overload import OverloadGate
 from stickymoe.model.registry import load_model
 
 FLOOR_GAPS_S = (0.055, 0.08, 0.066, 0.068, 0.055, 0.068, 0.07, 0.05, 0.08, 0.072, 0.03, 0.075)
-MAX_GOOD_GAP_S = 0.135
+MAX_GOOD_GAP_S = 1.04 * TARGET_TOKEN_GAP_S
 MAX_LEASED_FRACTION = 0.95
-MAX_MOVABLE_CONTEXT_TOKENS, MAX_MOVABLE_MESSAGE_TOKENS = 12_000, 256
+MAX_MOVABLE_CONTEXT_TOKENS, MAX_MOVABLE_MESSAGE_TOKENS = 8700, 256
 SAMPLES_PER_REPORT = 6
 LEAD_IN_S = DRAIN_S = 60
 COSTS = TurnCosts(load_model("synthetic-small").config)
@@ -69,7 +71,9 @@ class Node:
         gap_s = math.cbrt(self._floor_gap_s**3 + self._compute_s**3) + 0.15 * self._compute_s
         gap_s *= math.exp(self._noise)
         wait_s = 1.4 * self._floor_gap_s
-        monitor = SimpleNamespace(token_gap_s=gap_s, pass_s=1.3 * gap_s, expert_wait_s=wait_s)
+        monitor = SimpleNamespace(
+            token_gap_s=gap_s, pass_s=1.3 * gap_s, expert_wait_s=wait_s, slow_gap_fraction=0
+        )
         self.limiter.record_sample(monitor)
         self._decoded_count += SAMPLE_INTERVAL_S / gap_s
         while self._running and self._running[0][0] <= self._decoded_count:
@@ -200,10 +204,11 @@ def main() -> None:
     parser.add_argument("workload", type=Path)
     parser.add_argument("dialogues", type=int)
     parser.add_argument("--kv-ratio", type=float, default=1.0, help="live KV over memory")
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-handover", action="store_true")
     parser.add_argument("--no-priority", action="store_true", help="retries equal first attempts")
     arguments = parser.parse_args()
-    workload = load_workload(arguments.workload)
+    workload = replace(load_workload(arguments.workload), seed=arguments.seed)
     simulation = Simulation(Schedule(workload, map(str, range(10)), 32_000, 3), arguments)
     simulation.run_window()
     for start_s in range(0, round(workload.duration_s), 30):

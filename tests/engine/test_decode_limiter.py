@@ -13,7 +13,11 @@ MEAN_TURN_LOAD_S = 0.0003
 MEAN_REPLY_TOKENS = 350
 
 
-def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07):
+def create_monitor(token_gap_s, pass_s, expert_wait_s, slow_gap_fraction=0.0):
+    return SimpleNamespace(**locals())
+
+
+def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.055, max_smooth_gap_s=0.14):
     """Return the token gaps and the refused fraction of the last 200 of 260 seconds."""
     rng = np.random.default_rng(seed)
     turns, gaps_s, refusals = [], [], []
@@ -29,9 +33,8 @@ def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07):
         decoded_count = SAMPLE_INTERVAL_S / gaps_s[-1]
         turns = [(load, count - decoded_count) for load, count in turns if count > decoded_count]
         limiter.load_s = sum(load for load, _ in turns)
-        limiter.record_sample(
-            SimpleNamespace(token_gap_s=gaps_s[-1], pass_s=gaps_s[-1], expert_wait_s=network_gap_s)
-        )
+        slow_fraction = max(0, gaps_s[-1] / max_smooth_gap_s - 1)
+        limiter.record_sample(create_monitor(gaps_s[-1], gaps_s[-1], network_gap_s, slow_fraction))
     return gaps_s, np.mean(refusals)
 
 
@@ -55,11 +58,27 @@ def test_a_lightly_loaded_node_on_a_slow_network_neither_refuses_nor_attracts_tu
     assert HANDOVER_PRESSURE - HANDOVER_MARGIN < limiter.get_pressure() <= HANDOVER_PRESSURE
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_gaps_set_the_limit_of_a_node_that_fails_below_the_target_mean(seed):
+    gaps_s, _ = simulate_node(DecodeLimiter(), 10, seed, 0.04, max_smooth_gap_s=0.09)
+    assert 0.085 < np.mean(gaps_s) < 0.095 and max(gaps_s) < 0.11
+
+
+def test_a_stall_of_one_second_refuses_nothing():
+    limiter = DecodeLimiter()
+    limiter.load_s = 0.04
+    for monitor in [create_monitor(0.09, 0.19, 0.11, 0.002)] * 400 + [
+        create_monitor(1, 1, 0, 1)
+    ] * 4:
+        limiter.record_sample(monitor)
+    assert limiter.get_pressure() < 1
+
+
 def test_long_passes_that_yield_several_tokens_leave_headroom():
     limiter = DecodeLimiter()
     limiter.load_s = 0.04
     for _ in range(400):
-        limiter.record_sample(SimpleNamespace(token_gap_s=0.11, pass_s=0.19, expert_wait_s=0.11))
+        limiter.record_sample(create_monitor(token_gap_s=0.11, pass_s=0.19, expert_wait_s=0.11))
     assert limiter.get_pressure() == pytest.approx(0.11 / TARGET_TOKEN_GAP_S)
     limiter.load_s *= 2
     assert limiter.get_pressure() > 1

@@ -22,8 +22,8 @@ from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.kv_cache.snapshots import MAX_SNAPSHOT_BYTES
 from stickymoe.tasks import TaskSet
 
-# A copy of this duration hides behind the round trips of a prefill.
-HIDDEN_COPY_S = 0.085
+# A copy of this duration mostly hides behind the round trips of a prefill.
+HIDDEN_COPY_S = 0.06
 MAX_COPY_S = 1.0
 MAX_MOVABLE_MESSAGE_CHARACTERS = 256
 RELEASE_DELAY_S = 2.0

@@ -1,23 +1,31 @@
 """Forecasts how near a node's running turns bring it to the token-gap SLO (journal/overload.md).
 
-The measured time per token responds to an admission only seconds later, and under overload
-hundreds of clients retry within that time. So the measurement is averaged, and corrected at once
-by the difference between the present load and the load of the same period.
+Measured gaps respond to an admission only seconds later, and under overload hundreds of clients
+retry within that time. So the measurements are averaged, and corrected at once by the difference
+between the present load and the load of the same period.
+
+The mean gap grows smoothly with load, and so shows headroom. The fraction of slow gaps stays near 0
+until the jitter buffers run empty or the event loop lags, and so shows where the limit really is.
 """
+
+import math
 
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 
-TARGET_TOKEN_GAP_S = 0.13
-"""The mean time per token up to which the jitter buffer keeps a stream within the SLO."""
+TARGET_TOKEN_GAP_S = 0.115
+TARGET_SLOW_GAP_FRACTION = 0.025
+_SLOW_GAP_EXPONENT = 1 / 8
+"""Maps the fraction of slow gaps to the scale of the mean gap, which grows far less steeply."""
 _LOAD_ELASTICITY = 0.5
-"""The relative growth of the time per token, per relative growth of the load."""
+"""The relative growth of the mean gap, per relative growth of the load."""
 _TIME_CONSTANT_S = 5.0
+# One stall, such as a dead peer's timeout, must not close the node for many seconds.
+_MAX_SAMPLED_GAP_S = 1.25 * TARGET_TOKEN_GAP_S
+_MAX_SAMPLED_SLOW_GAP_FRACTION = 4 * TARGET_SLOW_GAP_FRACTION
 # Refusals do not shorten the wait for experts, so a pass may always compute for this long.
 _MIN_COMPUTE_S = 0.035
 _MAX_NETWORK_PRESSURE = 0.88
 """A node that is slow only because of the network keeps its turns, but attracts no others."""
-# One stall, such as a dead peer's timeout, must not close the node for many seconds.
-_MAX_SAMPLED_GAP_S = 1.25 * TARGET_TOKEN_GAP_S
 _MIN_LIMIT_S, _MAX_LIMIT_S = 0.015, 0.15
 
 
@@ -26,20 +34,25 @@ class DecodeLimiter:
 
     def __init__(self) -> None:
         self.load_s = 0.0
-        self._mean_load_s = self._mean_gap_s = self._mean_compute_s = 0.0
+        self._mean_load_s = self._mean_gap_s = self._mean_compute_s = self._slow_fraction = 0.0
 
     def record_sample(self, monitor: LoadMonitor) -> None:
         """Call every `SAMPLE_INTERVAL_S`."""
         weight = SAMPLE_INTERVAL_S / _TIME_CONSTANT_S
         token_gap_s = min(monitor.token_gap_s, _MAX_SAMPLED_GAP_S)
+        slow_fraction = min(monitor.slow_gap_fraction, _MAX_SAMPLED_SLOW_GAP_FRACTION)
         compute_s = monitor.pass_s - monitor.expert_wait_s
         self._mean_load_s += weight * (self.load_s - self._mean_load_s)
         self._mean_gap_s += weight * (token_gap_s - self._mean_gap_s)
+        self._slow_fraction += weight * (slow_fraction - self._slow_fraction)
         self._mean_compute_s += weight * (compute_s - self._mean_compute_s)
 
     def get_pressure(self) -> float:
-        """Return the forecast time per token over its target. Above 1, the node is full."""
-        gap_ratio = self._mean_gap_s / TARGET_TOKEN_GAP_S
+        """Return the forecast token gaps relative to their targets. Above 1, the node is full."""
+        gap_ratio = max(
+            self._mean_gap_s / TARGET_TOKEN_GAP_S,
+            math.pow(self._slow_fraction / TARGET_SLOW_GAP_FRACTION, _SLOW_GAP_EXPONENT),
+        )
         measured = min(gap_ratio, self._mean_compute_s / _MIN_COMPUTE_S)
         growth = (self.load_s - self._mean_load_s) / max(self._mean_load_s, _MIN_LIMIT_S)
         forecast = measured * (1 + _LOAD_ELASTICITY * growth)

@@ -1,6 +1,7 @@
 """The engine of one node: assembles admission, the step loop and expert dispatch."""
 
 import asyncio
+import dataclasses
 import functools
 from collections.abc import Callable
 
@@ -129,7 +130,8 @@ class Engine:
 
     def get_statistics(self) -> dict[str, int]:
         expert_statistics = self.dispatcher.exchange.statistics
-        return self._scheduler.statistics.get_fields() | expert_statistics.get_fields()
+        counters = self._scheduler.statistics.get_fields() | expert_statistics.get_fields()
+        return counters | dataclasses.asdict(self._executor.gap_counters)
 
     def _get_prefill_node(self) -> PrefillNode:
         forecast = self._get_forecast()

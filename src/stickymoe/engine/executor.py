@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import threading
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from stickymoe.engine.allocation import MAX_NUM_SEQS
 from stickymoe.engine.control import add_sequence, set_kv_stream_open
 from stickymoe.engine.draft_pool import DraftPool
+from stickymoe.engine.gap_counters import GapCounters
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
 from stickymoe.engine.pacing import UPDATE_FIELD_COUNT, collect_updates
 from stickymoe.engine.prefill_planning import PrefillSchedule
@@ -48,6 +50,7 @@ class RunningSequence:
     """Done at the first token, or at the end if there is none."""
     status: asyncio.Future[int]
     used_peers: int = 0
+    last_token_ns: int = 0
 
 
 class Executor:
@@ -56,6 +59,7 @@ class Executor:
     ) -> None:
         self.scheduler = scheduler
         scheduler.worker_count = len(workers)
+        self.gap_counters = GapCounters()
         self._kv_pool = kv_pool
         self._free_stream_indices = list(range(KV_STREAM_COUNT))
         self.drafts = DraftPool(scheduler.drafter, scheduler.decoder, len(workers))
@@ -192,6 +196,7 @@ class Executor:
     def _publish_updates(self) -> None:
         os.eventfd_read(self._update_fd)
         update_count = collect_updates(self.scheduler, self._updates_pointer)
+        now_ns = time.monotonic_ns()
         for index, length, status in self._updates[:update_count].tolist():
             sequence = self._running[index]
             token_ids = sequence.token_ids[sequence.length : length - (status == FINISHED_STOPPED)]
@@ -204,6 +209,9 @@ class Executor:
                 self._free_indices.append(index)
                 sequence.status.set_result(status)
             if len(token_ids):
+                if sequence.last_token_ns:
+                    self.gap_counters.record_tokens(len(token_ids), now_ns - sequence.last_token_ns)
+                sequence.last_token_ns = now_ns
                 try:
                     sequence.on_tokens(token_ids.tolist())
                 except Exception:

@@ -23,6 +23,8 @@ class LoadMonitor:
         """Excludes prefill attention, which fills any idle time during a rebuild."""
         self.token_gap_s = 0.0
         """A stream's mean time per token. Decays while idle."""
+        self.slow_gap_fraction = 0.0
+        """Of the last sample's token gaps, those over the SLO."""
         self.pass_s = 0.0
         """The mean duration of a decode pass, which yields one or more tokens."""
         self.rows_per_sequence = 1.0
@@ -44,8 +46,9 @@ class LoadMonitor:
         # Workers count time in which they were preempted; the process counts the event loop.
         busy_ns = max(change["busy_ns"], change["process_ns"] - change["spin_ns"])
         utilization = min(1.0, busy_ns / (change["wall_ns"] * self._core_count))
-        token_count = change["decode_rows"] + change["accepted_tokens"]
-        token_gap_s = change["decode_latency_ns"] / max(1, token_count) / 1e9
+        gap_count = max(1, change["token_gaps"])
+        token_gap_s = change["token_gap_ns"] / gap_count / 1e9
+        self.slow_gap_fraction = change["slow_token_gaps"] / gap_count
         self.utilization += _SMOOTHING * (utilization - self.utilization)
         utilization -= change["prefill_attention_ns"] / (change["wall_ns"] * self._core_count)
         self.decode_utilization += _SMOOTHING * (utilization - self.decode_utilization)
