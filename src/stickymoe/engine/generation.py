@@ -56,7 +56,7 @@ class EngineGeneration:
         except BusyError:
             admission.release(self._reservation)
             raise
-        self.task = asyncio.create_task(self._run(predecessor, lease))
+        self.task = asyncio.create_task(self._run_request(predecessor, lease))
 
     async def wait(self) -> GenerationResult:
         # Unlike awaiting the task, this leaves it to release its lease if the caller is cancelled.
@@ -84,17 +84,17 @@ class EngineGeneration:
             raise BusyError(f"the home cannot reserve KV memory for {token_count} tokens")
         return lease
 
-    async def _run(
+    async def _run_request(
         self, predecessor: asyncio.Task[GenerationResult] | None, lease: CacheLease | None
     ) -> GenerationResult:
         try:
             if predecessor is not None:
                 await asyncio.wait([predecessor])
-            return await self._generate(lease or self._acquire_lease())
+            return await self._generate_tokens(lease or self._acquire_lease())
         finally:
             self._admission.release(self._reservation)
 
-    async def _generate(self, lease: CacheLease) -> GenerationResult:
+    async def _generate_tokens(self, lease: CacheLease) -> GenerationResult:
         if not lease.num_cached_tokens and (parent_key := self._request.parent_cache_key):
             prompt_ids = self._request.prompt_token_ids
             lease.num_cached_tokens = await copy_prefix(
