@@ -6,10 +6,13 @@ import pytest
 from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.kv_blocks import quantize_kv, write_row_kv
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.lowering import look_up_weights
 from stickymoe.kernels.projections import project_qkv
+from stickymoe.kernels.tile_memory import load_vector, store_vector
 from stickymoe.model.arithmetic import quantize_rows
 from stickymoe.model.attention import HeadCache
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
+from stickymoe.model.tables import ATTENTION_WEIGHTS
 from stickymoe.native.compiler import kernel
 from stickymoe.native.pointer import get_pointer
 from tests.support.kernels import (
@@ -51,6 +54,19 @@ def assert_attention_is_exact(queries, keys, values, stale_byte=None):
     actual = np.zeros_like(expected)
     harness.call_kernel(attend_rows, rows, 1, layer_kv, encode_rows(quantize_rows(queries)), actual)
     assert_same_bits(actual, expected)
+
+
+@kernel
+def replace_with_weights(distances, count):
+    for start in range(0, count, 32):
+        store_vector(distances + start, look_up_weights(load_vector(distances + start, 32)))
+
+
+def test_every_distance_has_the_weight_of_the_specification():
+    distances = np.arange(2**16)
+    weights = distances.astype(np.int16)
+    replace_with_weights(get_pointer(weights), len(weights))
+    assert_same_bits(weights, ATTENTION_WEIGHTS.take(distances, mode="clip"))
 
 
 def test_maximal_weights_and_values_do_not_overflow_at_the_context_limit():

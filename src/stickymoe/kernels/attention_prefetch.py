@@ -25,7 +25,9 @@ from stickymoe.native.pointer import Pointer, cast_pointer, get_address
 SEGMENT_BYTES = VALUE_GROUP_BYTES
 
 # The stream is at least this far ahead of the loads, which covers the memory latency.
-MIN_LEAD_SEGMENTS = 16
+MIN_LEAD_SEGMENTS = 32
+# A CPU may drop prefetches, so each is repeated this many segments later.
+_REPEAT_SEGMENTS = 16
 # The stream is at most this far into the next head, so that the L2 cache keeps what it fetched.
 _MAX_LEAD_SEGMENTS = 384
 
@@ -40,15 +42,20 @@ def count_segments(head_dim: int, group_count: int) -> int:
 
 
 @inline_kernel
+def _prefetch_segment(address: int) -> None:
+    stride = -CACHE_LINE_BYTES if address & _DESCENDING_FLAG else CACHE_LINE_BYTES
+    for line in range(SEGMENT_BYTES // CACHE_LINE_BYTES):
+        prefetch_bytes(cast_pointer(address + line * stride, np.uint8), CACHE_LINE_BYTES)
+
+
+@inline_kernel
 def prefetch_segments(segments: Pointer[np.int64], cursor: int, step: int) -> int:
     """Prefetch the segments that end within `step` of `cursor`, and return the new cursor."""
     index = cursor >> _FRACTION_BITS
     cursor += step
     while index < cursor >> _FRACTION_BITS:
-        address = segments[index]
-        stride = -CACHE_LINE_BYTES if address & _DESCENDING_FLAG else CACHE_LINE_BYTES
-        for line in range(SEGMENT_BYTES // CACHE_LINE_BYTES):
-            prefetch_bytes(cast_pointer(address + line * stride, np.uint8), CACHE_LINE_BYTES)
+        _prefetch_segment(segments[index])
+        _prefetch_segment(segments[max(index - _REPEAT_SEGMENTS, 0)])
         index += 1
     return cursor
 

@@ -9,7 +9,7 @@ A matrix is a sequence of panels of 64 output channels, so that it is read seque
 import numpy as np
 from numpy.typing import NDArray
 
-from stickymoe.kernels.lowering import add_byte_products
+from stickymoe.kernels.lowering import GEMM_LANES, add_byte_products
 from stickymoe.kernels.quantization import SCALE_BYTES, ZERO_POINT, compute_row_offsets
 from stickymoe.kernels.structs import Workspace
 from stickymoe.kernels.tile import LANES
@@ -30,7 +30,7 @@ PANEL_WIDTH = 64
 # Keeps the rows of a tile out of one cache set when the output size is a power of two.
 OUTPUT_PADDING = LANES
 
-_STEP_BYTES = 4 * PANEL_WIDTH
+_STEP_BYTES = 4 * GEMM_LANES
 PREFETCH_BYTES = 8192  # See journal/expert-gemm.md.
 
 
@@ -54,23 +54,24 @@ def pack_matrix(matrix: QuantizedMatrix) -> NDArray[np.uint8]:
 
 
 @inline_kernel
-def _multiply_panel(
-    panel: Pointer[np.uint32],
-    word_count: int,
+def _multiply_tile(
+    columns: tuple[Pointer[np.uint32], Pointer[np.uint8], int],
     rows: Pointer[np.int32],
     row_offsets: Pointer[np.int32],
     outputs: Pointer[np.float32],
     output_stride: int,
     tile_rows: int,
 ) -> int:
-    """Multiply `tile_rows` rows, a compile-time constant, by one panel. Return `tile_rows`."""
+    """Multiply a constant `tile_rows` by `GEMM_LANES` channels of a panel. Return `tile_rows`."""
+    panel, stream, word_count = columns
     row_stride = word_count + 1
-    sums = fill_tile(load_tile(row_offsets, 1, tile_rows, 1), tile_rows, PANEL_WIDTH)
+    sums = fill_tile(load_tile(row_offsets, 1, tile_rows, 1), tile_rows, GEMM_LANES)
     for word in range(word_count):
-        prefetch_bytes(panel + PREFETCH_BYTES // 4, _STEP_BYTES)
-        sums = add_byte_products(sums, rows + word, row_stride, load_vector(panel, PANEL_WIDTH))
-        panel += PANEL_WIDTH
-    channel_scales = view_lanes(load_vector(panel, PANEL_WIDTH), np.float32)
+        prefetch_bytes(stream + PREFETCH_BYTES, _STEP_BYTES)
+        prefetch_bytes(stream + PREFETCH_BYTES // 2, _STEP_BYTES)  # A CPU may drop the first.
+        sums = add_byte_products(sums, rows + word, row_stride, load_vector(panel, GEMM_LANES))
+        panel, stream = panel + PANEL_WIDTH, stream + _STEP_BYTES
+    channel_scales = view_lanes(load_vector(panel, GEMM_LANES), np.float32)
     row_scales = view_lanes(load_tile(rows + word_count, row_stride, tile_rows, 1), np.float32)
     products = (convert_lanes(sums, np.float32) * channel_scales) * row_scales
     store_tile(outputs, output_stride, products)
@@ -90,19 +91,21 @@ def apply_linear(
     word_count = input_size // 4
     stride = output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
     compute_row_offsets(rows, input_size, row_count, workspace.row_offsets)
-    for channel in range(0, output_size, PANEL_WIDTH):
-        panel = cast_pointer(weights, np.uint32) + channel * (word_count + 1)
-        row = 0
+    for channel in range(0, stride - OUTPUT_PADDING, GEMM_LANES):
+        lane = channel % PANEL_WIDTH
+        panel = cast_pointer(weights, np.uint32) + ((channel - lane) * (word_count + 1) + lane)
+        # The prefetch stream is sequential even if tiles are narrower than a panel.
+        columns, row = (panel, weights + channel * (input_size + SCALE_BYTES), word_count), 0
         while row < row_count:
             inputs = cast_pointer(rows, np.int32) + row * (word_count + 1)
             offsets = workspace.row_offsets + row
             outputs = workspace.float_rows + (row * stride + channel)
             if row + 4 <= row_count:
-                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 4)
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 4)
             elif row + 3 <= row_count:
-                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 3)
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 3)
             elif row + 2 <= row_count:
-                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 2)
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 2)
             else:
-                row += _multiply_panel(panel, word_count, inputs, offsets, outputs, stride, 1)
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 1)
     return stride

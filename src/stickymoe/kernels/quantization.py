@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.lowering import round_to_int32
+from stickymoe.kernels.lowering import SUBTRACTED_ZERO_POINT, round_to_int32
 from stickymoe.kernels.structs import Decoder
 from stickymoe.kernels.tile import LANES, Tile
 from stickymoe.kernels.tile_math import (
@@ -77,4 +77,4 @@ def compute_row_offsets(
         sums = fill_tile(np.int32(0), 1, LANES)
         for start in range(0, size, LANES):
             sums += convert_lanes(load_vector(values + start, LANES), np.int32)
-        store_vector(offsets + row_index, reduce_sum(sums) * -ZERO_POINT)
+        store_vector(offsets + row_index, reduce_sum(sums) * (SUBTRACTED_ZERO_POINT - ZERO_POINT))

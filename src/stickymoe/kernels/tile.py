@@ -21,7 +21,7 @@ Tile: TypeAlias = Any
 # The number of 32-bit lanes in a 512-bit register.
 LANES = 16
 
-INT32 = ir.IntType(32)
+INT8, INT16, INT32, INT64 = map(ir.IntType, (8, 16, 32, 64))
 
 
 class TileType(types.Type):  # type: ignore[misc]

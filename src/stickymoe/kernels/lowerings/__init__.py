@@ -1,0 +1,1 @@
+"""LLVM emitters for each instruction set. `kernels.lowering` documents and selects them."""
