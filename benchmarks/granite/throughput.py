@@ -45,8 +45,10 @@ class Decode(NamedTuple):
 TOPOLOGY = load_topology(Path(__file__).with_name("one-node.toml"))
 COMPUTE_SITE, *LOG_SITES = TOPOLOGY.sites
 CORE_COUNT = COMPUTE_SITE.cores_per_node
-PREFILLS = [Prefill(512, 4), Prefill(2048, 1)]
+PREFILLS = [Prefill(512, 3), Prefill(2048, 1)]
 DECODE = Decode(stream_count=32, context_tokens=128, reply_tokens=128)
+# The same mean context in fewer steps, because the peers take up to a second for each.
+PEER_DECODE = Decode(stream_count=32, context_tokens=184, reply_tokens=16)
 
 
 def read_output(*command, **options):
@@ -129,23 +131,23 @@ def measure_stickymoe():
 
 
 def measure_transformers(python, variant):
-    parameters = json.dumps([TOPOLOGY.model, *variant.split(":"), PREFILLS, DECODE])
+    parameters = json.dumps([TOPOLOGY.model, *variant.split(":"), PREFILLS, PEER_DECODE])
     module = "benchmarks.granite.transformers_peer"
     return json.loads(read_output(python, "-m", module, input=parameters))
 
 
 def measure_llama_cpp(program, gguf, extra_options):
-    def run_benchmark(prompt_tokens, reply_tokens, stream_count):
+    def run_benchmark(stream_count, prompt_tokens, reply_tokens):
         options = ["-npp", prompt_tokens, "-ntg", reply_tokens, "-npl", stream_count, "-c", 16384]
-        options += ["-t", CORE_COUNT, "--output-format", "jsonl", *extra_options.split()]
+        options += ["-pps", "-t", CORE_COUNT, "--output-format", "jsonl", *extra_options.split()]
         lines = read_output(program, "-m", gguf, *options).splitlines()
         return [json.loads(line) for line in lines if line.startswith("{")]
 
     rates = []
     for prompt_tokens, prompt_count in PREFILLS:
-        results = run_benchmark(",".join([str(prompt_tokens)] * prompt_count), 1, 1)
+        results = run_benchmark(1, ",".join([str(prompt_tokens)] * prompt_count), 1)
         rates.append(prompt_count * prompt_tokens / sum(result["t_pp"] for result in results))
-    [result] = run_benchmark(DECODE.context_tokens, DECODE.reply_tokens, DECODE.stream_count)
+    [result] = run_benchmark(*PEER_DECODE)
     return [*rates, result["speed_tg"]]
 
 

@@ -50,6 +50,13 @@ def test_home_with_every_expert_never_waits():
     assert msgspec.structs.astuple(forecast) == pytest.approx((True, 0, 0, 0, 0, 0, 0), abs=1e-9)
 
 
+def test_home_with_every_expert_but_too_few_cores_misses_the_slo():
+    model_config = msgspec.structs.replace(MODEL_CONFIG, hidden_size=2048, num_experts_per_tok=8)
+    network, placement = plan_scenario("one-metro", model_config)
+    placement[2] = True
+    assert not compute_forecast(network, placement, POPULARITY, 2).meets_slo
+
+
 def test_relays_avoid_thin_links_only():
     network, placement = plan_scenario("thin-link")
     direct_network, _ = plan_scenario("thin-link", gather="home")

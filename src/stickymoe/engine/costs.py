@@ -1,11 +1,10 @@
 """Forecasts the compute time of a turn from the model's dimensions."""
 
 from stickymoe.engine.state import CostModel
-from stickymoe.model.config import ModelConfig
+from stickymoe.model.config import GEMM_MACS_PER_NS, ModelConfig
 
 # One core with AVX-512 VNNI. Admission scales its forecasts by the speed that it measures.
 _MEMORY_BYTES_PER_NS = 11.0
-_GEMM_MACS_PER_NS = 120.0
 _ATTENTION_MACS_PER_NS = 250.0
 _SOFTMAX_SCORE_NS = 0.3
 _ROW_OVERHEAD_NS = 400.0
@@ -18,8 +17,8 @@ def estimate_costs(config: ModelConfig) -> CostModel:
         decode_position_ns=config.kv_bytes_per_token / config.num_layers / _MEMORY_BYTES_PER_NS,
         prefill_position_ns=2 * query_size / _ATTENTION_MACS_PER_NS
         + config.num_attention_heads * _SOFTMAX_SCORE_NS,
-        dense_row_ns=_ROW_OVERHEAD_NS + config.hidden_size * projection_size / _GEMM_MACS_PER_NS,
-        expert_call_ns=config.expert_bytes / _GEMM_MACS_PER_NS,
+        dense_row_ns=_ROW_OVERHEAD_NS + config.hidden_size * projection_size / GEMM_MACS_PER_NS,
+        expert_call_ns=config.expert_bytes / GEMM_MACS_PER_NS,
     )
 
 

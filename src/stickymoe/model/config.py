@@ -11,6 +11,8 @@ MAX_EXPERTS_PER_TOKEN = 8
 HEAD_DIMS = (16, 32, 64, 128)
 HIDDEN_SIZE_MULTIPLE = 64
 EXPERT_ROTATION_SIZE = 256
+GEMM_MACS_PER_NS = 120.0
+"""The speed that forecasts assume for one core with AVX-512 VNNI."""
 
 
 class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):

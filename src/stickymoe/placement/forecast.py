@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from stickymoe.model.config import GEMM_MACS_PER_NS
 from stickymoe.placement.network import RELAY_OVERHEAD_S, Network
 from stickymoe.placement.problem import (
     COHORT_ROW_COUNT,
@@ -26,7 +27,7 @@ class Forecast(msgspec.Struct, frozen=True):
     """Expected values for one pass through every layer."""
 
     meets_slo: bool
-    """Whether the network leaves time to compute tokens and a prompt within the SLO."""
+    """Whether the network and the cores allow tokens and a prompt within the SLO."""
     token_gap_s: float
     """For a decode row that travels alone."""
     tail_token_gap_s: float
@@ -54,6 +55,8 @@ def compute_forecast(
     if not placement.any(0).all():
         return None
     forecast = _forecast_home(network, placement, popularity, home)
+    if _estimate_chunk_compute_s(network, home) > MAX_TTFT_S:
+        return msgspec.structs.replace(forecast, meets_slo=False)
     if forecast.meets_slo or not network.policies.parallel_prefill:
         return forecast
     rtts_s = network.rtts_s[home]
@@ -62,6 +65,14 @@ def compute_forecast(
         if _meets_slo(forecast.tail_token_gap_s, prefill_s + _SEGMENT_ROUND_TRIPS * rtts_s[peer]):
             return msgspec.structs.replace(forecast, meets_slo=True, needs_prefill_peers=True)
     return forecast
+
+
+def _estimate_chunk_compute_s(network: Network, home: int) -> float:
+    """Return the time of a prefill chunk's expert calls on all cores of one of the home's nodes."""
+    config = network.model_config
+    call_count = PREFILL_ROW_COUNT * config.num_layers * config.num_experts_per_tok
+    core_s = call_count * config.expert_bytes / GEMM_MACS_PER_NS / 1e9
+    return core_s / network.sites[home].cores_per_node
 
 
 def _meets_slo(tail_gap_s: float, prefill_s: float) -> bool:
