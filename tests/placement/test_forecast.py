@@ -2,6 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from stickymoe.config.policies import Policies
 from stickymoe.placement.forecast import compute_forecast
 from stickymoe.placement.network import Network
 from stickymoe.placement.planner import plan_placement
@@ -47,7 +48,7 @@ def test_home_with_every_expert_never_waits():
     network, placement = plan_scenario("one-metro")
     placement[2] = True
     forecast = compute_forecast(network, placement, POPULARITY, 2)
-    assert msgspec.structs.astuple(forecast) == pytest.approx((True, 0, 0, 0, 0, 0, 0), abs=1e-9)
+    assert msgspec.structs.astuple(forecast) == pytest.approx((True, *[0] * 6, False), abs=1e-9)
 
 
 def test_home_with_every_expert_but_too_few_cores_misses_the_slo():
@@ -78,7 +79,7 @@ def test_full_mesh_of_fast_links_has_no_relays():
 def test_relays_are_direct_peers_and_never_loop(seed):
     sites = create_topology(8).sites
     rtts_s = np.random.default_rng(seed).exponential(0.01, (8, 8)) * (1 - np.eye(8))
-    first_hops, _ = Network(sites, rtts_s, 0 * rtts_s, MODEL_CONFIG, True).choose_paths()
+    first_hops, _ = Network(sites, rtts_s, 0 * rtts_s, MODEL_CONFIG, Policies()).choose_paths()
     assert np.array_equal(np.take_along_axis(first_hops, first_hops, 1), first_hops)
     positions = first_hops
     for _ in sites:
