@@ -175,6 +175,8 @@ class Connection(asyncio.Protocol, ABC):
             for frame in self._parser.parse_frames(data):
                 self._clock.add_sample(frame.sent_ns, now_ns, frame.clock_bound_ns)
                 due_ns = frame.sent_ns + frame.delay_ns - self._clock.offset_ns
+                if len(frame.messages) == 1 and isinstance(frame.messages[0], frames.Fragment):
+                    due_ns = 0  # It has no effect before its payload's last frame, which is timed.
                 self._held_frames.append((due_ns, frame))
         except ProtocolError as error:
             self._reject_peer(error)
