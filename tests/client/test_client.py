@@ -114,6 +114,12 @@ async def test_silent_node_times_out(start_server, session, handler):
         await client.put_turn("d", 0, REQUEST)
 
 
+async def test_comments_postpone_the_silence_timeout(start_server, session):
+    handler = create_stream_handler(*[b": comment\n\n"] * 30, FULL_STREAM, delay_s=0.05)
+    client = NodeClient(session, await start_server(handler), "k", silence_timeout_s=1)
+    assert await client.put_turn("d", 0, REQUEST) == COMPLETE
+
+
 async def test_retry_moves_to_a_working_node_and_stays_there(start_server, session):
     urls = [
         f"http://127.0.0.1:{reserve_ports(1)}",
