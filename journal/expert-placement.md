@@ -56,3 +56,47 @@ move; that benefit was not measured separately.
 From `stickymoe plan --topology scenarios/two-metros.toml`: `cloud-a` has a floor of 33 ms for a lone
 row but 153 ms for a cohort, so it is a good home only with small cohorts. `cloud-e` lacks 16 experts
 of every layer, 17 ms away. Its prefill floor is 429 ms, so no placement makes it a home.
+
+**Clouds did not follow traffic.** The objective stresses the worst home, so a cloud's gain seldom
+paid for its loads, and `cloud-e` kept its first, arbitrary experts. Such sites now have their own
+rule: hold the hottest experts, once that saves 5% of their remote calls. Computed for a single row
+from recorded routing counts (32 dialogues, 8 topics), which the planner also saw:
+
+| Site | Waits per token, before and after | Floor, ms |
+| --- | --- | --- |
+| `cloud-a` | 4.3, 2.4 | 28, 16 |
+| `cloud-e` | 9.5, 2.4 | 166, 42 |
+
+On other topics than those counted, the waits are 3.4. Counting only decode calls gave 3.2 and only
+prefill calls 5.0, so all calls are still counted.
+
+**Nor did the `eplb` baseline.** It preferred the replicas that it held, so on a running cluster it
+kept those of the uniform prior. Its mean floor for a single row falls from 92 to 81 ms with the fix.
+The computed tables above were not affected; the early runs in `policy-comparison.md` were.
+
+## The optimum for large batches
+
+A cohort of 40-90 rows calls nearly every holder, so a layer costs the least round trip within which
+all 64 experts are held. `python -m benchmarks.placement_bound` solves this exactly as an integer
+program over the homes' radii. Sums of round trips on `two-metros.toml`, in ms:
+
+| Placement | Metro a | Mean | Metro b | Mean |
+| --- | --- | --- | --- | --- |
+| Least mean | 72, 84, 60, 96, 84 | **79.2** | 84, 60, 108, 108, 72 | **86.4** |
+| Least worst home | 72, 84, 60, **96**, 84 | 79.2 | 93, 53, **98**, 98, 93 | 87.0 |
+| Planner, for 16-row cohorts | 69, 87, 66, 96, 84 | 80.4 | 93, 57, 94, 104, 89 | 87.4 |
+| Planner, for 64-row cohorts (now) | 69, 86, 64, 100, 86 | 81.0 | 93, 57, 94, 104, 89 | 87.4 |
+| `eplb` | 96, 120, 120, 120, 120 | 115.2 | 120, 72, 120, 120, 120 | 110.4 |
+
+The planner is within 2.3% of the optimal mean and 6% of the optimal worst home. A far home cannot
+be repaired by placement; it needs fewer dialogues or more tokens per pass.
+
+- Planning for 64 rows changes less than the search's seed does (worst home 98-102 ms). From the
+  uniform prior to the recorded counts, metro a's worst 64-row floor went from 111 to 105 ms.
+- An 8-norm instead of the 4-norm gains about 2 ms for the worst home and costs up to 1.6 ms of mean.
+  Seven times the moves gain up to 3 ms of mean and would delay every start. Neither was kept.
+- A cohort calls 1.50-1.54 peers per layer. Two holders give 1.6, and the spare slots can give half
+  of the layers a third (1.4), so this is at its limit too.
+- A batch reads each expert that it calls once, whichever replica serves it, so replicas add no reads.
+- Expert load is 0.7-1.2 times the mean. In a full run the three sites with the shortest passes were
+  among the four with the most expert time, so it was left uneven.

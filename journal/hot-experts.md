@@ -1,5 +1,37 @@
 # Hot experts, slow sites and lossy links on running clusters
 
+## With parallel prefill
+
+`one-metro.toml` (1-core nodes) on one 8-vCPU VM, with 40 s lead-ins and 150-180 s windows. A tenth of
+the dialogues was verified, with no violation, and no site was sampled over its limits. *Others* are
+the dialogues that never entered at the slow site and were never homed there.
+
+| Workload | Load per core | Good | Target |
+| --- | --- | --- | --- |
+| Topic shifts | 80 | 97.8% of 718 | 95% |
+| `edge-a5` slowed tenfold | 80 | Others 93.5% of 726 | 90% |
+| `edge-a2` slowed, later code | 90 | Others 95.8% of 640 | 90% |
+| `edge-a5` slowed, later code, no hedging | 90 | Others **88.9%** of 742 | 90% |
+| [1% loss](lossy-links.md), three runs | 90 | 92.9, 92.7 and **89.8%** | 90% |
+
+- The others' misses are spread over the window, not at its start. Four sites have no spare slot,
+  and without the central `edge-a5` their floors are 85-126 ms. They also take the site's dialogues.
+- The fourth run reused the third's population, in which nine dialogues had gone to `cloud-e`; their
+  turns are 1.5 points of its misses. It slowed another site, so it says nothing about hedging.
+- The slow site is still declared dead and alive every few seconds. Each return made it the nearest
+  holder and prefill helper again, so the later code keeps its measured latency. That code also has
+  new kernels, pacing and handover, and this change's own gain was not measured.
+
+At full size, each scenario is one command; `LOAD` is in dialogues per core:
+
+```sh
+python -m benchmarks.policies default --workload scenarios/hot-experts-workload.toml --load LOAD
+python -m benchmarks.policies default --workload scenarios/slow-site-workload.toml --load LOAD --drain 30
+python -m benchmarks.policies lossy --load LOAD
+```
+
+## Earlier runs
+
 | Target | Result |
 | --- | --- |
 | 95% good through topic shifts | 95.2% at 50 dialogues per core. Missed at 70 (92.5%) and 100 (91.3%), on first-token time. Naive: 7.4% and 0.1% |

@@ -70,3 +70,14 @@ of four homes, 100 tokens per turn. Measured mean token gaps in ms:
 - Optional moves that relied on the cloud's copy raised a cohort floor from 91 to 175 ms on the way
   to 89 ms, so they are no longer made. While a group has no spare slot, an optional change can still
   stop part-way or take up to 200 small steps, which raised the floor by at most 8 ms.
+
+## Steady state
+
+A converged group used to search every 10 s, at 41-43 ms of CPU, and a loaded run changed its placement
+about once a minute, by 180-390 loads. It now searches only after 5% of the calls have moved to other
+experts or while a link is slow; planning otherwise takes under 1 ms. On the hot-experts workload it
+changed once per topic shift, by 130-170 loads.
+
+A round trip is now the lesser of the ping time and the expert-call latency, because a busy event
+loop delays only pings. The returns of a flapping site no longer start a round. Neither change was
+measured alone.
