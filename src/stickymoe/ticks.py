@@ -9,7 +9,7 @@ journal/event-loop.md.
 import random
 import time
 
-TICK_NS = 66_666_667
+TICK_NS = 62_500_000
 
 _PHASE_NS = random.randrange(TICK_NS)
 

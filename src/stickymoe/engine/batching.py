@@ -1,6 +1,6 @@
 """Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
 
-from stickymoe.engine.pacing import mark_updated
+from stickymoe.engine.pacing import is_starting, mark_updated
 from stickymoe.engine.state import (
     FINISHED_LENGTH,
     FINISHED_STOPPED,
@@ -16,12 +16,11 @@ from stickymoe.engine.verification import find_sequence_end
 from stickymoe.experts.state import NEVER_NS
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.native.compiler import kernel
-from stickymoe.native.index_list import append_index, pop_index, remove_index
+from stickymoe.native.index_list import IndexList, append_index, pop_index, remove_index
 from stickymoe.native.libc import copy_elements, zero_elements
 
-TOKEN_BUDGET_NS = 120_000_000
-"""The token gap that decode deadlines aim for; the SLO allows 150 ms for the slowest tenth."""
-_COHORT_WAIT_PER_TOKEN_NS = 8_000_000
+_PASS_BUDGET_NS = 200_000_000
+_STARTING_LEAD_NS = 1_000_000_000
 _MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_PIPELINED_CHUNKS = 48
 """Beyond this many chunks on the node, a sequence gets one chunk at a time."""
@@ -34,6 +33,7 @@ def finish_sequence(scheduler: Scheduler, sequence: Sequence, status: int) -> No
     if sequence.status == RUNNING:
         sequence.status = status
         remove_index(scheduler.prefill_sequences, sequence.index)
+        remove_index(scheduler.starting_sequences, sequence.index)
         remove_index(scheduler.decode_sequences, sequence.index)
         mark_updated(scheduler, sequence)
 
@@ -109,45 +109,37 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
 
 
 @kernel
-def _get_cohort_wait_ns(scheduler: Scheduler) -> int:
-    wait_ns = scheduler.max_cohort_wait_ns
-    for position in range(scheduler.decode_sequences.count):
-        sequence = scheduler.sequences[scheduler.decode_sequences.values[position]]
-        held_count = sequence.length - sequence.released_length
-        wait_ns = min(wait_ns, held_count * _COHORT_WAIT_PER_TOKEN_NS)
-    return wait_ns
+def _start_cohorts(scheduler: Scheduler, waiting: IndexList, size: int, deadline_ns: int) -> None:
+    while waiting.count > 0 and scheduler.free_batches.count > 0:
+        cohort_count = max(1, min(waiting.count // size, scheduler.free_batches.count))
+        sequence_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
+        batch = _create_batch(scheduler, 0, True)
+        for remaining_count in range(sequence_count - 1, -1, -1):
+            sequence = scheduler.sequences[pop_index(waiting)]
+            _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - remaining_count)
+        batch.layer_budget_ns = _PASS_BUDGET_NS // scheduler.decoder.num_layers
+        batch.deadline_ns = deadline_ns
 
 
 @kernel
 def create_cohorts(scheduler: Scheduler) -> None:
-    """Start the next token of the waiting sequences, once they are enough or have waited enough.
+    """Start the next pass of the waiting sequences, once they are enough or have waited enough.
 
     A cohort of `cohort_size` or more starts again as soon as it has sampled. A smaller one waits
-    for the cohort behind it, for a time that grows with the emptiest of its jitter buffers.
+    for the cohort behind it. Sequences that are starting cannot hide a long pass in their jitter
+    buffers, so they travel apart and ahead of all other work.
     """
-    waiting = scheduler.decode_sequences
+    waiting, size = scheduler.decode_sequences, scheduler.cohort_size
     now_ns = scheduler.exchange.now_ns
-    is_at_limit = scheduler.cohort_count >= scheduler.max_cohort_count
-    if waiting.count == 0 or scheduler.free_batches.count == 0 or is_at_limit:
+    _start_cohorts(scheduler, scheduler.starting_sequences, size, now_ns - _STARTING_LEAD_NS)
+    if waiting.count == 0 or scheduler.free_batches.count == 0:
         scheduler.cohort_deadline_ns = NEVER_NS
         return
-    cohort_size = scheduler.cohort_size
-    if scheduler.cohort_deadline_ns == NEVER_NS:
-        scheduler.cohort_start_ns = now_ns
-        scheduler.cohort_deadline_ns = now_ns + _get_cohort_wait_ns(scheduler)
-    if waiting.count < cohort_size and now_ns < scheduler.cohort_deadline_ns:
-        return
-    while waiting.count > 0 and scheduler.free_batches.count > 0:
-        cohort_count = max(1, min(waiting.count // cohort_size, scheduler.free_batches.count))
-        sequence_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
-        batch = _create_batch(scheduler, 0, True)
-        scheduler.cohort_count += 1
-        for remaining_count in range(sequence_count - 1, -1, -1):
-            sequence = scheduler.sequences[pop_index(waiting)]
-            _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - remaining_count)
-        batch.layer_budget_ns = TOKEN_BUDGET_NS // scheduler.decoder.num_layers
-        batch.deadline_ns = scheduler.cohort_start_ns
-    scheduler.cohort_deadline_ns = NEVER_NS
+    deadline_ns = min(scheduler.cohort_deadline_ns, now_ns + scheduler.max_cohort_wait_ns)
+    scheduler.cohort_deadline_ns = deadline_ns
+    if waiting.count >= size or now_ns >= deadline_ns:
+        _start_cohorts(scheduler, waiting, size, deadline_ns - scheduler.max_cohort_wait_ns)
+        scheduler.cohort_deadline_ns = NEVER_NS
 
 
 @kernel
@@ -163,7 +155,9 @@ def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
     elif sequence.length == sequence.max_length:
         finish_sequence(scheduler, sequence, FINISHED_LENGTH)
     else:
-        append_index(scheduler.decode_sequences, sequence.index)
+        is_urgent = is_starting(scheduler, sequence, sequence.length)
+        waiting = scheduler.starting_sequences if is_urgent else scheduler.decode_sequences
+        append_index(waiting, sequence.index)
         mark_updated(scheduler, sequence)
 
 

@@ -20,11 +20,22 @@ UPDATE_FIELD_COUNT = 3
 _PHASE_TOLERANCE_NS = 1_000_000
 _BUFFER_NS = 600_000_000
 _MIN_TOKENS_PER_TICK = 0.75
+_MIN_HELD_TOKENS, _MAX_STARTING_TOKENS = 4, 12
 _MIN_PACED_SEQUENCES = 8
 
 
 def choose_buffer_ns(running_count: int) -> int:
     return _BUFFER_NS if running_count >= _MIN_PACED_SEQUENCES else 0
+
+
+@kernel
+def is_starting(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
+    """Whether `sequence`, at `length` tokens, is a new reply that still fills its buffer."""
+    return (
+        scheduler.buffer_ns > 0
+        and length - sequence.prompt_length < _MAX_STARTING_TOKENS
+        and length - sequence.released_length < _MIN_HELD_TOKENS
+    )
 
 
 @kernel

@@ -11,7 +11,7 @@ from stickymoe.placement.forecast import Forecast
 _IDLE_UTILIZATION, _BUSY_UTILIZATION = 0.3, 0.75
 _SHORT_GAP_S, _LONG_GAP_S = 0.08, 0.13
 """Drafts lengthen a pass, and the SLO allows 150 ms for the slowest tenth of the gaps."""
-_IDLE_PROBABILITY = 0.08
+_IDLE_PROBABILITY = 0.09
 _BREAK_EVEN_PROBABILITY = 0.3
 """A less probable draft row in a large cohort costs more CPU time than it saves."""
 _MOSTLY_LOCAL_PROBABILITY = 0.5
@@ -23,6 +23,7 @@ class SpeculationParameters(NamedTuple):
     is_enabled: bool
     min_probability: float = 1.0
     min_probability_per_position: float = 0.0
+    starting_ratio: float = 1.0
 
 
 def choose_speculation(
@@ -47,10 +48,10 @@ def choose_speculation(
     if policy == "auto" and not is_paced:
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
     growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 0), 1)
-    probability = _IDLE_PROBABILITY * growth
+    probability, starting_ratio = _IDLE_PROBABILITY * growth, 1 / growth
     if forecast is not None and forecast.is_mostly_local:
-        probability = _MOSTLY_LOCAL_PROBABILITY
+        probability, starting_ratio = _MOSTLY_LOCAL_PROBABILITY, 1.0
     row_s, position_s = estimate_draft_row_s(config)
     return SpeculationParameters(
-        True, probability + row_s / monitor.pass_s, position_s / monitor.pass_s
+        True, probability + row_s / monitor.pass_s, position_s / monitor.pass_s, starting_ratio
     )

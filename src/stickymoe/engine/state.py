@@ -113,6 +113,7 @@ class Scheduler(Struct):
     sequences: Pointer[Sequence]
     prefill_sequences: IndexList
     """Sequences with prompt tokens that are not in a chunk yet."""
+    starting_sequences: IndexList
     decode_sequences: IndexList
     """Sequences that wait for a cohort."""
     updated_sequences: IndexList
@@ -121,7 +122,6 @@ class Scheduler(Struct):
     tick_phase_ns: int
     cohort_size: int
     max_cohort_wait_ns: int
-    cohort_start_ns: int
     cohort_deadline_ns: int
     send_interval_ns: int
     """How long decode requests may wait to share a write."""
