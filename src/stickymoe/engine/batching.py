@@ -1,6 +1,6 @@
 """Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
 
-from stickymoe.engine.pacing import is_starting, mark_updated
+from stickymoe.engine.pacing import is_buffer_low, mark_updated
 from stickymoe.engine.state import (
     FINISHED_LENGTH,
     FINISHED_STOPPED,
@@ -20,7 +20,8 @@ from stickymoe.native.index_list import IndexList, append_index, pop_index, remo
 from stickymoe.native.libc import copy_elements, zero_elements
 
 _PASS_BUDGET_NS = 200_000_000
-_STARTING_LEAD_NS = 1_000_000_000
+_STARTING_LEAD_NS = 2_000_000_000
+_MAX_STARTING_TOKENS = 12
 _MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_PIPELINED_CHUNKS = 48
 """Beyond this many chunks on the node, a sequence gets one chunk at a time."""
@@ -48,7 +49,6 @@ def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
 @kernel
 def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batch:
     batch: Batch = scheduler.batches[pop_index(scheduler.free_batches)]
-    batch.start_ns = scheduler.exchange.now_ns
     batch.experts.layer = 0
     batch.experts.has_failed = False
     batch.experts.is_decode = is_decode
@@ -114,6 +114,7 @@ def _start_cohorts(scheduler: Scheduler, waiting: IndexList, size: int, deadline
         cohort_count = max(1, min(waiting.count // size, scheduler.free_batches.count))
         sequence_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
         batch = _create_batch(scheduler, 0, True)
+        scheduler.cohort_count += 1
         for remaining_count in range(sequence_count - 1, -1, -1):
             sequence = scheduler.sequences[pop_index(waiting)]
             _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - remaining_count)
@@ -132,7 +133,8 @@ def create_cohorts(scheduler: Scheduler) -> None:
     waiting, size = scheduler.decode_sequences, scheduler.cohort_size
     now_ns = scheduler.exchange.now_ns
     _start_cohorts(scheduler, scheduler.starting_sequences, size, now_ns - _STARTING_LEAD_NS)
-    if waiting.count == 0 or scheduler.free_batches.count == 0:
+    is_at_limit = scheduler.cohort_count >= scheduler.max_cohort_count
+    if waiting.count == 0 or scheduler.free_batches.count == 0 or is_at_limit:
         scheduler.cohort_deadline_ns = NEVER_NS
         return
     deadline_ns = min(scheduler.cohort_deadline_ns, now_ns + scheduler.max_cohort_wait_ns)
@@ -155,8 +157,12 @@ def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
     elif sequence.length == sequence.max_length:
         finish_sequence(scheduler, sequence, FINISHED_LENGTH)
     else:
-        is_urgent = is_starting(scheduler, sequence, sequence.length)
-        waiting = scheduler.starting_sequences if is_urgent else scheduler.decode_sequences
+        is_starting = (
+            scheduler.max_cohort_count > 1
+            and sequence.length - sequence.prompt_length < _MAX_STARTING_TOKENS
+            and is_buffer_low(scheduler, sequence, sequence.length)
+        )
+        waiting = scheduler.starting_sequences if is_starting else scheduler.decode_sequences
         append_index(waiting, sequence.index)
         mark_updated(scheduler, sequence)
 
@@ -177,6 +183,9 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
     while row_index < row_count:
         sequence = scheduler.sequences[batch.sequence_indices[row_index]]
         sequence.batch_count -= 1
+        latency_ns = scheduler.exchange.now_ns - sequence.last_pass_ns
+        scheduler.statistics.decode_latency_ns += batch.experts.is_decode * latency_ns
+        sequence.last_pass_ns = scheduler.exchange.now_ns
         if sequence.status != RUNNING:
             mark_updated(scheduler, sequence)
         elif batch.experts.has_failed:
@@ -186,12 +195,10 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
         row_index = find_sequence_end(batch, row_index)
         sequence_count += 1
     if batch.experts.is_decode:
-        latency_ns = scheduler.exchange.now_ns - batch.start_ns
         scheduler.cohort_count -= 1
         scheduler.statistics.decode_batches += 1
         scheduler.statistics.decode_rows += sequence_count
         scheduler.statistics.drafted_tokens += row_count - sequence_count
-        scheduler.statistics.decode_latency_ns += sequence_count * latency_ns
     else:
         scheduler.prefill_batch_count -= 1
     append_index(scheduler.free_batches, batch.index)

@@ -14,7 +14,7 @@ from stickymoe.model.config import ModelConfig
 from stickymoe.placement.forecast import Forecast
 
 _MAX_UNBATCHED_SEQUENCES = 8
-_COHORT_COUNT = 5
+_COHORT_COUNT = 4
 _FULL_ROWS = 0.6 * MAX_BATCH_ROWS
 """Cohorts grow to twice `cohort_size` before they split, and a full one has no room for drafts."""
 _MAX_COHORT_WAIT_NS = 40_000_000

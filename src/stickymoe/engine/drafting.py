@@ -71,8 +71,8 @@ class Drafter(Struct):
     is_enabled: bool
     min_probability: float
     min_probability_per_position: float
-    starting_ratio: float
-    """Scales the threshold of a new reply, which drafts more to fill its jitter buffer."""
+    refill_ratio: float
+    """Scales the threshold of a sequence whose jitter buffer is low."""
 
 
 def create_drafter(decoder: Decoder) -> Drafter:

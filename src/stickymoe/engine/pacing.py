@@ -7,20 +7,19 @@ one in two ticks. The first token and the end of a reply are never delayed.
 
 import numpy as np
 
+from stickymoe.engine.idle_workers import unlock_and_wake_poller
 from stickymoe.engine.state import RUNNING, Scheduler, Sequence
 from stickymoe.experts.sockets import lock_exchange
-from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index
-from stickymoe.native.libc import eventfd_write
 from stickymoe.native.pointer import Pointer
 from stickymoe.ticks import TICK_NS
 
 UPDATE_FIELD_COUNT = 3
 _PHASE_TOLERANCE_NS = 1_000_000
-_BUFFER_NS = 600_000_000
+_BUFFER_NS = 700_000_000
 _MIN_TOKENS_PER_TICK = 0.75
-_MIN_HELD_TOKENS, _MAX_STARTING_TOKENS = 4, 12
+_MIN_HELD_TOKENS = 5
 _MIN_PACED_SEQUENCES = 8
 
 
@@ -29,13 +28,9 @@ def choose_buffer_ns(running_count: int) -> int:
 
 
 @kernel
-def is_starting(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
-    """Whether `sequence`, at `length` tokens, is a new reply that still fills its buffer."""
-    return (
-        scheduler.buffer_ns > 0
-        and length - sequence.prompt_length < _MAX_STARTING_TOKENS
-        and length - sequence.released_length < _MIN_HELD_TOKENS
-    )
+def is_buffer_low(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
+    """Whether a long pass could empty the buffer of `sequence` once it has `length` tokens."""
+    return scheduler.buffer_ns > 0 and length - sequence.released_length < _MIN_HELD_TOKENS
 
 
 @kernel
@@ -87,8 +82,5 @@ def collect_updates(scheduler: Scheduler, updates: Pointer[np.int64]) -> int:
         if sequence.is_updated:
             append_index(indices, sequence.index)
             scheduler.notification_ns = min(scheduler.notification_ns, sequence.release_ns)
-    is_poller_late = scheduler.notification_ns < scheduler.poll_deadline_ns
-    release_lock(scheduler.exchange.lock)
-    if is_poller_late:
-        eventfd_write(scheduler.exchange.wakeup_fd, 1)
+    unlock_and_wake_poller(scheduler, scheduler.notification_ns)
     return update_count

@@ -27,8 +27,8 @@ class PrefillClass(enum.Enum):
 
 
 _PREFILL_PASS_S = 0.12
-_MAX_DECODE_DELAY_S = 0.3
-"""How far interactive prefills may push decode back; the jitter buffer hides most of it."""
+_MAX_LEAD_S, _LEAD_LOSS_PER_S = 0.9, 2.0
+"""An interactive prefill precedes decode by a lead that falls with its duration."""
 _MAX_INTERACTIVE_PREFILL_S = 0.26
 _MAX_INTERACTIVE_BACKLOG_S = 0.5
 _MAX_SHORT_PREFILL_S = 2.0
@@ -77,9 +77,10 @@ class PrefillPlanner:
     ) -> PrefillPlan:
         prompt_length, has_waiting_user = len(request.prompt_token_ids), request.new_token_count > 0
         peers = self._list_peers() if may_use_peers and has_waiting_user else ()
-        segments = split_prefill(
-            self._costs, num_cached_tokens, prompt_length, self._get_home(), peers
-        )
+        home = self._get_home()
+        contention = 1 + self.get_backlog_s(PrefillClass.INTERACTIVE) / _MAX_INTERACTIVE_PREFILL_S
+        home = home._replace(speed=home.speed / contention)
+        segments = split_prefill(self._costs, num_cached_tokens, prompt_length, home, peers)
         plan = self.plan_range(num_cached_tokens, prompt_length, has_waiting_user, segments)
         if segments and plan.prefill_class is not PrefillClass.INTERACTIVE:
             return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user)
@@ -128,7 +129,8 @@ class PrefillPlanner:
         return PrefillSchedule(
             num_scheduled_tokens=positions.start,
             chunk_row_count=_count_chunk_rows(len(positions), chunk_count),
-            deadline_ns=time.monotonic_ns() + int((duration_s / 2 - _MAX_DECODE_DELAY_S) * 1e9),
+            deadline_ns=time.monotonic_ns()
+            + int((_LEAD_LOSS_PER_S * duration_s - _MAX_LEAD_S) * 1e9),
             chunk_budget_ns=1,
             layer_budget_ns=int(_PREFILL_PASS_S / self._layer_count * 1e9),
         )

@@ -14,7 +14,8 @@ from stickymoe.engine.costs import TurnCosts
 MAX_CHUNK_S = 0.05
 """The compute time of a chunk. A node computes one chunk while its others wait for experts."""
 _TARGET_LATENCY_S = 0.21
-_MAX_SEGMENT_S = 0.22
+_MAX_LATENCY_S = 0.27
+"""A prompt that misses the SLO anyway must not take the priority of several nodes."""
 _HOP_DELAY_S = 0.004
 
 
@@ -52,7 +53,9 @@ def split_prefill(
     def rank_nodes(nodes: list[PrefillNode]) -> float:
         return max(_estimate_latency_s(nodes, work_s, end_position), _TARGET_LATENCY_S)
 
-    options = [nodes for nodes in _list_options(home, peers) if _can_finish(nodes, work_s)]
+    if rank_nodes([home]) <= _TARGET_LATENCY_S:
+        return ()
+    options = [nodes for nodes in _list_options(home, peers) if rank_nodes(nodes) <= _MAX_LATENCY_S]
     nodes = min([[home], *options], key=rank_nodes)
     duration_s = work_s / sum(node.speed for node in nodes)
     segments = []
@@ -72,11 +75,6 @@ def _list_options(home: PrefillNode, peers: Sequence[PrefillNode]) -> Iterator[l
     for peer_count in range(1, len(peers) + 1):
         yield [*peers[:peer_count], home]
         yield peers[:peer_count]
-
-
-def _can_finish(nodes: list[PrefillNode], work_s: float) -> bool:
-    """A prompt that misses the SLO anyway must not take the priority of several nodes."""
-    return work_s <= _MAX_SEGMENT_S * sum(node.speed for node in nodes)
 
 
 def _estimate_latency_s(nodes: list[PrefillNode], work_s: float, token_count: int) -> float:

@@ -30,6 +30,7 @@ from stickymoe.native.libc import copy_elements
 
 _SLICE_NS = 100_000
 """A peer's request waits for a running slice at each of its layers, so slices are short."""
+_MAX_DECODE_SLICE_NS = 280_000
 _PREFILL_TILE_ROWS = 4
 _DENSE_TILE_ROWS = 4
 _MAX_DENSE_TILE_COUNT = 16
@@ -78,26 +79,40 @@ def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
 
 
 @kernel
+def _get_decode_slice_ns(scheduler: Scheduler, batch: Batch) -> int:
+    """Attention fetches a slice's next sequence while it computes the drafts of the last one.
+
+    So slices are long, but shrink towards the end of the stage to finish together.
+    """
+    position_count = 0
+    for row in range(batch.claimed_row_count, batch.experts.calls.row_count):
+        position_count += batch.rows[row].position
+    share_ns = position_count * scheduler.costs.prefill_position_ns / scheduler.worker_count
+    return min(max(int(share_ns), _SLICE_NS), _MAX_DECODE_SLICE_NS)
+
+
+@kernel
 def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
     """Assign the next rows of `batch` to `worker`. Return their estimated time in nanoseconds."""
-    row_ns, position_ns = scheduler.costs.dense_row_ns, 0.0
-    tile_rows = _count_min_dense_rows(scheduler, batch)
+    costs, slice_ns, tile_rows = scheduler.costs, _SLICE_NS, _count_min_dense_rows(scheduler, batch)
     if batch.stage == ATTEND and batch.experts.is_decode:
-        row_ns, position_ns, tile_rows = 0.0, scheduler.costs.decode_position_ns, 1
+        slice_ns, tile_rows = _get_decode_slice_ns(scheduler, batch), 1
     elif batch.stage == ATTEND:
-        row_ns, position_ns = 0.0, scheduler.costs.prefill_position_ns
         tile_rows = _PREFILL_TILE_ROWS
     worker.first_row = batch.claimed_row_count
     worker.row_count = worker.position_count = 0
     cost_ns, row_count = 0.0, 1
-    while cost_ns < _SLICE_NS or worker.row_count % tile_rows >= row_count:
+    while cost_ns < slice_ns or worker.row_count % tile_rows >= row_count:
         first_row = batch.claimed_row_count
         if batch.experts.is_decode:
             row_count = find_sequence_end(batch, first_row) - first_row
         worker.position_count += row_count * (batch.rows[first_row].position + 1)
         worker.row_count += row_count
         batch.claimed_row_count += row_count
-        cost_ns = worker.row_count * row_ns + worker.position_count * position_ns
+        if batch.stage == ATTEND:
+            cost_ns = worker.position_count * costs.prefill_position_ns
+        else:
+            cost_ns = worker.row_count * costs.dense_row_ns
         if batch.claimed_row_count == batch.experts.calls.row_count:
             remove_index(scheduler.ready_batches, batch.index)
             break

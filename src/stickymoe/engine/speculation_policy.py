@@ -23,7 +23,7 @@ class SpeculationParameters(NamedTuple):
     is_enabled: bool
     min_probability: float = 1.0
     min_probability_per_position: float = 0.0
-    starting_ratio: float = 1.0
+    refill_ratio: float = 1.0
 
 
 def choose_speculation(
@@ -48,10 +48,10 @@ def choose_speculation(
     if policy == "auto" and not is_paced:
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
     growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 0), 1)
-    probability, starting_ratio = _IDLE_PROBABILITY * growth, 1 / growth
+    probability, refill_ratio = _IDLE_PROBABILITY * growth, 1 / growth
     if forecast is not None and forecast.is_mostly_local:
-        probability, starting_ratio = _MOSTLY_LOCAL_PROBABILITY, 1.0
+        probability, refill_ratio = _MOSTLY_LOCAL_PROBABILITY, 1.0
     row_s, position_s = estimate_draft_row_s(config)
     return SpeculationParameters(
-        True, probability + row_s / monitor.pass_s, position_s / monitor.pass_s, starting_ratio
+        True, probability + row_s / monitor.pass_s, position_s / monitor.pass_s, refill_ratio
     )

@@ -42,6 +42,7 @@ class Sequence(Struct):
     is_updated: bool
     used_peers: int
     """The mask of peers whose expert outputs were added to any row of the sequence."""
+    last_pass_ns: int
     released_length: int
     release_ns: int
     draft: Draft
@@ -60,7 +61,6 @@ class Batch(Struct):
     stage: int
     claimed_row_count: int
     finished_row_count: int
-    start_ns: int
     deadline_ns: int
     layer_budget_ns: int
 
@@ -85,7 +85,7 @@ class EngineStatistics(Struct):
     drafted_tokens: int
     accepted_tokens: int
     decode_latency_ns: int
-    """Time from the first layer to sampling, summed over `decode_rows`."""
+    """Time from the end of one pass to the end of the next, summed over `decode_rows`."""
     buffer_underrun_ns: int
     """Time by which paced tokens were released after they were due."""
     decode_attention_positions: int

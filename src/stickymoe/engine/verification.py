@@ -6,7 +6,7 @@ path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequ
 """
 
 from stickymoe.engine.drafting import draft_from_table, learn_from_rows
-from stickymoe.engine.pacing import is_starting
+from stickymoe.engine.pacing import is_buffer_low
 from stickymoe.engine.prompt_lookup import draft_from_prompt
 from stickymoe.engine.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.attention import attend_rows
@@ -96,8 +96,8 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
 def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: Row) -> None:
     decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
     threshold = drafter.min_probability + row.position * drafter.min_probability_per_position
-    if is_starting(scheduler, sequence, row.position + 2):
-        threshold *= drafter.starting_ratio
+    if is_buffer_low(scheduler, sequence, row.position + 2):
+        threshold *= drafter.refill_ratio
     max_position = sequence.max_length - 2  # The row at this position samples the last token.
     if drafter.table.size:
         draft_from_table(drafter.table, decoder, draft, row, max_position, threshold)
