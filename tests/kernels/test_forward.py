@@ -82,17 +82,22 @@ def test_shuffled_batches_of_several_sequences_equal_each_sequence_alone(shape):
         assert harness.compute_state_hashes(rows, pool) == list(expected)
 
 
-@pytest.mark.parametrize("shape", ["small", "large", "three-heads-per-kv"])
-@pytest.mark.parametrize("prefix_length", [0, 30, 254])
-def test_each_row_of_a_preorder_tree_sees_only_its_ancestors(shape, prefix_length):
-    harness, rng = KernelHarness(create_model(shape)), np.random.default_rng(prefix_length)
-    pool, table = harness.create_pool(2, rng), np.array([1, 0], np.int32)
+@pytest.mark.parametrize(
+    ("shape", "query_gain"),
+    [("small", 2.0), ("small", 2000.0), ("large", 2.0), ("three-heads-per-kv", 2.0)],
+)
+@pytest.mark.parametrize("prefix_length", [0, 30, 510])
+def test_each_row_of_a_preorder_tree_sees_only_its_ancestors(shape, query_gain, prefix_length):
+    harness = KernelHarness(create_model(shape, query_gain=query_gain))
+    rng = np.random.default_rng(prefix_length)
+    pool, table = harness.create_pool(3, rng), np.array([1, 2, 0], np.int32)
 
     def create_row(token_ids):
         return {"token_id": token_ids[-1], "position": len(token_ids) - 1, "block_table": table}
 
     path = generate_token_ids(prefix_length).tolist()
-    harness.compute_state_hashes([create_row(path[: end + 1]) for end in range(len(path))], pool)
+    for end in range(len(path)):
+        harness.compute_state_hashes([create_row(path[: end + 1])], pool)
     rows, expected = [], []
     for token_id in generate_token_ids(12, seed=1).tolist():
         path = [*path[: max(prefix_length, len(path) - rng.choice([0, 0, 0, 1, 2]))], token_id]

@@ -2,112 +2,160 @@
 
 import numpy as np
 
-from stickymoe.kernels.attention_prefetch import (
-    count_segments,
-    drop_head_segments,
-    list_head_segments,
-    pace_prefetcher,
-    reset_prefetcher,
+from stickymoe.kernels.attention_prefetch import start_stream, stop_stream
+from stickymoe.kernels.attention_scores import (
+    compute_shifted_scores,
+    reduce_minima,
+    score_chunk,
+    start_scores,
 )
-from stickymoe.kernels.attention_scores import compute_scores
-from stickymoe.kernels.attention_tile import TILE_QUERIES
-from stickymoe.kernels.attention_values import compute_outputs
-from stickymoe.kernels.kv_blocks import get_head_bytes, get_kv_records, write_head_kv
-from stickymoe.kernels.kv_layout import GROUP_SIZE
+from stickymoe.kernels.attention_tile import MAX_TILES, TILE_QUERIES
+from stickymoe.kernels.attention_values import add_value_chunk, start_values, write_outputs
+from stickymoe.kernels.kv_blocks import (
+    get_head_bytes,
+    get_kv_records,
+    get_record_bytes,
+    write_head_kv,
+)
+from stickymoe.kernels.kv_layout import BLOCK_GROUPS, GROUP_SIZE, VALUE_LANES
+from stickymoe.kernels.lowering_values import MAX_SUM_GROUPS
 from stickymoe.kernels.quantization import SCALE_BYTES, quantize_row
-from stickymoe.kernels.structs import AttentionTile, Decoder, Prefetcher, Row, Workspace
-from stickymoe.model.config import MAX_CONTEXT_TOKENS
+from stickymoe.kernels.structs import AttentionTile, Decoder, KvHead, Row, Workspace
 from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.libc import copy_elements
-from stickymoe.native.pointer import Pointer, get_address
+from stickymoe.native.pointer import Pointer, cast_pointer, get_address
+
+# A KV head of up to this size stays in the L2 cache after its first read.
+_MAX_CACHED_BYTES = 896 << 10
 
 
 @inline_kernel
-def _find_sequence_end(rows: Pointer[Row], start: int, row_count: int) -> tuple[int, int]:
-    """Return the end of the rows from `start` that share a block table, and their group count."""
-    end, group_count = start, 0
-    while end < row_count:
-        if get_address(rows[end].block_table) != get_address(rows[start].block_table):
-            break
-        end, group_count = end + 1, max(group_count, rows[end].position // GROUP_SIZE + 1)
-    return end, group_count
-
-
-@inline_kernel
-def _find_branch_end(rows: Pointer[Row], start: int, sequence_end: int) -> int:
-    """Return the end of the rows from `start` whose positions ascend."""
-    end = start + 1
-    while end < sequence_end and rows[end].position > rows[end - 1].position:
+def _find_sequence_end(rows: Pointer[Row], start: int, row_count: int) -> int:
+    """Return the end of the rows from `start` that share a block table."""
+    end, block_table = start + 1, get_address(rows[start].block_table)
+    while end < row_count and get_address(rows[end].block_table) == block_table:
         end += 1
     return end
 
 
 @inline_kernel
-def _plan_prefetch(
-    decoder: Decoder, prefetcher: Prefetcher, rows: Pointer[Row], row_count: int
-) -> None:
-    heads_per_kv = decoder.num_attention_heads // decoder.num_key_value_heads
-    start = segment_count = read_count = repeated_count = 0
-    while start < row_count:
-        end, group_count = _find_sequence_end(rows, start, row_count)
-        head_count = count_segments(decoder.head_dim, group_count)
-        repeated_count = ((end - start) * heads_per_kv - 1) // TILE_QUERIES * head_count
-        segment_count += decoder.num_key_value_heads * head_count
-        read_count += decoder.num_key_value_heads * (head_count + repeated_count)
-        start = end
-    # Nothing is left to fetch after the first tile of the last head.
-    reset_prefetcher(prefetcher, segment_count, read_count - repeated_count)
+def _find_branch_end(rows: Pointer[Row], start: int, limit: int) -> int:
+    """Return the end of the rows from `start` whose positions ascend, at most `limit`."""
+    end = start + 1
+    while end < limit and rows[end].position > rows[end - 1].position:
+        end += 1
+    return end
 
 
 @inline_kernel
-def _gather_queries(
-    decoder: Decoder,
-    tile: AttentionTile,
-    rows: Pointer[Row],
-    queries: Pointer[np.uint8],
-    start_query: int,
-    end_query: int,
-) -> None:
-    """Fill `tile` from a range of the queries of its KV head. A partial tile repeats the last."""
+def _fill_tile(decoder: Decoder, head: KvHead, tile: AttentionTile, start_query: int) -> int:
+    """Copy the next queries of one branch to `tile`, repeating the last. Return their end."""
     heads_per_kv = decoder.num_attention_heads // decoder.num_key_value_heads
-    query_bytes = decoder.head_dim + SCALE_BYTES
-    first_position, last_position = MAX_CONTEXT_TOKENS, 0
+    query_bytes, row = decoder.head_dim + SCALE_BYTES, start_query // heads_per_kv
+    end_row = _find_branch_end(head.rows, row, min(row + TILE_QUERIES, head.row_count))
+    end_query = min(start_query + TILE_QUERIES, end_row * heads_per_kv)
     for slot in range(TILE_QUERIES):
-        row, head = divmod(min(start_query + slot, end_query - 1), heads_per_kv)
-        head += tile.kv_head * heads_per_kv
-        query = queries + (row * decoder.query_row_bytes + head * query_bytes)
+        row, query_head = divmod(min(start_query + slot, end_query - 1), heads_per_kv)
+        query_head += head.index * heads_per_kv
+        query = head.queries + (row * decoder.query_row_bytes + query_head * query_bytes)
         copy_elements(tile.queries + slot * query_bytes, query, query_bytes)
-        tile.output_indices[slot] = row * decoder.num_attention_heads + head
-        tile.positions[slot] = position = rows[row].position
-        first_position, last_position = min(first_position, position), max(last_position, position)
-    tile.first_masked_group, tile.last_position = first_position // GROUP_SIZE, last_position
-    tile.group_count = last_position // GROUP_SIZE + 1
+        tile.output_indices[slot] = row * decoder.num_attention_heads + query_head
+        tile.positions[slot] = head.rows[row].position
+    tile.last_row, tile.last_position = row, head.rows[row].position
+    tile.group_count = tile.last_position // GROUP_SIZE + 1
+    return end_query
+
+
+@inline_kernel
+def _restore_branch(decoder: Decoder, head: KvHead, tile: AttentionTile, end_group: int) -> None:
+    """Rewrite the KV of the tile's rows and their ancestors, if any precedes `end_group`."""
+    if not head.has_branches or head.rows[0].position >= end_group * GROUP_SIZE:
+        return
+    position = tile.last_position + 1
+    for row in range(tile.last_row, -1, -1):
+        if head.rows[row].position < position:
+            position, records = head.rows[row].position, get_kv_records(decoder, head.queries, row)
+            write_head_kv(decoder, head.rows[row], records, head.index, head.pool)
+
+
+@inline_kernel
+def _get_chunk_groups(tile_count: int) -> int:
+    """Return on how many groups, in whole blocks, `tile_count` tiles take turns."""
+    return MAX_SUM_GROUPS // BLOCK_GROUPS // tile_count * BLOCK_GROUPS
+
+
+@inline_kernel
+def _score_tiles(
+    decoder: Decoder, head: KvHead, tiles: Pointer[AttentionTile], tile_count: int, group_count: int
+) -> None:
+    step = _get_chunk_groups(tile_count)
+    for index in range(tile_count):
+        start_scores(tiles[index], decoder.head_dim)
+    for start in range(0, group_count, step):
+        for index in range(tile_count):
+            _restore_branch(decoder, head, tiles[index], start + step)
+            score_chunk(head, tiles[index], decoder.head_dim, start, start + step)
+    for index in range(tile_count):
+        if not reduce_minima(tiles[index]):
+            _restore_branch(decoder, head, tiles[index], group_count)
+            compute_shifted_scores(head, tiles[index], decoder.head_dim)
+
+
+@inline_kernel
+def _sum_values(
+    decoder: Decoder, head: KvHead, tiles: Pointer[AttentionTile], tile_count: int, group_count: int
+) -> None:
+    step = _get_chunk_groups(tile_count)
+    for index in range(tile_count):
+        start_values(tiles[index], decoder.head_dim)
+    for channel in range(0, decoder.head_dim, VALUE_LANES):
+        for start in range(0, group_count, step):
+            for index in range(tile_count):
+                _restore_branch(decoder, head, tiles[index], start + step)
+                add_value_chunk(head, tiles[index], decoder.head_dim, channel, start, start + step)
 
 
 @inline_kernel
 def _attend_head(
     decoder: Decoder,
     workspace: Workspace,
-    rows: Pointer[Row],
-    queries: Pointer[np.uint8],
-    sequence_start: int,
-    sequence_end: int,
-    segment_count: int,
+    outputs: Pointer[np.float32],
+    was_read: bool,
+    next_head: tuple[Pointer[np.uint8], Row],
 ) -> None:
-    """Attend with one sequence's rows over the tile's KV head, one branch at a time."""
-    tile, head_dim = workspace.attention_tile, decoder.head_dim
-    heads_per_kv, end = decoder.num_attention_heads // decoder.num_key_value_heads, sequence_start
-    while end < sequence_end:
-        start, end = end, _find_branch_end(rows, end, sequence_end)
-        if end - start < sequence_end - sequence_start:
-            for row in range(start, end):
-                records = get_kv_records(decoder, queries, row)
-                write_head_kv(decoder, rows[row], records, tile.kv_head, tile.head_kv)
-        for query in range(start * heads_per_kv, end * heads_per_kv, TILE_QUERIES):
-            _gather_queries(decoder, tile, rows, queries, query, end * heads_per_kv)
-            pace_prefetcher(tile.prefetcher, head_dim, segment_count, tile.group_count)
-            compute_scores(tile, head_dim)
-            compute_outputs(tile, head_dim)
+    """Attend over `workspace.kv_head`.
+
+    Tiles share a read from memory, which overlaps it with all their arithmetic. Once the head is
+    cached they run alone, so that the scores of several tiles do not evict it.
+    """
+    head, tiles, head_dim = workspace.kv_head, workspace.attention_tiles, decoder.head_dim
+    query_count = head.row_count * decoder.num_attention_heads // decoder.num_key_value_heads
+    query, fits_cache = 0, head.rows[0].position * get_record_bytes(head_dim) <= _MAX_CACHED_BYTES
+    while query < query_count:
+        is_cached, was_read = was_read and fits_cache, True
+        tile_count = group_count = read_count = 0
+        while query < query_count and tile_count < (1 if is_cached else MAX_TILES):
+            tile, tile_count = tiles[tile_count], tile_count + 1
+            query = _fill_tile(decoder, head, tile, query)
+            group_count = max(group_count, tile.group_count)
+            read_count += tile.group_count
+        successor = (head.pool, head.rows[0]) if query < query_count else next_head
+        if is_cached:
+            stop_stream(head.prefetcher)
+        else:
+            start_stream(head, head_dim, group_count, read_count, *successor)
+        _score_tiles(decoder, head, tiles, tile_count, group_count)
+        _sum_values(decoder, head, tiles, tile_count, group_count)
+        for index in range(tile_count):
+            write_outputs(tiles[index], head_dim, outputs)
+
+
+@inline_kernel
+def _select_head(head: KvHead, index: int, pool: Pointer[np.uint8]) -> bool:
+    """Return whether this thread last read the same head, as in consecutive slices of a prefill."""
+    previous_addresses = get_address(head.pool), get_address(head.block_table)
+    head.index, head.pool, head.block_table = index, pool, head.rows[0].block_table
+    return previous_addresses == (get_address(pool), get_address(head.block_table))
 
 
 @kernel
@@ -126,26 +174,24 @@ def attend_rows(
     branch then rewrites its KV from `queries` before it attends, and the last branch's KV remains.
     """
     head_bytes, kv_head_count = get_head_bytes(decoder.head_dim), decoder.num_key_value_heads
-    tile, prefetcher = workspace.attention_tile, workspace.attention_tile.prefetcher
-    tile.block_bytes, tile.outputs, start = kv_head_count * head_bytes, workspace.float_rows, 0
-    _plan_prefetch(decoder, prefetcher, rows, row_count)
-    while start < row_count:
-        end, group_count = _find_sequence_end(rows, start, row_count)
-        segment_count = count_segments(decoder.head_dim, group_count)
-        tile.block_table = table = rows[start].block_table
-        for kv_head in range(kv_head_count):
-            tile.kv_head, tile.head_kv = kv_head, layer_kv + kv_head * head_bytes
-            list_head_segments(decoder, prefetcher, tile.head_kv, table, group_count)
-            if kv_head + 1 < kv_head_count:
-                next_kv = tile.head_kv + head_bytes
-                list_head_segments(decoder, prefetcher, next_kv, table, group_count)
+    head, size, end = workspace.kv_head, decoder.num_attention_heads * decoder.head_dim, 0
+    head.block_bytes, head.prefetcher.cursor = kv_head_count * head_bytes, 0
+    while end < row_count:
+        start, end = end, _find_sequence_end(rows, end, row_count)
+        head.rows, head.row_count = rows + start, end - start
+        head.queries = queries + start * decoder.query_row_bytes
+        head.has_branches = _find_branch_end(rows, start, end) < end
+        for index in range(kv_head_count):
+            was_read = _select_head(head, index, layer_kv + index * head_bytes)
+            if index + 1 < kv_head_count:
+                successor = head.pool + head_bytes, rows[start]
             elif end < row_count:
-                next_count = _find_sequence_end(rows, end, row_count)[1]
-                list_head_segments(decoder, prefetcher, layer_kv, rows[end].block_table, next_count)
-            _attend_head(decoder, workspace, rows, queries, start, end, segment_count)
-            drop_head_segments(prefetcher, segment_count)
-        start = end
-    size = decoder.num_attention_heads * decoder.head_dim
+                successor = layer_kv, rows[end]
+            else:
+                successor = cast_pointer(0, np.uint8), rows[start]
+            _attend_head(
+                decoder, workspace, workspace.float_rows + start * size, was_read, successor
+            )
     for row in range(row_count):
         output = attention_outputs + row * decoder.attention_row_bytes
         quantize_row(workspace.float_rows + row * size, size, output)

@@ -10,7 +10,7 @@ value, which is not narrow and so repeats the pass.
 
 import numpy as np
 
-from stickymoe.kernels.attention_prefetch import prefetch_segments
+from stickymoe.kernels.attention_prefetch import advance_stream
 from stickymoe.kernels.attention_tile import (
     GROUP_SCORES,
     MASKED_SCORE,
@@ -22,7 +22,7 @@ from stickymoe.kernels.kv_blocks import get_key_group_bytes
 from stickymoe.kernels.kv_layout import BLOCK_GROUPS, GROUP_SIZE
 from stickymoe.kernels.lowering import add_byte_products, pack_to_int16, round_to_int32
 from stickymoe.kernels.quantization import compute_row_offsets
-from stickymoe.kernels.structs import AttentionTile
+from stickymoe.kernels.structs import AttentionTile, KvHead
 from stickymoe.kernels.tile import Tile
 from stickymoe.kernels.tile_math import (
     convert_lanes,
@@ -89,13 +89,13 @@ def _round_scores(scores: Tile) -> Tile:
 
 
 @inline_kernel
-def _find_score_shifts(tile: AttentionTile, head_dim: int) -> None:
+def _find_score_shifts(head: KvHead, tile: AttentionTile, head_dim: int) -> None:
     offsets, scales = _load_query_constants(tile, head_dim)
     lanes = get_lane_indices(np.int16, GROUP_SIZE)
     lane_positions = (lanes & 3) | (lanes >> 2 & 4) | (lanes << 1 & 24)  # Inverts `get_key_lane`.
     minima = fill_tile(_INT32_MAX, TILE_QUERIES, GROUP_SIZE)
     for group in range(tile.group_count):
-        keys = get_block_head(tile, group) + group % BLOCK_GROUPS * get_key_group_bytes(head_dim)
+        keys = get_block_head(head, group) + group % BLOCK_GROUPS * get_key_group_bytes(head_dim)
         scores = _round_scores(_score_group(keys, tile.queries, head_dim, offsets, scales))
         positions = lane_positions + group * GROUP_SIZE
         minima = select_min(minima, _mask_future(tile, positions, scores, _INT32_MAX))
@@ -103,17 +103,20 @@ def _find_score_shifts(tile: AttentionTile, head_dim: int) -> None:
 
 
 @inline_kernel
-def _store_scores(tile: AttentionTile, head_dim: int, is_shifted: bool) -> None:
-    target, queries, first_masked_group = tile.scores, tile.queries, tile.first_masked_group
-    segments, cursor = tile.prefetcher.segments, tile.prefetcher.cursor
-    step = 0 if is_shifted else tile.prefetcher.key_step
+def _store_scores(
+    head: KvHead, tile: AttentionTile, head_dim: int, groups: range, is_shifted: bool
+) -> None:
+    target, queries, keys = tile.scores + groups.start * GROUP_SCORES, tile.queries, head.pool
+    segments, cursor = head.prefetcher.segments, head.prefetcher.cursor
+    step = 0 if is_shifted else head.prefetcher.key_step
+    first_masked_group = tile.positions[0] // GROUP_SIZE
     offsets, scales = _load_query_constants(tile, head_dim)
-    minima = scaled_minima = fill_tile(MASKED_SCORE, TILE_QUERIES, GROUP_SIZE)
-    keys = tile.head_kv
-    for group in range(tile.group_count):
+    minima = load_tile(tile.minima, GROUP_SIZE, TILE_QUERIES, GROUP_SIZE)
+    scaled_minima = load_tile(tile.minima + TILE_SCORES, GROUP_SIZE, TILE_QUERIES, GROUP_SIZE)
+    for group in groups:
         if group % BLOCK_GROUPS == 0:
-            keys = get_block_head(tile, group)
-        cursor = prefetch_segments(segments, cursor, step)
+            keys = get_block_head(head, group)
+        cursor = advance_stream(segments, cursor, step, target)
         float_scores = _score_group(keys, queries, head_dim, offsets, scales)
         keys += get_key_group_bytes(head_dim)
         if is_shifted:
@@ -130,28 +133,46 @@ def _store_scores(tile: AttentionTile, head_dim: int, is_shifted: bool) -> None:
         target += GROUP_SCORES
         minima = select_min(minima, scores)
         scaled_minima = select_min(scaled_minima, subtract_saturating(scores, log_scales))
-    tile.prefetcher.cursor = cursor
-    for index, rows in enumerate((minima, scaled_minima)):
-        broadcast_rows = fill_tile(reduce_min(rows), TILE_QUERIES, GROUP_SIZE)
-        store_tile(tile.minima + index * TILE_SCORES, GROUP_SIZE, broadcast_rows)
+    head.prefetcher.cursor = cursor
+    store_tile(tile.minima, GROUP_SIZE, minima)
+    store_tile(tile.minima + TILE_SCORES, GROUP_SIZE, scaled_minima)
 
 
-@inline_kernel
-def _are_narrow(minima: Pointer[np.int16]) -> bool:
+@kernel
+def start_scores(tile: AttentionTile, head_dim: int) -> None:
+    compute_row_offsets(tile.queries, head_dim, TILE_QUERIES, tile.offsets)
+    for start in 0, TILE_SCORES:
+        store_vector(tile.minima + start, fill_tile(MASKED_SCORE, 1, TILE_SCORES))
+
+
+@kernel
+def score_chunk(
+    head: KvHead, tile: AttentionTile, head_dim: int, start_group: int, end_group: int
+) -> None:
+    """Extend `tile.scores` and `tile.minima`. Positions after a query's get `MASKED_SCORE`."""
+    groups = range(start_group, min(end_group, tile.group_count))
+    if head_dim == _STEP_CHANNELS:
+        _store_scores(head, tile, _STEP_CHANNELS, groups, False)
+    else:
+        _store_scores(head, tile, head_dim, groups, False)
+
+
+@kernel
+def reduce_minima(tile: AttentionTile) -> bool:
+    """Fill each row of `tile.minima` with its minimum. Return whether the scores are exact."""
+    for start in range(0, 2 * TILE_SCORES, GROUP_SIZE):
+        minimum = reduce_min(load_vector(tile.minima + start, GROUP_SIZE))
+        store_vector(tile.minima + start, fill_tile(minimum, 1, GROUP_SIZE))
     magnitude = 0
-    for query in range(TILE_QUERIES):
-        magnitude = max(magnitude, abs(int(np.int64(minima[query * GROUP_SIZE]))))
+    for start in range(0, TILE_SCORES, GROUP_SIZE):
+        magnitude = max(magnitude, abs(int(np.int64(tile.minima[start]))))
     return magnitude <= _MAX_NARROW_SCORE
 
 
 @kernel
-def compute_scores(tile: AttentionTile, head_dim: int) -> None:
-    """Fill `tile.scores` and `tile.minima`. Positions after a query's get `MASKED_SCORE`."""
-    compute_row_offsets(tile.queries, head_dim, TILE_QUERIES, tile.offsets)
-    if head_dim == _STEP_CHANNELS:
-        _store_scores(tile, _STEP_CHANNELS, False)
-    else:
-        _store_scores(tile, head_dim, False)
-    if not _are_narrow(tile.minima):
-        _find_score_shifts(tile, head_dim)
-        _store_scores(tile, head_dim, True)
+def compute_shifted_scores(head: KvHead, tile: AttentionTile, head_dim: int) -> None:
+    """Repeat the whole pass relative to each query's best score."""
+    _find_score_shifts(head, tile, head_dim)
+    start_scores(tile, head_dim)
+    _store_scores(head, tile, head_dim, range(tile.group_count), True)
+    reduce_minima(tile)

@@ -1,4 +1,4 @@
-"""The state that both attention passes share: a tile of queries over one KV head of one sequence.
+"""What both attention passes share. A tile is four queries over one KV head of one sequence.
 
 The exact softmax needs each query's maximum score first, so there are two passes:
 `attention_scores` reads the keys, then `attention_values` reads the values.
@@ -7,11 +7,14 @@ The exact softmax needs each query's maximum score first, so there are two passe
 import numpy as np
 
 from stickymoe.kernels.kv_layout import BLOCK_GROUPS, GROUP_SIZE
-from stickymoe.kernels.structs import AttentionTile
+from stickymoe.kernels.structs import KvHead
 from stickymoe.native.compiler import inline_kernel
 from stickymoe.native.pointer import Pointer
 
 TILE_QUERIES = 4
+
+# Up to this many tiles share one read of a KV head from memory.
+MAX_TILES = 4
 
 # Per group, `tile.scores` has one row for each query and then one of value log scales.
 TILE_SCORES = TILE_QUERIES * GROUP_SIZE
@@ -22,7 +25,7 @@ MASKED_SCORE = np.int16(2**15 - 1)
 
 
 @inline_kernel
-def get_block_head(tile: AttentionTile, group: int) -> Pointer[np.uint8]:
-    """Return the tile's KV head in the block that holds `group`."""
-    block: int = tile.block_table[group // BLOCK_GROUPS]
-    return tile.head_kv + block * tile.block_bytes
+def get_block_head(head: KvHead, group: int) -> Pointer[np.uint8]:
+    """Return `head` in the block that holds `group`."""
+    block: int = head.block_table[group // BLOCK_GROUPS]
+    return head.pool + block * head.block_bytes

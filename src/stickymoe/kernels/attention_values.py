@@ -6,7 +6,7 @@ its products, so that the vector pipes that cannot multiply have work too.
 
 import numpy as np
 
-from stickymoe.kernels.attention_prefetch import prefetch_segments
+from stickymoe.kernels.attention_prefetch import advance_stream
 from stickymoe.kernels.attention_tile import (
     GROUP_SCORES,
     MASKED_SCORE,
@@ -25,13 +25,12 @@ from stickymoe.kernels.kv_layout import (
 )
 from stickymoe.kernels.lowering import add_int16_pairs, look_up_weights
 from stickymoe.kernels.lowering_values import (
-    MAX_SUM_GROUPS,
     SUM_LANES,
     add_weighted_values,
     encode_weights,
     reduce_value_sums,
 )
-from stickymoe.kernels.structs import AttentionTile
+from stickymoe.kernels.structs import AttentionTile, KvHead
 from stickymoe.kernels.tile import LANES, Tile
 from stickymoe.kernels.tile_math import convert_lanes, reduce_sum, subtract_saturating, view_lanes
 from stickymoe.kernels.tile_memory import (
@@ -84,36 +83,41 @@ def _add_run(
 
 @inline_kernel
 def _add_values(
-    tile: AttentionTile, head_dim: int, channel: int, start_group: int, is_first_sweep: bool
+    head: KvHead,
+    tile: AttentionTile,
+    head_dim: int,
+    channel: int,
+    groups: range,
+    is_first_sweep: bool,
 ) -> None:
-    """Add 16 channels of up to `MAX_SUM_GROUPS` groups to the numerators and denominators."""
-    segments, cursor = tile.prefetcher.segments, tile.prefetcher.cursor
-    step, minima = tile.prefetcher.value_step, tile.minima
-    weights, values_end = tile.scores + start_group * GROUP_SCORES, tile.head_kv
+    segments, cursor = head.prefetcher.segments, head.prefetcher.cursor
+    step, minima = head.prefetcher.value_step, tile.minima
+    weights, values_end = tile.scores + groups.start * GROUP_SCORES, head.pool
     end_offset = get_head_bytes(head_dim) - channel * BLOCK_SIZE
     sums = fill_tile(np.int32(0), TILE_QUERIES, SUM_LANES)
     first = second = third = fourth = fill_tile(np.int32(0), 1, LANES)
-    for group in range(start_group, min(start_group + MAX_SUM_GROUPS, tile.group_count)):
+    for group in groups:
         if group % BLOCK_GROUPS == 0:
-            values_end = get_block_head(tile, group) + end_offset
-        cursor = prefetch_segments(segments, cursor, step)
+            values_end = get_block_head(head, group) + end_offset
+        cursor = advance_stream(segments, cursor, step, weights)
         operands = weights, values_end, minima, is_first_sweep
         sums, first = _add_run(sums, first, 0, operands)
         sums, second = _add_run(sums, second, 1, operands)
         sums, third = _add_run(sums, third, 2, operands)
         sums, fourth = _add_run(sums, fourth, 3, operands)
         weights, values_end = weights + GROUP_SCORES, values_end + -VALUE_GROUP_BYTES
-    tile.prefetcher.cursor = cursor
+    head.prefetcher.cursor = cursor
     numerators = load_tile(tile.numerators + channel, head_dim, TILE_QUERIES, VALUE_LANES)
     store_tile(tile.numerators + channel, head_dim, numerators + reduce_value_sums(sums))
     for query, denominators in enumerate((first, second, third, fourth)):
-        total = load_vector(tile.denominators + query, 1) + reduce_sum(denominators)
-        store_vector(tile.denominators + query, total)
+        totals = tile.denominators + query * LANES
+        store_vector(totals, load_vector(totals, LANES) + denominators)
 
 
-@inline_kernel
-def _convert_leading_groups(tile: AttentionTile) -> None:
+@kernel
+def start_values(tile: AttentionTile, head_dim: int) -> None:
     """Start the first sweep's pipeline, and pad the scores for its end with weights of 0."""
+    zero_elements(tile.numerators, TILE_QUERIES * head_dim)
     padding = tile.scores + tile.group_count * GROUP_SCORES
     for start in range(0, LEAD_SCORES, GROUP_SCORES):
         store_vector(padding + start, fill_tile(MASKED_SCORE, 1, TILE_SCORES))
@@ -122,24 +126,31 @@ def _convert_leading_groups(tile: AttentionTile) -> None:
         denominators = fill_tile(np.int32(0), 1, LANES)
         for start in range(0, LEAD_SCORES, GROUP_SCORES):
             denominators = _convert_scores(tile.scores + start, tile.minima, query, denominators)
-        store_vector(tile.denominators + query, reduce_sum(denominators))
+        store_vector(tile.denominators + query * LANES, denominators)
 
 
 @kernel
-def compute_outputs(tile: AttentionTile, head_dim: int) -> None:
-    """Write each query's row of `tile.outputs` from the results of `compute_scores`."""
-    zero_elements(tile.numerators, TILE_QUERIES * head_dim)
-    _convert_leading_groups(tile)
-    for start_group in range(0, tile.group_count, MAX_SUM_GROUPS):
-        _add_values(tile, head_dim, 0, start_group, True)
-    for channel in range(VALUE_LANES, head_dim, VALUE_LANES):
-        for start_group in range(0, tile.group_count, MAX_SUM_GROUPS):
-            _add_values(tile, head_dim, channel, start_group, False)
+def add_value_chunk(
+    head: KvHead, tile: AttentionTile, head_dim: int, channel: int, start_group: int, end_group: int
+) -> None:
+    """Add 16 channels of up to `MAX_SUM_GROUPS` groups to `tile.numerators`."""
+    groups = range(start_group, min(end_group, tile.group_count))
+    if channel == 0:
+        _add_values(head, tile, head_dim, channel, groups, True)
+    else:
+        _add_values(head, tile, head_dim, channel, groups, False)
+
+
+@kernel
+def write_outputs(tile: AttentionTile, head_dim: int, outputs: Pointer[np.float32]) -> None:
+    """Write each query's row of `outputs`, which is indexed by `tile.output_indices`."""
     for query in range(TILE_QUERIES):
         minima = tile.minima + query * GROUP_SIZE
-        denominator = convert_lanes(load_vector(tile.denominators + query, 1), np.float32)
-        factor = decode_log_scale(minima[0] - minima[TILE_SCORES]) / denominator
-        outputs = tile.outputs + tile.output_indices[query] * head_dim
+        total = reduce_sum(load_vector(tile.denominators + query * LANES, LANES))
+        factor = decode_log_scale(minima[0] - minima[TILE_SCORES]) / convert_lanes(
+            total, np.float32
+        )
+        output = outputs + tile.output_indices[query] * head_dim
         for channel in range(0, head_dim, LANES):
             sums = load_vector(tile.numerators + (query * head_dim + channel), LANES)
-            store_vector(outputs + channel, convert_lanes(sums, np.float32) * factor)
+            store_vector(output + channel, convert_lanes(sums, np.float32) * factor)

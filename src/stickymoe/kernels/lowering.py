@@ -74,7 +74,7 @@ def add_byte_products(_typing_context: Any, sums: Any, left: Any, _stride: Any, 
     emit_row = _map_registers(_EMITTERS.emit_byte_dot)
     row_type = TileType(types.int32, 1, sums.lane_count)
 
-    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    def emit_ir(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         sum_rows = cgutils.unpack_tuple(builder, values[0])
         words, stride = builder.bitcast(values[1], INT32.as_pointer()), values[2]
         for column, right_row in enumerate(cgutils.unpack_tuple(builder, values[3])):
@@ -85,7 +85,7 @@ def add_byte_products(_typing_context: Any, sums: Any, left: Any, _stride: Any, 
                 sum_rows[row] = emit_row(builder, sum_row, right_row, left_row)
         return cgutils.pack_array(builder, sum_rows)
 
-    return sums(sums, left, types.int64, right), emit
+    return sums(sums, left, types.int64, right), emit_ir
 
 
 @tile_intrinsic

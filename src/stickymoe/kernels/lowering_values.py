@@ -101,12 +101,12 @@ def add_weighted_values(_typing_context: Any, sums: Any, weights: Any, values_en
     """
     emit_products = _select_emitter(_emit_byte_products, _emit_int16_products)
 
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         rows = [emit_split(builder, row, LANES) for row in cgutils.unpack_tuple(builder, values[0])]
         emit_products(builder, rows, values[1], values[2])
         return cgutils.pack_array(builder, [emit_concatenation(builder, row) for row in rows])
 
-    return sums(sums, weights, values_end), emit
+    return sums(sums, weights, values_end), emit_ir
 
 
 @tile_intrinsic

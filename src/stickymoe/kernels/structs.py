@@ -57,41 +57,46 @@ class Decoder(Struct):
 
 
 class Prefetcher(Struct):
-    """The state of `attention_prefetch`. Counts are in segments."""
+    """The state of `attention_prefetch`."""
 
-    # The first address of each segment of the current KV head, then of the next.
-    segments: Pointer[np.int64]
-    listed_count: int
-    remaining_count: int  # In the current head and all later ones.
-    remaining_read_count: int  # By the tiles that can still overlap a fetch.
+    segments: Pointer[np.int64]  # The first address of each.
+    segment_count: int
     # In fixed point: the next index of `segments`, and its increase per group of keys or values.
     cursor: int
     key_step: int
     value_step: int
 
 
-class AttentionTile(Struct):
-    """Queries of one sequence and KV head, and the intermediate results of their attention."""
+class KvHead(Struct):
+    """One KV head of one sequence, and the rows that attend over it."""
 
-    kv_head: int
-    head_kv: Pointer[np.uint8]  # That head in block 0 of the pool.
+    index: int
+    pool: Pointer[np.uint8]  # This head in block 0.
     block_table: Pointer[np.int32]
     block_bytes: int
     prefetcher: Prefetcher
+    rows: Pointer[Row]
+    row_count: int
+    queries: Pointer[np.uint8]
+    has_branches: bool
+
+
+class AttentionTile(Struct):
+    """Queries of one sequence and KV head, and the intermediate results of their attention."""
+
     queries: Pointer[np.uint8]
     positions: Pointer[np.int16]
     output_indices: Pointer[np.int32]
+    last_row: int
     last_position: int
     group_count: int
-    first_masked_group: int
     offsets: Pointer[np.int32]
     score_shifts: Pointer[np.int32]
     scores: Pointer[np.int16]  # Negated. The value pass replaces them with weights.
-    # Rows that repeat each query's minimum: of its scores, then of those minus the log scales.
+    # One row per query of minima: of its scores, then of those minus the log scales.
     minima: Pointer[np.int16]
     denominators: Pointer[np.int32]
     numerators: Pointer[np.int64]
-    outputs: Pointer[np.float32]  # By [output index, channel].
 
 
 class Workspace(Struct):
@@ -105,4 +110,5 @@ class Workspace(Struct):
     active_experts: Pointer[np.int16]
     first_calls: Pointer[np.int16]
     next_calls: Pointer[np.int16]
-    attention_tile: AttentionTile
+    kv_head: KvHead
+    attention_tiles: Pointer[AttentionTile]

@@ -119,7 +119,7 @@ def map_rows(
     common = _get_broadcast_type(operands)
     result = TileType(dtype or common.dtype, common.row_count, lane_count or common.lane_count)
 
-    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    def emit_ir(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         tiles = [
             emit_broadcast(context, builder, value, operand, common)
             for value, operand in zip(values, operands, strict=False)
@@ -127,7 +127,7 @@ def map_rows(
         rows = [emit_row(builder, *rows) for rows in zip(*tiles, strict=True)]
         return cgutils.pack_array(builder, rows)
 
-    return result(*operands, *static_arguments), emit
+    return result(*operands, *static_arguments), emit_ir
 
 
 def select_by_dtype(dtype: Any, for_float: Any, for_signed: Any, for_unsigned: Any) -> Any:
@@ -175,12 +175,12 @@ def _register_operator(name: str, function: Any) -> None:
             has_tile = any(isinstance(operand, TileType) for operand in operands)
             return _define_operator(name, operands)[0] if has_tile else None
 
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    def lower_operator(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         return _define_operator(name, signature.args)[1](context, builder, signature, values)
 
     templates.infer_global(function)(Template)
     for operands in (TileType, TileType), (TileType, types.Number), (types.Number, TileType):
-        extending.lower_builtin(function, *operands)(lower)
+        extending.lower_builtin(function, *operands)(lower_operator)
 
 
 for _name in *_ARITHMETIC_METHODS, *_COMPARISON_SYMBOLS:

@@ -55,10 +55,10 @@ def view_lanes(_typing_context: Any, tile: Any, scalar_class: Any) -> Any:
 def get_scalar(_typing_context: Any, tile: Any) -> Any:
     """Return the first lane of the first row."""
 
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         return builder.extract_element(builder.extract_value(values[0], 0), INT32(0))
 
-    return tile.dtype(tile), emit
+    return tile.dtype(tile), emit_ir
 
 
 def _map_generic_call(name: str, *operands: Any) -> Any:
@@ -133,7 +133,7 @@ def apply_row_hadamard(_typing_context: Any, tile: Any) -> Any:
 def apply_column_hadamard(_typing_context: Any, tile: Any) -> Any:
     """Apply the Walsh-Hadamard butterflies to each column, in ascending order of row stride."""
 
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         rows = cgutils.unpack_tuple(builder, values[0])
         for level in range(tile.row_count.bit_length() - 1):
             stride = 1 << level
@@ -145,7 +145,7 @@ def apply_column_hadamard(_typing_context: Any, tile: Any) -> Any:
             ]
         return cgutils.pack_array(builder, rows)
 
-    return tile(tile), emit
+    return tile(tile), emit_ir
 
 
 def _map_reduction(tile: Any, emit_pair: Any) -> Any:

@@ -17,10 +17,10 @@ def fill_tile(_typing_context: Any, value: Any, row_count: Any, lane_count: Any)
     dtype = value.dtype if isinstance(value, TileType) else value
     tile = TileType(dtype, row_count.literal_value, lane_count.literal_value)
 
-    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    def emit_ir(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         return cgutils.pack_array(builder, emit_broadcast(context, builder, values[0], value, tile))
 
-    return tile(value, row_count, lane_count), emit
+    return tile(value, row_count, lane_count), emit_ir
 
 
 @tile_intrinsic
@@ -28,10 +28,10 @@ def get_lane_indices(_typing_context: Any, scalar_class: Any, lane_count: Any) -
     """Return one row with the values 0, 1, ..., `lane_count` - 1."""
     tile = TileType(scalar_class.instance_type, 1, lane_count.literal_value)
 
-    def emit(context: Any, *_: Any) -> Any:
+    def emit_ir(context: Any, *_: Any) -> Any:
         return context.get_value_type(tile)([list(range(tile.lane_count))])
 
-    return tile(scalar_class, lane_count), emit
+    return tile(scalar_class, lane_count), emit_ir
 
 
 def _emit_row_pointers(context: Any, builder: Any, tile: TileType, start: Any, stride: Any) -> Any:
@@ -92,11 +92,11 @@ def prefetch_bytes(_typing_context: Any, pointer: Any, byte_count: Any) -> Any:
     if byte_count.literal_value < 0:
         offsets = [-CACHE_LINE_BYTES - offset for offset in offsets]
 
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
+    def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
         for_reading, all_cache_levels, data_cache = INT32(0), INT32(3), INT32(1)
         for offset in offsets:
             address = builder.gep(values[0], [INT32(offset)])
             arguments = address, for_reading, all_cache_levels, data_cache
             emit_call(builder, "prefetch.p0", ir.VoidType(), *arguments)
 
-    return types.none(pointer, byte_count), emit
+    return types.none(pointer, byte_count), emit_ir
