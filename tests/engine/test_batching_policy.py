@@ -5,10 +5,10 @@ from stickymoe.placement.forecast import Forecast
 from tests.support.engines import MODEL
 
 
-def choose_parameters(running_count, row_wait_s, cohort_wait_s, core_count=2):
+def choose_parameters(running_count, row_wait_s, cohort_wait_s):
     forecast = Forecast(True, row_wait_s, row_wait_s, cohort_wait_s, cohort_wait_s, 0, 0)
     monitor = SimpleNamespace(rows_per_sequence=2.0)
-    return choose_batching(MODEL.config, running_count, core_count, monitor, forecast)
+    return choose_batching(MODEL.config, running_count, monitor, forecast)
 
 
 def test_cohort_count_of_an_edge_home_does_not_grow_with_load():
@@ -27,8 +27,3 @@ def test_cohorts_of_a_cloud_home_shrink_with_its_distance_and_share_writes():
 
 def test_home_that_holds_every_expert_forms_cohorts():
     assert choose_parameters(160, 0.0, 0.0).cohort_size > 1
-
-
-def test_busy_home_with_many_workers_does_not_step_single_rows():
-    assert choose_parameters(20, 0.06, 0.42, core_count=8).cohort_size == 1
-    assert choose_parameters(160, 0.06, 0.42, core_count=8).cohort_size == 3

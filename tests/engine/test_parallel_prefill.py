@@ -40,6 +40,10 @@ def test_far_home_computes_only_the_last_token():
     assert split_prefill(COSTS, 5000, 5100, far_home, PEERS) == (Segment("peer-0", 5000, 5099),)
 
 
+def test_short_prompt_stays_at_a_congested_home_that_can_meet_the_slo():
+    assert split_prefill(COSTS, 5000, 5100, HOME._replace(expert_wait_s=0.21), PEERS) == ()
+
+
 def test_thin_links_are_not_used():
     peers = [peer._replace(transfer_s_per_token=1e-4) for peer in PEERS]
     assert split_prefill(COSTS, 5000, find_end_position(5000, 0.3), HOME, peers) == ()

@@ -111,8 +111,10 @@ async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypa
 
 
 def choose_parameters(policy="auto", is_paced=False, is_mostly_local=False, **fields):
-    monitor = SimpleNamespace(**{"decode_utilization": 0.1, "pass_s": 0.08} | fields)
-    forecast = SimpleNamespace(is_mostly_local=is_mostly_local)
+    monitor = SimpleNamespace(
+        **{"decode_utilization": 0.1, "pass_s": 0.08, "expert_wait_s": 0.07} | fields
+    )
+    forecast = SimpleNamespace(is_mostly_local=is_mostly_local, cohort_token_gap_s=0.08)
     return choose_speculation(policy, MODEL.config, monitor, forecast, is_paced)
 
 
@@ -124,7 +126,13 @@ def test_speculation_is_disabled_by_policy_and_until_a_pass_is_measured(fields):
 
 @pytest.mark.parametrize(
     "fields",
-    [{"decode_utilization": 0.5}, {"pass_s": 0.002}, {"pass_s": 0.14}, {"is_mostly_local": True}],
+    [
+        {"decode_utilization": 0.5},
+        {"pass_s": 0.002},
+        {"pass_s": 0.14},
+        {"is_mostly_local": True},
+        {"is_paced": True, "expert_wait_s": 0.12},
+    ],
 )
 def test_threshold_rises_with_the_cost_of_a_draft_row(fields):
     assert choose_parameters().min_probability < choose_parameters(**fields).min_probability < 1

@@ -21,8 +21,6 @@ _MAX_COHORT_WAIT_NS = 40_000_000
 _MAX_EXPERT_WAIT_S = 0.11
 _INTERVAL_PER_SEQUENCE_NS = 300_000
 _MAX_INTERVAL_NS = 4_000_000
-_WORKERS_PER_COHORT_ROW = 3
-"""Single-row steps saturate the lock beyond about this many workers (journal/scaling.md)."""
 _MIN_SMALL_COHORT_COUNT = 12
 
 
@@ -38,7 +36,6 @@ class BatchingParameters(NamedTuple):
 def choose_batching(
     config: ModelConfig,
     running_count: int,
-    core_count: int,
     monitor: LoadMonitor,
     forecast: Forecast | None,
 ) -> BatchingParameters:
@@ -57,10 +54,7 @@ def choose_batching(
             running_count // _COHORT_COUNT, int(_FULL_ROWS / monitor.rows_per_sequence)
         )
         return BatchingParameters(cohort_size, _MAX_COHORT_WAIT_NS)
-    max_cohort_size = max(
-        _get_max_row_count(forecast) / monitor.rows_per_sequence,
-        math.ceil(core_count / _WORKERS_PER_COHORT_ROW),
-    )
+    max_cohort_size = _get_max_row_count(forecast) / monitor.rows_per_sequence
     cohort_size = max(1, int(min(max_cohort_size, running_count / _MIN_SMALL_COHORT_COUNT)))
     send_interval_ns = min(running_count * _INTERVAL_PER_SEQUENCE_NS, _MAX_INTERVAL_NS)
     return BatchingParameters(cohort_size, send_interval_ns=send_interval_ns // cohort_size)

@@ -80,7 +80,6 @@ class Engine:
         self._get_forecast = get_forecast
         self._kv_cache = kv_cache
         self._model_config = model.config
-        self._core_count = core_count
         self._policies = config.topology.policies
         self._tasks = TaskSet()
         self._last_tasks: dict[str, asyncio.Task[GenerationResult]] = {}
@@ -168,7 +167,6 @@ class Engine:
                 parameters = choose_batching(
                     self._model_config,
                     self._admission.running_count,
-                    self._core_count,
                     self._monitor,
                     forecast,
                 )

@@ -53,7 +53,9 @@ def split_prefill(
     def rank_nodes(nodes: list[PrefillNode]) -> float:
         return max(_estimate_latency_s(nodes, work_s, end_position), _TARGET_LATENCY_S)
 
-    if rank_nodes([home]) <= _TARGET_LATENCY_S:
+    # Where the wait for experts dominates, sending KV would add to the traffic that causes it.
+    wait_bound_s = min(home.expert_wait_s + MAX_CHUNK_S, _MAX_LATENCY_S)
+    if rank_nodes([home]) <= max(wait_bound_s, _TARGET_LATENCY_S):
         return ()
     options = [nodes for nodes in _list_options(home, peers) if rank_nodes(nodes) <= _MAX_LATENCY_S]
     nodes = min([[home], *options], key=rank_nodes)

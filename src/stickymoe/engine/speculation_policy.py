@@ -11,6 +11,8 @@ from stickymoe.placement.forecast import Forecast
 _IDLE_UTILIZATION, _BUSY_UTILIZATION = 0.3, 0.75
 _SHORT_GAP_S, _LONG_GAP_S = 0.08, 0.13
 """Drafts lengthen a pass, and the SLO allows 150 ms for the slowest tenth of the gaps."""
+_CONGESTED_DELAY_S = 0.08
+"""A pass that waits this much longer than its network floor is queueing for links or peers."""
 _IDLE_PROBABILITY = 0.09
 _BREAK_EVEN_PROBABILITY = 0.3
 """A less probable draft row in a large cohort costs more CPU time than it saves."""
@@ -36,15 +38,17 @@ def choose_speculation(
     """Return the parameters for the node's current load.
 
     A row must save more time than it adds to the pass, and the threshold rises with utilization
-    until drafts save as much CPU time as they cost. Under "auto" it also rises with the gap between
-    passes, unless the jitter buffer spreads their tokens evenly (`is_paced`). Where most layers are
-    local, a draft row has its own waits and expert reads, so it must be more probable.
+    until drafts save as much CPU time as they cost. With a jitter buffer (`is_paced`) it also rises
+    with congestion, and without one, under "auto", with the gap between passes. Where most layers
+    are local, a draft row has its own waits and expert reads, so it must be more probable.
     """
     if policy == "off" or monitor.pass_s == 0:
         return SpeculationParameters(is_enabled=False)
     load = (monitor.decode_utilization - _IDLE_UTILIZATION) / (
         _BUSY_UTILIZATION - _IDLE_UTILIZATION
     )
+    if forecast is not None and is_paced:
+        load = max(load, (monitor.expert_wait_s - forecast.cohort_token_gap_s) / _CONGESTED_DELAY_S)
     if policy == "auto" and not is_paced:
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
     growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 0), 1)
