@@ -45,6 +45,14 @@ def test_slow_pings_are_ignored_while_expert_calls_are_fast(telemetry, dispatche
     assert telemetry.rtts_s == {}
 
 
+def test_only_a_lasting_delay_overrides_the_round_trip(telemetry, dispatcher):
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.004])
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.03], sample_count=3)
+    assert telemetry.rtts_s == {}
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.03], sample_count=10)
+    assert telemetry.rtts_s == {"edge-4": 0.02}
+
+
 def test_single_stall_and_uniform_slowdown_are_ignored(telemetry, dispatcher):
     record_latencies(telemetry, dispatcher, [1.0, 0.004, 0.02])
     record_latencies(telemetry, dispatcher, [0.054, 0.054, 0.07], sample_count=5)

@@ -1,6 +1,7 @@
 """One node's smoothed measurements: routing counts, link round trips and peers' queue delays."""
 
 import statistics
+from collections import deque
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -9,6 +10,8 @@ from stickymoe.placement.dispatcher import Dispatcher
 from stickymoe.placement.neighborhood import Neighborhood
 
 _COUNT_HALF_LIFE_S = 20.0
+# Queueing only adds to a round trip, so a link's own is the minimum of this many samples.
+_RTT_SAMPLE_COUNT = 8
 # A slow site stops receiving calls and then looks fast, so its delay decays slowly.
 _QUEUE_RISE_HALF_LIFE_S, _QUEUE_DECAY_HALF_LIFE_S = 10.0, 60.0
 # Deadbands, within which scheduling noise leaves the placement and the forecast unchanged.
@@ -30,6 +33,7 @@ class Telemetry:
         self.queue_delays_s: dict[str, float] = {}
         self._neighborhood, self._dispatcher, self._get_rtt_s = neighborhood, dispatcher, get_rtt_s
         self._cumulative_counts = self.routing_counts.copy()
+        self._rtt_samples_s: dict[str, deque[float]] = {}
         self._last_latencies_s: dict[str, float] = {}
         self._last_excesses_s: dict[str, float] = {}
         self._smoothed_excesses_s: dict[str, float] = {}
@@ -43,8 +47,11 @@ class Telemetry:
         self.rtts_s = {}
         for site, node in peers.items():
             link = self._neighborhood.topology.get_link(self._neighborhood.site.name, site)
+            samples_s = self._rtt_samples_s.setdefault(site, deque(maxlen=_RTT_SAMPLE_COUNT))
             # Both are upper bounds, and a busy event loop delays only pings.
-            rtt_s = min(self._get_rtt_s(node), self._dispatcher.get_peer_latency_s(node) or np.inf)
+            latency_s = self._dispatcher.get_peer_latency_s(node) or np.inf
+            samples_s.append(min(self._get_rtt_s(node), latency_s))
+            rtt_s = min(samples_s)
             if abs(rtt_s - link.rtt_ms / 1000) > _MIN_RTT_DEVIATION_S + link.jitter_ms / 1000:
                 self.rtts_s[site] = rtt_s
         self._smooth_queue_delays(self._measure_excesses(peers), elapsed_s)
