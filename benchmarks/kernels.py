@@ -4,6 +4,12 @@
     python benchmarks/kernels.py --model synthetic-large --filter attention
 
 Every figure is per core: the median and the range of the repeats, which alternate between cases.
+
+The roofline of a call is the longer of two times: its cold bytes at the measured read bandwidth
+(`memory`), and its multiplications at the measured `vpdpbusd` rate. An attention score takes
+`head_dim` MACs for its key, twice that for its value (weights have two bytes), and the multiplier
+time of 10 more for its two scales and the denominator. The targets are 70% for decode attention,
+and 50% for prefill attention and experts.
 """
 
 import argparse
@@ -35,6 +41,7 @@ from stickymoe.native.struct import Struct, allocate_array
 
 MIN_POOL_BYTES = 512 << 20
 MAX_DECODE_ROWS = 32
+DRAFT_SEQUENCES = 3
 READ_BYTES = 1 << 20
 RANDOM_COUNT = 1 << 16
 
@@ -48,6 +55,7 @@ class Fixture(Struct):
     decode_rows: Pointer[Row]
     sequence_count: int
     prefill_rows: Pointer[Row]
+    draft_rows: Pointer[Row]
     kv_pool: Pointer[np.uint8]
     layer_kv_bytes: int
     expert_addresses: Pointer[np.int64]
@@ -55,7 +63,7 @@ class Fixture(Struct):
     iteration: int
 
 
-def create_fixture(packed_model, context_tokens, seed):
+def create_fixture(packed_model, context_tokens, is_contiguous, seed):
     config, rng = packed_model.config, np.random.default_rng(seed)
     block_count = (context_tokens + MAX_BATCH_ROWS // 2) // BLOCK_SIZE + 1
     sequence_bytes = config.num_layers * block_count * get_block_bytes(config)
@@ -64,6 +72,8 @@ def create_fixture(packed_model, context_tokens, seed):
     memory.madvise(mmap.MADV_HUGEPAGE)
     pool = np.frombuffer(memory, np.uint8).reshape(config.num_layers, -1, get_block_bytes(config))
     tables = rng.permutation(pool.shape[1]).astype(np.int32).reshape(sequence_count, -1)
+    if is_contiguous:
+        tables.ravel().sort()
     fixture = Fixture(
         decoder=packed_model.decoder,
         workspace=packed_model.create_workspace(),
@@ -71,6 +81,7 @@ def create_fixture(packed_model, context_tokens, seed):
         decode_rows=create_rows([context_tokens - 1] * sequence_count, tables),
         sequence_count=sequence_count,
         prefill_rows=create_rows(range(BLOCK_SIZE), [tables[0]] * BLOCK_SIZE),
+        draft_rows=allocate_array(Row, MAX_BATCH_ROWS),
         kv_pool=pool,
         layer_kv_bytes=pool[0].nbytes,
         expert_addresses=packed_model.get_expert_addresses(),
@@ -126,6 +137,20 @@ def run_decode_attention(fixture, row_count, start, end):
     queries, outputs = fixture.buffers.queries, fixture.buffers.attention_outputs
     for iteration in range(start, end):
         rows, _, kv = select_decode_batch(fixture, row_count, iteration)
+        attend_rows(fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs)
+
+
+@kernel
+def run_draft_attention(fixture, row_count, start, end):
+    """Divide the rows among `DRAFT_SEQUENCES` sequences, at consecutive positions of each."""
+    queries, outputs = fixture.buffers.queries, fixture.buffers.attention_outputs
+    rows = fixture.draft_rows
+    for iteration in range(start, end):
+        first_rows, _, kv = select_decode_batch(fixture, DRAFT_SEQUENCES, iteration)
+        for row in range(row_count):
+            sequence, depth = divmod(row, row_count // DRAFT_SEQUENCES)
+            rows[row].block_table = first_rows[sequence].block_table
+            rows[row].position = first_rows[sequence].position + depth
         attend_rows(fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs)
 
 
@@ -212,30 +237,55 @@ class Case(NamedTuple):
     row_count: int
     unit: str
     units_per_row: float
+    cold_bytes: int = 0
+    mac_count: int = 0
+
+
+MEMORY_CASE = Case("roofline: memory", read_memory, 1, "GB/s", READ_BYTES / 1e9, READ_BYTES)
+MULTIPLY_CASE = Case("roofline: vpdpbusd", multiply_registers, 1, "GMAC/s", 1024 / 1e9, 0, 1024)
+# LLVM would hoist the other lowerings' products out of the loop.
+ROOFLINE_CASES = [MULTIPLY_CASE, MEMORY_CASE] if LOWERING == "vnni" else [MEMORY_CASE]
+
+
+def list_attention_cases(config, context_tokens):
+    kv_bytes = context_tokens * config.kv_bytes_per_token // config.num_layers
+    score_count = context_tokens * config.num_attention_heads
+    row_macs = score_count * (3 * config.head_dim + 10)
+    decode = "decode attention", run_decode_attention
+    for rows in 1, 16:
+        yield Case(*decode, rows, "GB/s", kv_bytes / 1e9, rows * kv_bytes, rows * row_macs)
+    draft, rate = ("draft attention", run_draft_attention), ("Gscore/s", score_count / 1e9)
+    for rows in 2 * DRAFT_SEQUENCES, 3 * DRAFT_SEQUENCES:
+        yield Case(*draft, rows, *rate, DRAFT_SEQUENCES * kv_bytes, rows * row_macs)
+    yield Case("prefill attention", run_prefill_attention, 256, *rate, kv_bytes, 256 * row_macs)
 
 
 def list_cases(config, context_tokens):
-    kv_gigabytes = context_tokens * config.kv_bytes_per_token / config.num_layers / 1e9
-    gigascores = context_tokens * config.num_attention_heads / 1e9
-    expert_gmacs = 3 * config.hidden_size * config.moe_intermediate_size / 1e9
-    table = [
-        ("roofline: memory", read_memory, [1], "GB/s", READ_BYTES / 1e9),
-        ("decode attention", run_decode_attention, [1, 16], "GB/s", kv_gigabytes),
-        ("prefill attention", run_prefill_attention, [256], "Gscore/s", gigascores),
-        ("random expert", run_random_experts, [1, 2, 3, 8, 32], "GMAC/s", expert_gmacs),
-        ("cached expert", run_cached_expert, [1, 3, 32], "GMAC/s", expert_gmacs),
-        ("projections, router", run_projections, [1, 8], "row/s", 1),
-        ("output head", run_output_head, [1, 32], "row/s", 1),
-        ("decode step", run_decode_steps, [1, MAX_DECODE_ROWS], "token/s", 1),
-        ("prefill step", run_prefill_steps, [256], "token/s", 1),
-    ]
-    if LOWERING == "vnni":  # LLVM would hoist the portable products out of the loop.
-        table.insert(0, ("roofline: vpdpbusd", multiply_registers, [1], "GMAC/s", 1024 / 1e9))
-    return [
-        Case(name, function, row_count, unit, units_per_row)
-        for name, function, row_counts, unit, units_per_row in table
-        for row_count in row_counts
-    ]
+    yield from list_attention_cases(config, context_tokens)
+    macs = 3 * config.hidden_size * config.moe_intermediate_size
+    for name, function, row_counts, cold_bytes in [
+        ("random expert", run_random_experts, [1, 2, 3, 8, 32], macs),
+        ("cached expert", run_cached_expert, [1, 3, 32], 0),
+    ]:
+        for rows in row_counts:
+            yield Case(name, function, rows, "GMAC/s", macs / 1e9, cold_bytes, rows * macs)
+    for name, function, row_counts, unit in [
+        ("projections, router", run_projections, [1, 8, MAX_DECODE_ROWS], "row/s"),
+        ("output head", run_output_head, [1, 32], "row/s"),
+        ("decode step", run_decode_steps, [1, MAX_DECODE_ROWS], "token/s"),
+        ("prefill step", run_prefill_steps, [256], "token/s"),
+    ]:
+        yield from (Case(name, function, rows, unit, 1) for rows in row_counts)
+
+
+def format_roofline(case, median_seconds):
+    """Return the fraction of its roofline that `case` reached, and the resource that sets it."""
+    if case in ROOFLINE_CASES:
+        return ""
+    byte_s = median_seconds[MEMORY_CASE] / MEMORY_CASE.cold_bytes
+    mac_s = median_seconds.get(MULTIPLY_CASE, 0) / MULTIPLY_CASE.mac_count
+    limit_s, name = max((case.cold_bytes * byte_s, "memory"), (case.mac_count * mac_s, "vpdpbusd"))
+    return f"{limit_s / median_seconds[case]:4.0%} of {name}" if limit_s else ""
 
 
 def measure_call_seconds(case, fixture, duration_s):
@@ -260,6 +310,7 @@ def parse_arguments():
     parser.add_argument("--duration-s", type=float, default=0.2, help="per case and repeat")
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--filter", default="", help="regular expression for case names")
+    parser.add_argument("--contiguous", action="store_true", help="do not scatter KV blocks")
     arguments = parser.parse_args()
     if not 256 <= arguments.context_tokens <= 32_000:
         parser.error(f"--context-tokens={arguments.context_tokens} is not between 256 and 32000")
@@ -271,9 +322,10 @@ def main():
     packed_model = open_packed_model(load_model(arguments.model))
     context_tokens = arguments.context_tokens
     cases = list_cases(packed_model.config, context_tokens)
-    timings = {case: [] for case in cases if re.search(arguments.filter, case.name)}
+    timings = {case: [] for case in ROOFLINE_CASES}
+    timings |= {case: [] for case in cases if re.search(arguments.filter, case.name)}
     with ThreadPoolExecutor(arguments.threads) as executor:
-        create = partial(create_fixture, packed_model, context_tokens)
+        create = partial(create_fixture, packed_model, context_tokens, arguments.contiguous)
         fixtures = list(executor.map(create, range(arguments.threads)))
         for case in timings:
             case.function(fixtures[0], case.row_count, 0, 1)
@@ -281,11 +333,13 @@ def main():
             measure = partial(measure_call_seconds, case, duration_s=arguments.duration_s)
             timings[case].append(statistics.harmonic_mean(list(executor.map(measure, fixtures))))
     print(f"{arguments.model}, {LOWERING}, {arguments.threads} threads, context {context_tokens}")
+    median_seconds = {case: statistics.median(seconds) for case, seconds in timings.items()}
     for case, seconds in timings.items():
-        median_s = statistics.median(seconds)
+        median_s = median_seconds[case]
         print(
             f"{case.name:<20}{case.row_count:>4} rows"
             f"{case.row_count * case.units_per_row / median_s:>12.2f} {case.unit:<9}"
+            f"{format_roofline(case, median_seconds):<16}"
             f"{median_s * 1e6:>11.2f} us/call ({min(seconds) * 1e6:.2f}-{max(seconds) * 1e6:.2f})"
         )
 

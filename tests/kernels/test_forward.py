@@ -38,6 +38,12 @@ def test_every_chunk_size_equals_the_specification(shape):
         backend.run_tokens(generate_token_ids(310, seed=chunk_size), 0, 1, SAMPLING)
 
 
+def test_prefill_of_a_head_larger_than_the_l2_cache_equals_the_specification():
+    model, token_ids = create_model("eight-heads-per-kv"), generate_token_ids(3700)
+    expected = run_in_chunks(NumpyBackend(model), token_ids, len(token_ids))
+    assert run_in_chunks(FastBackend(model), token_ids, 7) == expected
+
+
 @pytest.mark.parametrize(
     "gains",
     [

@@ -22,6 +22,7 @@ from stickymoe.kernels.tile_memory import (
     fill_tile,
     load_tile,
     load_vector,
+    prefetch_bytes,
     store_tile,
     store_vector,
 )
@@ -31,6 +32,8 @@ from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.pointer import Pointer, cast_pointer
 
 _EXP2_FRACTION_BITS = EXP2_FRACTIONS.view(np.int32)
+_RUN_BYTES = VALUE_RUN * VALUE_LANES
+_GROUP_SCALE_BYTES = GROUP_SIZE * SCALE_BYTES_PER_POSITION
 _LINE_CHANNELS = CACHE_LINE_BYTES // VALUE_RUN
 
 
@@ -89,6 +92,18 @@ def quantize_kv(
     round_row(value, head_dim, decode_log_scale(log_scale), record + head_dim)
 
 
+@inline_kernel
+def _locate_position(
+    decoder: Decoder, row: Row, head_kv: Pointer[np.uint8]
+) -> tuple[Pointer[np.uint8], Pointer[np.uint8]]:
+    """Return the key group of `row.position`, and the end of its run of the first 16 channels."""
+    head_bytes, position = get_head_bytes(decoder.head_dim), row.position % BLOCK_SIZE
+    block: int = row.block_table[row.position // BLOCK_SIZE]
+    head = head_kv + block * decoder.num_key_value_heads * head_bytes
+    keys = head + position // GROUP_SIZE * get_key_group_bytes(decoder.head_dim)
+    return keys, head + (head_bytes - position // VALUE_RUN * _RUN_BYTES)
+
+
 @kernel
 def write_head_kv(
     decoder: Decoder,
@@ -98,12 +113,10 @@ def write_head_kv(
     head_kv: Pointer[np.uint8],
 ) -> None:
     """Copy one of `records` to `row.position` only. `head_kv` is the head in block 0."""
-    head_dim, head_bytes = decoder.head_dim, get_head_bytes(decoder.head_dim)
-    block, position = row.block_table[row.position // BLOCK_SIZE], row.position % BLOCK_SIZE
-    head = head_kv + block * decoder.num_key_value_heads * head_bytes
+    head_dim, position = decoder.head_dim, row.position
+    keys, values_end = _locate_position(decoder, row, head_kv)
     record, lane = records + kv_head * get_record_bytes(head_dim), get_key_lane(position)
 
-    keys = head + position // GROUP_SIZE * get_key_group_bytes(head_dim)
     source, target = cast_pointer(record, np.uint32), cast_pointer(keys, np.uint32) + lane
     for word in range(0, head_dim // 4, 4):
         store_tile(target + word * GROUP_SIZE, GROUP_SIZE, load_tile(source + word, 1, 4, 1))
@@ -111,13 +124,26 @@ def write_head_kv(
     record_scales = cast_pointer(record + 2 * head_dim, np.int16)
     scales[lane], scales[GROUP_SIZE + position % GROUP_SIZE] = record_scales[0], record_scales[1]
 
-    run, run_offset = divmod(position, VALUE_RUN)
-    first_offset = head_bytes - run * VALUE_RUN * VALUE_LANES - CACHE_LINE_BYTES + run_offset
+    first_offset = position % VALUE_RUN - CACHE_LINE_BYTES
     for channel in range(0, head_dim, _LINE_CHANNELS):
         remainder = channel % VALUE_LANES
         offset = first_offset - (channel - remainder) * BLOCK_SIZE - remainder * VALUE_RUN
         values = load_tile(record + (head_dim + channel), 1, _LINE_CHANNELS, 1)
-        store_tile(head + offset, VALUE_RUN, values)
+        store_tile(values_end + offset, VALUE_RUN, values)
+
+
+@inline_kernel
+def prefetch_row_kv(decoder: Decoder, row: Row, layer_kv: Pointer[np.uint8]) -> None:
+    """Prefetch the cache lines that `write_row_kv` modifies."""
+    head_dim = decoder.head_dim
+    for kv_head in range(decoder.num_key_value_heads):
+        head_kv = layer_kv + kv_head * get_head_bytes(head_dim)
+        keys, values_end = _locate_position(decoder, row, head_kv)
+        for channel in range(0, head_dim, 4):
+            prefetch_bytes(keys + (channel * GROUP_SIZE + 4 * get_key_lane(row.position)), 4)
+        prefetch_bytes(keys + head_dim * GROUP_SIZE, _GROUP_SCALE_BYTES)
+        for channel in range(0, head_dim, VALUE_LANES):
+            prefetch_bytes(values_end + (-channel * BLOCK_SIZE - _RUN_BYTES), _RUN_BYTES)
 
 
 @inline_kernel

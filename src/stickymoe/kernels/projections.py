@@ -2,19 +2,34 @@
 
 import numpy as np
 
-from stickymoe.kernels.kv_blocks import get_kv_records, get_record_bytes, quantize_kv, write_row_kv
+from stickymoe.kernels.kv_blocks import (
+    get_kv_records,
+    get_record_bytes,
+    prefetch_row_kv,
+    quantize_kv,
+    write_row_kv,
+)
 from stickymoe.kernels.linear import apply_linear
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.structs import Decoder, Row, Workspace
 from stickymoe.kernels.tile import LANES
 from stickymoe.kernels.tile_math import apply_column_hadamard, apply_row_hadamard
-from stickymoe.kernels.tile_memory import load_tile, load_vector, store_tile, store_vector
+from stickymoe.kernels.tile_memory import (
+    load_tile,
+    load_vector,
+    prefetch_bytes,
+    store_tile,
+    store_vector,
+)
 from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer
 
 # Half of the smallest head.
 _ROTARY_LANES = 8
+
+# Each decode row writes to another sequence, so its cache lines are fetched this many rows ahead.
+_PREFETCH_ROWS = 4
 
 
 @kernel
@@ -72,6 +87,14 @@ def _quantize_heads(
 
 
 @kernel
+def _prefetch_row(decoder: Decoder, row: Row, layer_kv: Pointer[np.uint8]) -> None:
+    table = decoder.rotary_table + row.position * decoder.head_dim
+    for start in range(0, decoder.head_dim, LANES):
+        prefetch_bytes(table + start, 1)
+    prefetch_row_kv(decoder, row, layer_kv)
+
+
+@kernel
 def project_qkv(
     decoder: Decoder,
     workspace: Workspace,
@@ -86,9 +109,13 @@ def project_qkv(
     head_dim, head_count = decoder.head_dim, decoder.num_attention_heads
     qkv_size = (head_count + 2 * decoder.num_key_value_heads) * head_dim
     weights, inputs = decoder.layers[layer].qkv, workspace.quantized_rows
+    for index in range(min(_PREFETCH_ROWS, row_count)):
+        _prefetch_row(decoder, rows[index], layer_kv)
     normalize_rows(decoder, hidden_states, row_count, inputs)
     stride = apply_linear(workspace, weights, decoder.hidden_size, qkv_size, inputs, row_count)
     for index in range(row_count):
+        if index + _PREFETCH_ROWS < row_count:
+            _prefetch_row(decoder, rows[index + _PREFETCH_ROWS], layer_kv)
         heads = workspace.float_rows + index * stride
         _rotate_heads(decoder, rows[index].position, heads)
         _quantize_heads(decoder, heads, queries + index * decoder.query_row_bytes)
