@@ -65,7 +65,7 @@ class Node:
         end_count = self._decoded_count + slot.turn.shape.reply_tokens
         heapq.heappush(self._running, (end_count, slot.turn.seed, slot))
 
-    def advance_time(self, rng: random.Random) -> Iterator[Slot]:
+    def advance_time(self, now_s: float, rng: random.Random) -> Iterator[Slot]:
         """Decode for one sample interval, and yield the slots whose turns have ended."""
         self._noise = 0.8 * self._noise + rng.gauss(0, 0.04)
         gap_s = math.cbrt(self._floor_gap_s**3 + self._compute_s**3) + 0.15 * self._compute_s
@@ -74,7 +74,8 @@ class Node:
         monitor = SimpleNamespace(
             token_gap_s=gap_s, pass_s=1.3 * gap_s, expert_wait_s=wait_s, slow_gap_fraction=0
         )
-        self.limiter.record_sample(monitor)
+        waiting_ratio = self.gate.count_waiting_clients(now_s) / max(len(self._running), 32)
+        self.limiter.record_sample(monitor, waiting_ratio)
         self._decoded_count += SAMPLE_INTERVAL_S / gap_s
         while self._running and self._running[0][0] <= self._decoded_count:
             slot = heapq.heappop(self._running)[2]
@@ -84,7 +85,7 @@ class Node:
     def _add_load(self, turn: PlannedTurn, sign: int) -> None:
         self._leased_tokens += sign * (turn.prompt_tokens + turn.shape.reply_tokens + 128)
         self._compute_s += sign * (0.56e-3 + 81e-9 * turn.prompt_tokens)
-        self.limiter.load_s += sign * COSTS.estimate_decode_token_s(turn.prompt_tokens) / 2
+        self.limiter.load_s += sign * (COSTS.estimate_decode_token_s(turn.prompt_tokens) + 5e-4) / 2
 
 
 class Simulation:
@@ -120,11 +121,14 @@ class Simulation:
             self._time_s += SAMPLE_INTERVAL_S
             if sample_index % SAMPLES_PER_REPORT == 0 and not self._arguments.no_handover:
                 self._reports = {
-                    name: selection.LoadReport(2, pressure=node.get_pressure())
+                    name: selection.LoadReport(
+                        2,
+                        pressure=max(node.get_pressure(), node.limiter.get_min_reported_pressure()),
+                    )
                     for name, node in self._nodes.items()
                 }
             for node in self._nodes.values():
-                for slot in node.advance_time(self._rng):
+                for slot in node.advance_time(self._time_s, self._rng):
                     node.gate.record_end(str(id(slot.turn.dialogue)), self._time_s)
                     self._finish_turn(slot)
             while self._requests and self._requests[0][0] <= self._time_s:

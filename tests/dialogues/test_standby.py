@@ -38,7 +38,7 @@ async def test_a_copy_is_extended_only_when_its_missing_tokens_are_costly(cluste
     await home.put_turn("short", 0, message="x" * 1000)
     await home.put_turn("short", 1)
     assert len(standby.engine.caches[KEY]) == copied_count
-    await home.put_turn("a", 2, message="x" * 3000)
+    await home.put_turn("a", 2, message="x" * 3500)
     await wait_until(lambda: len(standby.engine.caches[KEY]) > copied_count + 4000)
     assert list(standby.engine.caches) == [KEY] and not other.engine.caches
 

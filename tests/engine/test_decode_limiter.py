@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from stickymoe.dialogues.selection import HANDOVER_MARGIN, HANDOVER_PRESSURE
+from stickymoe.dialogues.selection import HANDOVER_PRESSURE
 from stickymoe.engine.decode_limiter import TARGET_TOKEN_GAP_S, DecodeLimiter
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
 
@@ -34,7 +34,9 @@ def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.055, max_smooth
         turns = [(load, count - decoded_count) for load, count in turns if count > decoded_count]
         limiter.load_s = sum(load for load, _ in turns)
         slow_fraction = max(0, gaps_s[-1] / max_smooth_gap_s - 1)
-        limiter.record_sample(create_monitor(gaps_s[-1], gaps_s[-1], network_gap_s, slow_fraction))
+        limiter.record_sample(
+            create_monitor(gaps_s[-1], gaps_s[-1], network_gap_s, slow_fraction), 0
+        )
     return gaps_s, np.mean(refusals)
 
 
@@ -55,7 +57,7 @@ def test_nothing_is_refused_below_capacity_after_an_overload(seed):
 def test_a_lightly_loaded_node_on_a_slow_network_neither_refuses_nor_attracts_turns():
     limiter = DecodeLimiter()
     assert simulate_node(limiter, 0.2, 0, network_gap_s=0.4)[1] == 0
-    assert HANDOVER_PRESSURE - HANDOVER_MARGIN < limiter.get_pressure() <= HANDOVER_PRESSURE
+    assert limiter.get_min_reported_pressure() == HANDOVER_PRESSURE
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -70,15 +72,30 @@ def test_a_stall_of_one_second_refuses_nothing():
     for monitor in [create_monitor(0.09, 0.19, 0.11, 0.002)] * 400 + [
         create_monitor(1, 1, 0, 1)
     ] * 4:
-        limiter.record_sample(monitor)
+        limiter.record_sample(monitor, 0)
     assert limiter.get_pressure() < 1
+
+
+def test_only_many_waiting_clients_add_a_margin_and_it_expires():
+    limiter = DecodeLimiter()
+    limiter.load_s = 0.04
+
+    def get_pressure_after(sample_count, waiting_ratio):
+        for _ in range(sample_count):
+            limiter.record_sample(create_monitor(0.1, 0.19, 0.11), waiting_ratio)
+        return limiter.get_pressure()
+
+    expected = pytest.approx(0.1 / TARGET_TOKEN_GAP_S)
+    assert get_pressure_after(400, 0.1) == expected
+    assert get_pressure_after(1, 0.5) > 1
+    assert get_pressure_after(500, 0) == expected
 
 
 def test_long_passes_that_yield_several_tokens_leave_headroom():
     limiter = DecodeLimiter()
     limiter.load_s = 0.04
     for _ in range(400):
-        limiter.record_sample(create_monitor(token_gap_s=0.11, pass_s=0.19, expert_wait_s=0.11))
+        limiter.record_sample(create_monitor(token_gap_s=0.11, pass_s=0.19, expert_wait_s=0.11), 0)
     assert limiter.get_pressure() == pytest.approx(0.11 / TARGET_TOKEN_GAP_S)
     limiter.load_s *= 2
     assert limiter.get_pressure() > 1

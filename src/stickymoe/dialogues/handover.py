@@ -108,7 +108,7 @@ class HandoverService:
         self, call: TurnCall, handover: Handover, sink: TextSink | None
     ) -> TurnOutcome:
         # Reports are a second or two old, so many homes may have chosen this node at once.
-        if self._engine.get_load().pressure > handover.pressure_limit:
+        if self._engine.get_load().pressure >= handover.pressure_limit:
             return Redirect(handover.source)
         view = self._home.open_view(call.key)
         attachment = asyncio.create_task(self._copier.attach(handover.source, call.key))

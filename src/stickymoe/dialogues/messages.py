@@ -14,7 +14,7 @@ A call without text and tokens is a keep-alive: the turn is admitted, and its pr
 
 
 class Handover(msgspec.Struct, frozen=True, array_like=True):
-    """Asks a node to take a dialogue from `source`, unless its pressure is above the limit."""
+    """Asks a node to take a dialogue from `source`, if its pressure is below the limit."""
 
     source: str
     pressure_limit: float

@@ -33,7 +33,7 @@ LIGHT_MEMORY_FRACTION = 0.5
 MIN_SCATTER_WEIGHT, MAX_SCATTER_WEIGHT = 0.75, 1.25
 # Turns move from homes above this pressure to nodes below it (journal/handover.md).
 HANDOVER_PRESSURE = 0.9
-FULL_HOME_HANDOVER_LIMIT = 0.96
+FULL_HOME_HANDOVER_LIMIT = 0.93
 HANDOVER_MARGIN = 0.04
 MIN_REPORTED_PRESSURE = 0.5
 PRESSURE_TOLERANCE = 0.025
@@ -64,7 +64,7 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_nearly_full(self) -> bool:
-        return self.is_overloaded or self.pressure > HANDOVER_PRESSURE
+        return self.is_overloaded or self.pressure > HANDOVER_PRESSURE - HANDOVER_MARGIN
 
     def differs_from(self, previous: "LoadReport") -> bool:
         """Return whether the change is large enough to be sent to every node."""

@@ -2,7 +2,7 @@
 
 A rebuild's cost grows with the square of its length, and a copy's only with its length. So a copy
 is extended whenever the tokens that it lacks would cost more than `MAX_REBUILD_TOKENS` from
-position 0: at 8,192, 11,586 and 14,190 tokens, and so on (journal/site-loss.md).
+position 0: at 10,000, 14,142 and 17,321 tokens, and so on (journal/site-loss.md).
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from stickymoe.transport.rpc import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 
-MAX_REBUILD_TOKENS = 8192
+MAX_REBUILD_TOKENS = 10_000
 RESTORE_TIMEOUT_S = 8.0
 COPIED_LENGTH_CAPACITY = 10_000
 

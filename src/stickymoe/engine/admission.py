@@ -20,6 +20,9 @@ from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.model.config import ModelConfig
 
 _MAX_BACKGROUND_BACKLOG_S = 4.0
+_TOKEN_OVERHEAD_S = 0.0005
+"""Frames, cold weights and streaming. Without it, many short contexts would count as no load."""
+_MIN_REFERENCE_TURN_COUNT = 32
 _MAX_LEASED_FRACTION = 0.95
 _MAX_LEASED_FRACTION_FOR_REBUILD = 0.75
 """A rebuild holds its lease for seconds before it decodes, and is late in any case."""
@@ -48,7 +51,7 @@ class AdmissionController:
         self._monitor = monitor
         self._get_leased_fraction = get_leased_fraction
         self._planner = planner
-        self.decode_limiter = DecodeLimiter()
+        self._limiter = DecodeLimiter()
         self.running_count = 0
         self._gate = OverloadGate()
 
@@ -59,10 +62,11 @@ class AdmissionController:
         self._check_capacity(request.cache_key, is_rebuild)
         prefill = self._planner.plan_turn(request, num_cached_tokens, may_use_peers=True)
         self._check_backlog(prefill, request)
-        decode_pass_s = self._costs.estimate_decode_token_s(prompt_length) / self._core_count
+        token_s = self._costs.estimate_decode_token_s(prompt_length) + _TOKEN_OVERHEAD_S
+        decode_pass_s = token_s / self._core_count
         reservation = Reservation(request.cache_key, prefill, decode_pass_s)
         self._planner.active_plans.add(prefill)
-        self.decode_limiter.load_s += decode_pass_s
+        self._limiter.load_s += decode_pass_s
         self.running_count += 1
         return reservation
 
@@ -84,9 +88,14 @@ class AdmissionController:
 
     def release(self, reservation: Reservation) -> None:
         self.finish_prefill(reservation)
-        self.decode_limiter.load_s -= reservation.decode_pass_s
+        self._limiter.load_s -= reservation.decode_pass_s
         self.running_count -= 1
         self._gate.record_end(reservation.cache_key, time.monotonic())
+
+    def record_sample(self) -> None:
+        waiting_count = self._gate.count_waiting_clients(time.monotonic())
+        waiting_ratio = waiting_count / max(self.running_count, _MIN_REFERENCE_TURN_COUNT)
+        self._limiter.record_sample(self._monitor, waiting_ratio)
 
     def get_load(self) -> EngineLoad:
         pressure, _ = self._find_scarcest_resource(is_rebuild=False)
@@ -95,7 +104,7 @@ class AdmissionController:
             running_count=self.running_count,
             prefill_backlog_s=self._planner.get_backlog_s(*PrefillClass),
             is_overloaded=pressure > 1,
-            pressure=pressure,
+            pressure=max(pressure, self._limiter.get_min_reported_pressure()),
         )
 
     def _check_capacity(self, key: str, is_rebuild: bool) -> None:
@@ -111,7 +120,7 @@ class AdmissionController:
             return 0.0, "compute"
         memory_limit = _MAX_LEASED_FRACTION_FOR_REBUILD if is_rebuild else _MAX_LEASED_FRACTION
         return max(
-            (self.decode_limiter.get_pressure(), "compute"),
+            (self._limiter.get_pressure(), "compute"),
             ((self.running_count + 1) / MAX_NUM_SEQS, "compute"),
             (
                 self._get_leased_fraction() / memory_limit,

@@ -10,10 +10,12 @@ until the jitter buffers run empty or the event loop lags, and so shows where th
 
 import math
 
+import numpy as np
+
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 
 TARGET_TOKEN_GAP_S = 0.115
-TARGET_SLOW_GAP_FRACTION = 0.025
+TARGET_SLOW_GAP_FRACTION = 0.02
 _SLOW_GAP_EXPONENT = 1 / 8
 """Maps the fraction of slow gaps to the scale of the mean gap, which grows far less steeply."""
 _LOAD_ELASTICITY = 0.5
@@ -21,12 +23,17 @@ _LOAD_ELASTICITY = 0.5
 _TIME_CONSTANT_S = 5.0
 # One stall, such as a dead peer's timeout, must not close the node for many seconds.
 _MAX_SAMPLED_GAP_S = 1.25 * TARGET_TOKEN_GAP_S
-_MAX_SAMPLED_SLOW_GAP_FRACTION = 4 * TARGET_SLOW_GAP_FRACTION
+_MAX_SAMPLED_SLOW_GAP_FRACTION = 2.5 * TARGET_SLOW_GAP_FRACTION
 # Refusals do not shorten the wait for experts, so a pass may always compute for this long.
 _MIN_COMPUTE_S = 0.035
-_MAX_NETWORK_PRESSURE = 0.88
-"""A node that is slow only because of the network keeps its turns, but attracts no others."""
-_MIN_LIMIT_S, _MAX_LIMIT_S = 0.015, 0.15
+_NEUTRAL_PRESSURE = 0.9
+"""At this pressure a node neither hands turns over nor attracts any."""
+_MIN_LIMIT_S, _MAX_LIMIT_S = 0.025, 0.15
+# A refused turn is as bad as a slow one, so the first refusals start near the SLO. Once many
+# clients wait anyway, the admitted turns get a margin, which outlasts the surge's backlog.
+_MAX_OVERLOAD_MARGIN = 0.22
+_OVERLOAD_WAITING_RATIOS = (0.15, 0.3)
+_MARGIN_DURATION_S = 60.0
 
 
 class DecodeLimiter:
@@ -35,9 +42,13 @@ class DecodeLimiter:
     def __init__(self) -> None:
         self.load_s = 0.0
         self._mean_load_s = self._mean_gap_s = self._mean_compute_s = self._slow_fraction = 0.0
+        self._margin = 0.0
 
-    def record_sample(self, monitor: LoadMonitor) -> None:
-        """Call every `SAMPLE_INTERVAL_S`."""
+    def record_sample(self, monitor: LoadMonitor, waiting_ratio: float) -> None:
+        """Call every `SAMPLE_INTERVAL_S`. `waiting_ratio` is refused clients per running turn."""
+        margin = np.interp(waiting_ratio, _OVERLOAD_WAITING_RATIOS, (0, _MAX_OVERLOAD_MARGIN))
+        decay = _MAX_OVERLOAD_MARGIN * SAMPLE_INTERVAL_S / _MARGIN_DURATION_S
+        self._margin = max(float(margin), self._margin - decay)
         weight = SAMPLE_INTERVAL_S / _TIME_CONSTANT_S
         token_gap_s = min(monitor.token_gap_s, _MAX_SAMPLED_GAP_S)
         slow_fraction = min(monitor.slow_gap_fraction, _MAX_SAMPLED_SLOW_GAP_FRACTION)
@@ -49,12 +60,18 @@ class DecodeLimiter:
 
     def get_pressure(self) -> float:
         """Return the forecast token gaps relative to their targets. Above 1, the node is full."""
-        gap_ratio = max(
-            self._mean_gap_s / TARGET_TOKEN_GAP_S,
-            math.pow(self._slow_fraction / TARGET_SLOW_GAP_FRACTION, _SLOW_GAP_EXPONENT),
-        )
+        gap_ratio = self._get_gap_ratio() * (1 + self._margin)
         measured = min(gap_ratio, self._mean_compute_s / _MIN_COMPUTE_S)
         growth = (self.load_s - self._mean_load_s) / max(self._mean_load_s, _MIN_LIMIT_S)
         forecast = measured * (1 + _LOAD_ELASTICITY * growth)
-        bounded = min(max(forecast, self.load_s / _MAX_LIMIT_S), self.load_s / _MIN_LIMIT_S)
-        return max(bounded, min(gap_ratio, _MAX_NETWORK_PRESSURE))
+        return min(max(forecast, self.load_s / _MAX_LIMIT_S), self.load_s / _MIN_LIMIT_S)
+
+    def get_min_reported_pressure(self) -> float:
+        """A node that is slow because of the network, or was just overloaded, has no room."""
+        return _NEUTRAL_PRESSURE if self._margin else min(self._get_gap_ratio(), _NEUTRAL_PRESSURE)
+
+    def _get_gap_ratio(self) -> float:
+        return max(
+            self._mean_gap_s / TARGET_TOKEN_GAP_S,
+            math.pow(self._slow_fraction / TARGET_SLOW_GAP_FRACTION, _SLOW_GAP_EXPONENT),
+        )

@@ -150,7 +150,7 @@ class Engine:
         while True:
             await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
             self._monitor.record_sample()
-            self._admission.decode_limiter.record_sample(self._monitor)
+            self._admission.record_sample()
             if self._policies.pacing:
                 self._scheduler.buffer_ns = choose_buffer_ns(self._admission.running_count)
                 self._scheduler.tick_phase_ns = get_tick_phase_ns()

@@ -9,7 +9,7 @@ from collections import OrderedDict
 
 _BACK_TO_BACK_PRESSURE_LIMIT = 0.96
 """For a turn that queued at its client. Such queues would outlast a surge by minutes."""
-_RETRY_PRESSURE_LIMIT = 0.9
+_RETRY_PRESSURE_LIMIT = 0.86
 """For a turn that was refused, and so has already missed the SLO."""
 _MAX_CONSECUTIVE_FIRST_ATTEMPTS = 30
 """After this many, one retry competes as a first attempt, so that retries always progress."""
@@ -33,9 +33,12 @@ class _ExpiringKeys:
 
     def discard(self, key: str, now_s: float) -> bool:
         """Return whether `key` was added at most `ttl_s` ago."""
+        self.remove_expired(now_s)
+        return self._times_s.pop(key, None) is not None
+
+    def remove_expired(self, now_s: float) -> None:
         while self._times_s and next(iter(self._times_s.values())) < now_s - self._ttl_s:
             self._times_s.popitem(last=False)
-        return self._times_s.pop(key, None) is not None
 
 
 class OverloadGate:
@@ -43,6 +46,10 @@ class OverloadGate:
         self._refused_keys = _ExpiringKeys(_REFUSAL_TTL_S)
         self._ended_keys = _ExpiringKeys(_BACK_TO_BACK_INTERVAL_S)
         self._first_attempt_count = 0
+
+    def count_waiting_clients(self, now_s: float) -> int:
+        self._refused_keys.remove_expired(now_s)
+        return len(self._refused_keys)
 
     def try_admit(self, key: str, pressure: float, now_s: float) -> bool:
         """Return whether the dialogue `key` may start a turn. A `pressure` of 1 is a full node."""
