@@ -41,6 +41,8 @@ of 50, the receiver's CPU per frame fell from 201, 270, 214 and 252 µs to 157, 
 Under emulation a relayed token arrives 4 ms later on average. The other figures here and in
 `membership.md` precede this change.
 
+The 8 ms grid was later removed; see `event-loop.md`.
+
 ## Large payloads
 
 Unfragmented, a 5 MB cache would hold a 1 Gbit/s link for 40 ms. Fragments take 0.5 ms and start only

@@ -81,12 +81,11 @@ async def create_dialogues(home):
 
 async def measure_node(cluster, options):
     async with create_session() as session, asyncio.TaskGroup() as tasks:
-        clients = [NodeClient(session, node.url, cluster.api_key) for node in cluster.nodes]
+        clients = [ClusterClient(session, [node.url], cluster.api_key) for node in cluster.nodes]
         admin = NodeClient(session, cluster.nodes[0].url, cluster.admin_key)
         load = Load(clients, options.relayed_fraction)
         homes = clients * options.streams
-        loaders = [ClusterClient(session, [home.url], cluster.api_key) for home in homes]
-        turns = await asyncio.gather(*map(create_dialogues, loaders))
+        turns = await asyncio.gather(*map(create_dialogues, homes))
         await asyncio.sleep(SPILL_TIME_S)
         first_lengths = np.linspace(2, REPLY_TOKENS, len(homes), dtype=int).tolist()
         streams = list(map(tasks.create_task, map(load.run_stream, homes, turns, first_lengths)))

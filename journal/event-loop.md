@@ -1,0 +1,100 @@
+# CPU time and latency outside the workers
+
+## Problem
+
+HTTP, relaying, gossip, the turn log and spill cost 0.25 ms per generated token. The aim was 0.08 ms.
+**It is not met: a node with 700 tokens/s and six relay peers still spends about 0.20 ms.**
+
+`python -m benchmarks.event_loop` runs the seven nodes of `one-metro.toml` with an engine that only
+emits timed tokens. Each has 87 streams, 1.9 turns/s and contexts of about 5,600 tokens, and 35% of the
+turns enter at a random other node. The measured node spills and reloads KV, and shares one CPU with
+a process that streams memory. Runs last 10 s, alternate, and vary by about 15% on this shared VM.
+
+## Wakeups cost more than tokens
+
+`perf` is flat: 43% interpreter, 25% kernel, 6% uvloop, 5% OpenSSL. Every wakeup runs with cold caches.
+Estimated from `py-spy` shares, an empty one costs 150 µs, a lone frame 250 µs to send and 500 µs to
+receive. One more token in a running callback costs 23 µs, 18 of them in its socket write.
+
+Each row adds one change to the row above, at 655 tokens/s:
+
+| Change | µs per token | Context switches of the loop per s |
+| --- | --- | --- |
+| Tokens delivered every 12 ms | 269, 264, 266 | 411, 389, 375 |
+| Every 67 ms (`ticks.py`) | 221, 191, 199 | 287, 244, 264 |
+| No pings while stream items arrive and heartbeats leave | 217, 221, 171 | 226, 238, 214 |
+| Heartbeats and samples on the tick; two spill files | 188, 166, 200 | 200, 215, 205 |
+| Exact emulated delivery, instead of an 8 ms grid | 185, 225, 193 | 264, 255, 242 |
+
+Only the tick's CPU gain exceeds the noise; the next two show in the context switches. Exact delivery
+gives some back. It stays because it is less code, spares a relayed first token up to 8 ms, and keeps
+the slowest tenth of 133 ms gaps at 138.6-139.0 ms instead of 138.9-143.9.
+
+The final code, with a 62.5 ms tick and 700 tokens/s:
+
+| Options | µs per token | Slowest tenth of 125 ms gaps |
+| --- | --- | --- |
+| None: half of the streams at each tick | 200, 203, 224 | 130, 133, 132 |
+| `--ticks-per-token 1`: all streams at every second tick | 122, 159, 155 | 140, 139, 138 |
+| `--relayed-fraction 0` | 126, 128, 123 | 131, 132, 130 |
+| `--streams 174` | 160, 263, 132 | 268, 248, 219 |
+
+The last row probably saturated the two CPUs of the client and the other nodes, and its second run
+included start-up. In one 6 s sample of the real engine, with 680 tokens/s, two peers and no turn
+starting or ending, the loop took 74 µs per token. The engine woke it exactly once per tick.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| One wall-clock tick for all nodes, so that a receiver handles its peers' frames together | 157 µs against 182, but tokens queue at a shared client: the slowest tenth of the gaps was 166 and 166 ms against 141 and 145. Each process now draws its own phase. |
+| Huge pages for Python's heap (`MADV_COLLAPSE` on a running node) | 104, 107, 119 ms/s before and 105, 116, 127 after |
+| Calling `schedule_frame` and `timerfd_settime` through compiled entry points | Medians of 5 to 4 and 36 to 21 µs per call: 2 µs per token |
+| A lazy silence timer in the client, instead of aiohttp's timer per chunk | 66, 66, 66 µs per token against 64-79 |
+
+Not built: reading relayed frames only at the entry node's own tick, which would save two wakeups per
+frame, but add up to a tick to the gap of every late token. Reaching 0.08 ms probably needs tokens
+that travel in expert frames and are written to client sockets by kernels.
+
+First tokens of 1-2 s in early runs looked like fsync stalls. A trace showed the benchmark's own 609
+simultaneous first requests; its lead-in is now 5 s.
+
+## Time to first token outside the engine
+
+One traced run of 20 s, before the change below:
+
+| Step | Median, p90, ms | When |
+| --- | --- | --- |
+| Parsed request to KV lease, at the home | 1.0, 1.3 | Always |
+| Home lookup at a log replica | 4.5, 9.5 | First turn at this entry node |
+| Ballot confirmation | 9.9, 24.2 | Hidden behind prefill |
+| KV reload | 12.6, 18.4 | Before prefill, for a spilled cache |
+| Writing the headers and the first token | 0.4, 0.5 | Always |
+
+Relaying adds the link's round trip. The reload was the avoidable part: `synthetic-small` took one
+read, verified whole. The first sixth of the layers now has its own file, and each layer is released
+as it is verified. Regions of one sparse file would do the same, but its apparent size would exceed
+the disk budget. `python -m benchmarks.kv_cache_spill`, wall ms in three alternating runs:
+
+| | One file | Two files |
+| --- | --- | --- |
+| 5,600 tokens: prefill can start | 6.5, 6.6, 7.5 | 1.4, 1.5, 1.5 |
+| 32,000 tokens: prefill can start | 26.4, 30.8, 31.6 | 4.3, 6.0, 5.1 |
+| 32,000 tokens: whole reload | 26.9, 31.3, 32.0 | 25.9, 32.0, 32.2 |
+| 32,000 tokens: writing one turn | 4.2, 3.2, 4.5 | 4.5, 4.5, 4.4 |
+
+## Fragments
+
+A fragment has no effect before its payload's last frame, so only that frame now waits for the
+emulator. Receiving 216 KiB responses over 1 Gbit/s cost 5.6, 4.6 and 4.8 ms of CPU per MB before, and
+4.3, 4.2 and 3.8 after, at the same rate.
+
+## Keep-alives
+
+A rebuild or a long message could be silent for longer than a client waits, and the disconnect
+cancelled the turn. Sending headers at once would break the rule that errors precede them. So the home
+sends an empty item every 4 s once the turn is admitted and its ballot is confirmed, and the entry
+node turns that into the headers and then into comments. It drops the item while the home reports an
+unreachable expert, so that this still ends in a 503. The load test measures silence between tokens,
+so comments do not improve its verdicts. A 31,000-token message got comments at 8.0 and 12.0 s, and
+its token at 12.5 s.
