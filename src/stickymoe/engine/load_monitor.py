@@ -7,6 +7,7 @@ SAMPLE_INTERVAL_S = 0.25
 _SMOOTHING = 0.25
 _MAX_SERVING_FRACTION = 0.5
 _MIN_CALIBRATION_NS = 20_000_000
+_PASS_COUNTERS = "decode_rows", "drafted_tokens", "decode_expert_wait_ns", "decode_latency_ns"
 
 
 class LoadMonitor:
@@ -33,6 +34,7 @@ class LoadMonitor:
         self.slowdown = 1.0
         """Measured prefill time over the cost model's estimate."""
         self._serving_fraction = 0.0
+        self._pass_totals = dict.fromkeys(_PASS_COUNTERS, 0.0)
 
     @property
     def prefill_speed(self) -> float:
@@ -59,17 +61,21 @@ class LoadMonitor:
         )
         self._serving_fraction += _SMOOTHING * (serving_fraction - self._serving_fraction)
         if change["decode_rows"]:
-            row_count = change["decode_rows"] + change["drafted_tokens"]
-            wait_s = change["decode_expert_wait_ns"] / row_count / 1e9
-            self.expert_wait_s += _SMOOTHING * (wait_s - self.expert_wait_s)
-            rows_per_sequence = row_count / change["decode_rows"]
-            self.rows_per_sequence += _SMOOTHING * (rows_per_sequence - self.rows_per_sequence)
-            pass_s = change["decode_latency_ns"] / change["decode_rows"] / 1e9
-            self.pass_s += (_SMOOTHING if self.pass_s else 1) * (pass_s - self.pass_s)
+            self._record_passes(change)
         estimated_ns = change["prefill_attention_positions"] * self._position_ns
         if estimated_ns > _MIN_CALIBRATION_NS:
             slowdown = change["prefill_attention_ns"] / estimated_ns
             self.slowdown += _SMOOTHING * (slowdown - self.slowdown)
+
+    def _record_passes(self, change: dict[str, int]) -> None:
+        """A sample may hold only a few short passes, so ratios are taken of decayed totals."""
+        totals = self._pass_totals
+        for name, total in totals.items():
+            totals[name] = (1 - _SMOOTHING) * total + change[name]
+        row_count = totals["decode_rows"] + totals["drafted_tokens"]
+        self.expert_wait_s = totals["decode_expert_wait_ns"] / row_count / 1e9
+        self.rows_per_sequence = row_count / totals["decode_rows"]
+        self.pass_s = totals["decode_latency_ns"] / totals["decode_rows"] / 1e9
 
     def _read_counters(self) -> dict[str, int]:
         clocks = {"wall_ns": time.monotonic_ns(), "process_ns": time.process_time_ns()}

@@ -31,7 +31,7 @@ from stickymoe.native.libc import copy_elements
 _SLICE_NS = 100_000
 """A peer's request waits for a running slice at each of its layers, so slices are short."""
 _MAX_DECODE_SLICE_NS = 280_000
-_PREFILL_TILE_ROWS = 4
+_PREFILL_TILE_ROWS = 8
 _DENSE_TILE_ROWS = 4
 _MAX_DENSE_TILE_COUNT = 16
 

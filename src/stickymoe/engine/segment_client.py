@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 
 _REFRESH_INTERVAL_S = 4.0
 _MAX_PEER_COUNT = 6
-_LINK_EFFICIENCY = 0.7
+_LINK_EFFICIENCY = 0.8
 
 
 class SegmentClient:
