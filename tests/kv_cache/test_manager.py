@@ -121,3 +121,13 @@ async def test_the_cache_of_a_refused_turn_is_not_the_next_victim(tmp_path):
     await run_turn(manager, "new", token_ids)
     assert manager.get_entry("refused") and not manager.get_entry("idle")
     await manager.close()
+
+
+async def test_large_leases_discard_no_recent_cache_while_the_disk_is_full(tmp_path):
+    manager, sizes = create_manager(tmp_path, 48, 100), [2000, 500, 500, 500] * 15
+    for index, token_count in enumerate(sizes):
+        await run_turn(manager, str(index), create_tokens(token_count))
+        await wait_for_writes(manager)
+    for index, token_count in list(enumerate(sizes))[-20:]:
+        assert manager.count_cached_tokens(str(index), create_tokens(3000)) == token_count
+    await manager.close()

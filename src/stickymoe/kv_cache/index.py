@@ -26,11 +26,12 @@ from stickymoe.kv_cache.entry import (
 )
 from stickymoe.kv_cache.eviction import EvictionPolicy
 
-_RESERVE_FRACTION = 1 / 16
+# The reserve covers two of the largest leases: a lease that exceeds it discards unsaved caches.
+_MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 1 / 16, 1 / 3
 # Keeping a cache that is idle for longer is not worth writing whole caches instead of new blocks.
 _ABANDONED_AFTER_S = 1200
 _MAX_DISCARDED_BLOCKS_DURING_WRITE = 16
-_STANDBY_EVICTION_FACTOR = 2
+_STANDBY_EVICTION_FACTOR = 4
 
 
 @dataclass(slots=True)
@@ -65,7 +66,8 @@ class CacheIndex:
         self.disk_limit_bytes = disk_bytes
         self.disk_used_bytes = 0
         self.discarded_token_count = 0
-        self._reserve_block_count = block_count * _RESERVE_FRACTION
+        self._reserve_block_count = block_count * _MIN_RESERVE_FRACTION
+        self._max_reserve_block_count = block_count * _MAX_RESERVE_FRACTION
         self._policy = policy
         self._get_file_bytes = get_file_bytes
         self._delete_file = delete_file
@@ -82,6 +84,8 @@ class CacheIndex:
         block_count = count_blocks(total_token_count)
         if key in self.leases or not self._has_capacity(entry, block_count):
             return None
+        reserve_block_count = min(2 * block_count, self._max_reserve_block_count)
+        self._reserve_block_count = max(self._reserve_block_count, reserve_block_count)
         cached_count = entry.count_reusable_tokens(prompt_token_ids)
         entry.truncate_tokens(cached_count)
         entry.version, entry.is_standby = random.getrandbits(63), False
