@@ -46,3 +46,12 @@ def test_retry_after_follows_the_number_of_waiting_clients():
     assert delays_s == sorted(delays_s) and (delays_s[0], delays_s[-1]) == (1, 6)
     gate.try_admit("later", 2, 60)
     assert gate.get_retry_after_s() == 1
+
+
+def test_retries_wait_while_an_overloaded_node_still_refuses_first_attempts():
+    gate = OverloadGate()
+    for index in range(20):
+        gate.try_admit(str(index), 1.1, 0)
+    assert not gate.try_admit("0", 0.8, 3)
+    assert gate.try_admit("1", 0.2, 3)
+    assert gate.try_admit("0", 0.8, 8)

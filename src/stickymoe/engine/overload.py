@@ -5,12 +5,18 @@ from it. Under sustained overload the node then serves some dialogues well, inst
 late. The size of a turn plays no part, so long dialogues are not starved.
 """
 
+import math
 from collections import OrderedDict
 
 _BACK_TO_BACK_PRESSURE_LIMIT = 0.96
 """For a turn that queued at its client. Such queues would outlast a surge by minutes."""
 _RETRY_PRESSURE_LIMIT = 0.86
 """For a turn that was refused, and so has already missed the SLO."""
+# Pressure fluctuates by more than these limits differ. So while many clients wait, each refusal of
+# a first attempt also closes the node to retries for a while, unless it becomes idle.
+_RETRY_HOLDOFF_S = 6.0
+_MIN_HOLDOFF_WAITING_COUNT = 8
+_IDLE_PRESSURE = 0.6
 _MAX_CONSECUTIVE_FIRST_ATTEMPTS = 30
 """After this many, one retry competes as a first attempt, so that retries always progress."""
 _BACK_TO_BACK_INTERVAL_S = 0.5
@@ -46,6 +52,7 @@ class OverloadGate:
         self._refused_keys = _ExpiringKeys(_REFUSAL_TTL_S)
         self._ended_keys = _ExpiringKeys(_BACK_TO_BACK_INTERVAL_S)
         self._first_attempt_count = 0
+        self._retry_start_s = -math.inf
 
     def count_waiting_clients(self, now_s: float) -> int:
         self._refused_keys.remove_expired(now_s)
@@ -56,9 +63,11 @@ class OverloadGate:
         limit = _BACK_TO_BACK_PRESSURE_LIMIT if self._ended_keys.discard(key, now_s) else 1
         is_retry = self._refused_keys.discard(key, now_s)
         if is_retry and self._first_attempt_count < _MAX_CONSECUTIVE_FIRST_ATTEMPTS:
-            limit = _RETRY_PRESSURE_LIMIT
+            limit = _RETRY_PRESSURE_LIMIT if now_s >= self._retry_start_s else _IDLE_PRESSURE
         if pressure > limit:
             self._refused_keys.add(key, now_s)
+            if not is_retry and len(self._refused_keys) >= _MIN_HOLDOFF_WAITING_COUNT:
+                self._retry_start_s = now_s + _RETRY_HOLDOFF_S
             return False
         self._first_attempt_count = 0 if is_retry else self._first_attempt_count + 1
         return True
