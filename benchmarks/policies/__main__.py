@@ -17,7 +17,7 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.policies.placement_monitor import PlacementMonitor
-from benchmarks.policies.summary import format_costs, format_fault
+from benchmarks.policies.summary import format_costs, format_fault, format_turn_times
 from benchmarks.policies.variants import VARIANTS, apply_variants
 from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.options import BenchOptions
@@ -54,6 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workload", type=Path, default=SCENARIOS / "standard-workload.toml")
     parser.add_argument("--load", type=float, nargs="+", default=[120])
     parser.add_argument("--duration", type=float, help="default: the workload's")
+    parser.add_argument("--lead-in", type=float, help="default: 60 s")
     parser.add_argument("--drain", type=float, help="default: until the measured turns end")
     parser.add_argument("--seed", type=int, help="default: the workload's")
     parser.add_argument("--verify-fraction", type=float, help="default: every reply")
@@ -81,9 +82,10 @@ def create_load_steps(arguments: argparse.Namespace, topology: Topology) -> Load
 
 
 def print_step(run: RunResult, step: StepReport) -> None:
-    result = run.steps[-1]
-    faults = [format_fault(result, fault, run.description.duration_s) for fault in result.faults]
-    print(format_step(step), format_costs(step), *faults, sep="\n", flush=True)
+    result, duration_s = run.steps[-1], run.description.duration_s
+    lines = [format_step(step), format_costs(step), format_turn_times(result, duration_s)]
+    lines += [format_fault(result, fault, duration_s) for fault in result.faults]
+    print(*lines, sep="\n", flush=True)
 
 
 async def measure_cluster(
@@ -94,6 +96,7 @@ async def measure_cluster(
         cluster_path=cluster_path,
         workload_path=arguments.workload,
         duration_s=arguments.duration,
+        lead_in_s=arguments.lead_in,
         drain_s=arguments.drain,
         seed=arguments.seed,
         verify_fraction=arguments.verify_fraction,

@@ -63,6 +63,16 @@ VARIANTS: dict[str, Callable[[Topology], Topology]] = {
     "gather-home": partial(set_policies, gather="home"),
     "no-hedging": partial(set_policies, hedging=False),
     "no-speculation": partial(set_policies, speculation="off"),
+    "no-pacing": partial(set_policies, pacing=False),
+    "no-parallel-prefill": partial(set_policies, parallel_prefill=False),
+    "conventional": partial(
+        set_policies,
+        placement="eplb",
+        gather="home",
+        speculation="off",
+        pacing=False,
+        parallel_prefill=False,
+    ),
     "lossy": partial(set_loss, loss_percent=1.0),
     **{
         f"connections-{count}": partial(set_policies, lossy_link_connections=count)
