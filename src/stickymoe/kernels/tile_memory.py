@@ -86,17 +86,18 @@ def store_tile(_typing_context: Any, pointer: Any, _row_stride: Any, tile: Any) 
 def prefetch_bytes(_typing_context: Any, pointer: Any, byte_count: Any) -> Any:
     """Prefetch a constant `byte_count` upward from `pointer`, or downward if it is negative.
 
-    An invalid address does not fault.
+    The target is the L2 cache, which on Zen 4 nearly doubles the rate of scattered reads
+    (journal/decode-attention.md). An invalid address does not fault.
     """
     offsets = list(range(0, abs(byte_count.literal_value), CACHE_LINE_BYTES))
     if byte_count.literal_value < 0:
         offsets = [-CACHE_LINE_BYTES - offset for offset in offsets]
 
     def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
-        for_reading, all_cache_levels, data_cache = INT32(0), INT32(3), INT32(1)
+        for_reading, l2_locality, data_cache = INT32(0), INT32(2), INT32(1)
         for offset in offsets:
             address = builder.gep(values[0], [INT32(offset)])
-            arguments = address, for_reading, all_cache_levels, data_cache
+            arguments = address, for_reading, l2_locality, data_cache
             emit_call(builder, "prefetch.p0", ir.VoidType(), *arguments)
 
     return types.none(pointer, byte_count), emit_ir
