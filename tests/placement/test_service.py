@@ -90,6 +90,20 @@ async def test_hot_experts_are_replicated_within_the_limits_of_multi_node_sites(
         await wait_until(cluster.has_current_tables)
 
 
+async def test_prompts_alone_update_the_popularity_of_all_but_the_last_layer(tmp_path, monkeypatch):
+    popularity, hottest_experts = create_skewed_popularity(), []
+
+    def record_problem(problem, _policy, current, _move_count, _seed):
+        hottest_experts[:] = problem.popularity[:-1].argmax(1)
+        return current
+
+    async with start_placement_cluster(tmp_path, METRO) as cluster:
+        monkeypatch.setattr("stickymoe.placement.coordinator.replan_placement", record_problem)
+        counts = (popularity[:-1] * 1e6).astype(np.int64)
+        cluster.dispatchers["edge-3-0"].routing_counts[:-1] += counts
+        await wait_until(lambda: hottest_experts == counts.argmax(1).tolist())
+
+
 async def test_steady_traffic_causes_no_search(tmp_path, monkeypatch):
     monkeypatch.setattr("stickymoe.placement.telemetry._MIN_RTT_DEVIATION_S", np.inf)
     move_counts = []

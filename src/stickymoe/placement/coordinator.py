@@ -143,10 +143,13 @@ class Coordinator:
 
     def _update_popularity(self, reports: list[NodeReport]) -> None:
         counts = np.sum([decode_counts(r.routing_counts, self._model_config) for r in reports], 0)
-        if counts.mean(1).min() < _MIN_MEAN_COUNT:
+        # Layers are judged separately: a prompt sends only its last row to the last layer.
+        is_measured = counts.mean(1, keepdims=True) >= _MIN_MEAN_COUNT
+        if not is_measured.any():
             return
-        shares = counts / counts.sum(1, keepdims=True)
-        self._popularity = shares + _UNIFORM_WEIGHT * (1 / self._model_config.num_experts - shares)
+        shares = counts / np.maximum(counts.sum(1, keepdims=True), 1)
+        shares += _UNIFORM_WEIGHT * (1 / self._model_config.num_experts - shares)
+        self._popularity = np.where(is_measured, shares, self._popularity)
         self._encoded_popularity = encode_counts(self._popularity)
 
     def _choose_move_count(self, sites: Group, has_slow_links: bool) -> int:
