@@ -66,7 +66,7 @@ async def test_prompt_lookup_matches_reference(tmp_path, monkeypatch):
 
 
 async def test_drafts_are_truncated_to_fit_a_cohort(tmp_path, monkeypatch):
-    parameters = BatchingParameters(cohort_size=64, send_interval_ns=0)
+    parameters = BatchingParameters(max_cohort_size=64, max_cohort_count=1)
     monkeypatch.setattr("stickymoe.engine.engine.choose_batching", lambda *_: parameters)
     requests = [create_request(f"key-{index}", 5, seed=index % 2) for index in range(64)]
     async with start_engines(tmp_path) as (node, *_):
@@ -130,12 +130,16 @@ def test_speculation_is_disabled_by_policy_and_until_a_pass_is_measured(fields):
         {"decode_utilization": 0.5},
         {"pass_s": 0.002},
         {"pass_s": 0.14},
-        {"is_mostly_local": True},
+        {"is_mostly_local": True, "expert_wait_s": 0.03},
         {"is_paced": True, "expert_wait_s": 0.12},
     ],
 )
 def test_threshold_rises_with_the_cost_of_a_draft_row(fields):
     assert choose_parameters().min_probability < choose_parameters(**fields).min_probability < 1
+
+
+def test_mostly_local_home_drafts_freely_once_its_cohorts_wait_at_most_layers():
+    assert choose_parameters(is_mostly_local=True, expert_wait_s=0.07) == choose_parameters()
 
 
 @pytest.mark.parametrize("fields", [{"is_paced": True}, {"policy": "always"}])

@@ -58,6 +58,19 @@ def test_home_with_every_expert_but_too_few_cores_misses_the_slo():
     assert not compute_forecast(network, placement, POPULARITY, 2).meets_slo
 
 
+def test_distant_cloud_meets_the_slo_only_with_prefill_peers():
+    def forecast_cloud(**policies):
+        network, placement = plan_scenario("two-metros", **policies)
+        home = [site.name for site in network.sites].index("cloud-e")
+        placement[:] = True
+        # Single rows are nearly always local, but a chunk calls a missing expert in each layer.
+        placement[home] = np.sort(POPULARITY)[:, [5]] < POPULARITY
+        return compute_forecast(network, placement, POPULARITY, home)
+
+    assert not forecast_cloud(parallel_prefill=False).meets_slo
+    assert forecast_cloud().meets_slo and forecast_cloud().needs_prefill_peers
+
+
 def test_relays_avoid_thin_links_only():
     network, placement = plan_scenario("thin-link")
     direct_network, _ = plan_scenario("thin-link", gather="home")

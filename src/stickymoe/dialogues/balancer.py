@@ -21,7 +21,7 @@ _NEAR_TOKEN_GAP_S = 0.075
 _LOAD_FACTOR_PER_S = 10.0
 _MAX_LOAD_FACTOR = 1.4
 _MAX_STANDBY_CACHE_FRACTION = 0.55
-_OVERFLOW_HOME_TOKENS_PER_CORE = 800_000
+_OVERFLOW_HOME_TOKENS_PER_CORE, _OVERFLOW_HOME_UTILIZATION = 1_500_000, 0.8
 """A home that needs prefill peers has later first tokens, so it fills only beyond this load."""
 
 
@@ -168,12 +168,14 @@ class HomeBalancer:
         forecast, load = self._get_forecast(), self._engine.get_load()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
         committed_tokens = self.committed_load.committed_tokens * _get_load_factor(forecast)
+        utilization = self._utilization
         if forecast is not None and forecast.needs_prefill_peers:
+            utilization = max(utilization, _OVERFLOW_HOME_UTILIZATION)
             committed_tokens += _OVERFLOW_HOME_TOKENS_PER_CORE * site.cores_per_node
         return LoadReport(
             core_count=site.cores_per_node,
             committed_tokens_per_core=committed_tokens / site.cores_per_node,
-            utilization=self._utilization,
+            utilization=utilization,
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
             meets_slo=forecast is not None and forecast.meets_slo,

@@ -1,6 +1,6 @@
 """Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
 
-from stickymoe.engine.pacing import is_buffer_low, mark_updated
+from stickymoe.engine.pacing import is_reply_starting, mark_updated
 from stickymoe.engine.state import (
     FINISHED_LENGTH,
     FINISHED_STOPPED,
@@ -13,7 +13,6 @@ from stickymoe.engine.state import (
     Sequence,
 )
 from stickymoe.engine.verification import find_sequence_end
-from stickymoe.experts.state import NEVER_NS
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import IndexList, append_index, pop_index, remove_index
@@ -21,7 +20,6 @@ from stickymoe.native.libc import copy_elements, zero_elements
 
 _PASS_BUDGET_NS = 200_000_000
 _STARTING_LEAD_NS = 2_000_000_000
-_MAX_STARTING_TOKENS = 12
 _MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_PIPELINED_CHUNKS = 48
 """Beyond this many chunks on the node, a sequence gets one chunk at a time."""
@@ -109,39 +107,35 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
 
 
 @kernel
-def _start_cohorts(scheduler: Scheduler, waiting: IndexList, size: int, deadline_ns: int) -> None:
-    while waiting.count > 0 and scheduler.free_batches.count > 0:
-        cohort_count = max(1, min(waiting.count // size, scheduler.free_batches.count))
-        sequence_count = min(waiting.count // cohort_count, MAX_BATCH_ROWS)
-        batch = _create_batch(scheduler, 0, True)
-        scheduler.cohort_count += 1
-        for remaining_count in range(sequence_count - 1, -1, -1):
-            sequence = scheduler.sequences[pop_index(waiting)]
-            _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - remaining_count)
-        batch.layer_budget_ns = _PASS_BUDGET_NS // scheduler.decoder.num_layers
-        batch.deadline_ns = deadline_ns
+def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_starting: bool) -> None:
+    """Take up to `max_cohort_size` sequences from the front of `waiting`."""
+    sequence_count = min(waiting.count, scheduler.max_cohort_size)
+    batch = _create_batch(scheduler, 0, True)
+    for position in range(sequence_count):
+        sequence = scheduler.sequences[waiting.values[position]]
+        _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - (sequence_count - 1 - position))
+    waiting.count -= sequence_count
+    copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
+    batch.is_starting = is_starting
+    batch.layer_budget_ns = _PASS_BUDGET_NS // scheduler.decoder.num_layers
+    batch.deadline_ns = scheduler.exchange.now_ns - is_starting * _STARTING_LEAD_NS
+    scheduler.cohort_count += not is_starting
 
 
 @kernel
 def create_cohorts(scheduler: Scheduler) -> None:
-    """Start the next pass of the waiting sequences, once they are enough or have waited enough.
+    """Start the next pass of the waiting sequences, in at most `max_cohort_count` cohorts.
 
-    A cohort of `cohort_size` or more starts again as soon as it has sampled. A smaller one waits
-    for the cohort behind it. Sequences that are starting cannot hide a long pass in their jitter
-    buffers, so they travel apart and ahead of all other work.
+    A sequence joins the next cohort that finishes. One that is starting cannot hide that wait or a
+    long pass in its jitter buffer, so it travels apart and ahead of all other work.
     """
-    waiting, size = scheduler.decode_sequences, scheduler.cohort_size
-    now_ns = scheduler.exchange.now_ns
-    _start_cohorts(scheduler, scheduler.starting_sequences, size, now_ns - _STARTING_LEAD_NS)
-    is_at_limit = scheduler.cohort_count >= scheduler.max_cohort_count
-    if waiting.count == 0 or scheduler.free_batches.count == 0 or is_at_limit:
-        scheduler.cohort_deadline_ns = NEVER_NS
-        return
-    deadline_ns = min(scheduler.cohort_deadline_ns, now_ns + scheduler.max_cohort_wait_ns)
-    scheduler.cohort_deadline_ns = deadline_ns
-    if waiting.count >= size or now_ns >= deadline_ns:
-        _start_cohorts(scheduler, waiting, size, deadline_ns - scheduler.max_cohort_wait_ns)
-        scheduler.cohort_deadline_ns = NEVER_NS
+    while scheduler.free_batches.count > 0:
+        is_starting = scheduler.starting_sequences.count > 0
+        waiting = scheduler.starting_sequences if is_starting else scheduler.decode_sequences
+        has_room = is_starting or scheduler.cohort_count < scheduler.max_cohort_count
+        if waiting.count == 0 or not has_room:
+            return
+        _start_cohort(scheduler, waiting, is_starting)
 
 
 @kernel
@@ -157,11 +151,7 @@ def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
     elif sequence.length == sequence.max_length:
         finish_sequence(scheduler, sequence, FINISHED_LENGTH)
     else:
-        is_starting = (
-            scheduler.max_cohort_count > 1
-            and sequence.length - sequence.prompt_length < _MAX_STARTING_TOKENS
-            and is_buffer_low(scheduler, sequence, sequence.length)
-        )
+        is_starting = is_reply_starting(scheduler, sequence, sequence.length)
         waiting = scheduler.starting_sequences if is_starting else scheduler.decode_sequences
         append_index(waiting, sequence.index)
         mark_updated(scheduler, sequence)
@@ -195,7 +185,7 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
         row_index = find_sequence_end(batch, row_index)
         sequence_count += 1
     if batch.experts.is_decode:
-        scheduler.cohort_count -= 1
+        scheduler.cohort_count -= not batch.is_starting
         scheduler.statistics.decode_batches += 1
         scheduler.statistics.decode_rows += sequence_count
         scheduler.statistics.drafted_tokens += row_count - sequence_count

@@ -72,7 +72,7 @@ class Drafter(Struct):
     min_probability: float
     min_probability_per_position: float
     refill_ratio: float
-    """Scales the threshold of a sequence whose jitter buffer is low."""
+    """The lowest factor on the threshold of a sequence whose jitter buffer is low."""
 
 
 def create_drafter(decoder: Decoder) -> Drafter:

@@ -17,9 +17,9 @@ from stickymoe.ticks import TICK_NS
 
 UPDATE_FIELD_COUNT = 3
 _PHASE_TOLERANCE_NS = 1_000_000
-_BUFFER_NS = 700_000_000
+_BUFFER_NS = 800_000_000
 _MIN_TOKENS_PER_TICK = 0.75
-_MIN_HELD_TOKENS = 5
+_STARTING_LEVEL, _MAX_STARTING_TOKENS = 0.5, 12
 _MIN_PACED_SEQUENCES = 8
 
 
@@ -28,9 +28,22 @@ def choose_buffer_ns(running_count: int) -> int:
 
 
 @kernel
-def is_buffer_low(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
-    """Whether a long pass could empty the buffer of `sequence` once it has `length` tokens."""
-    return scheduler.buffer_ns > 0 and length - sequence.released_length < _MIN_HELD_TOKENS
+def get_buffer_level(scheduler: Scheduler, sequence: Sequence, length: int) -> float:
+    """Return the tokens held at `length`, over the count at which releases speed up."""
+    if scheduler.buffer_ns == 0:
+        return 1.0
+    held_count = length - sequence.released_length
+    return held_count * TICK_NS / (_MIN_TOKENS_PER_TICK * scheduler.buffer_ns)
+
+
+@kernel
+def is_reply_starting(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
+    """Whether a new reply, at `length`, needs passes of its own to fill its buffer."""
+    return (
+        scheduler.max_cohort_count > 1
+        and length - sequence.prompt_length < _MAX_STARTING_TOKENS
+        and get_buffer_level(scheduler, sequence, length) < _STARTING_LEVEL
+    )
 
 
 @kernel
@@ -51,8 +64,6 @@ def _release_tokens(scheduler: Scheduler, sequence: Sequence) -> bool:
         return held_count > 0
     if sequence.release_ns > now_ns:
         return False
-    if sequence.release_ns > 0:
-        scheduler.statistics.buffer_underrun_ns += max(0, now_ns - sequence.release_ns)
     tokens_per_tick = held_count * TICK_NS / scheduler.buffer_ns
     sequence.released_length += max(1, round(tokens_per_tick))
     tick_count = 1 if tokens_per_tick > _MIN_TOKENS_PER_TICK else 2

@@ -14,9 +14,10 @@ _SHORT_GAP_S, _LONG_GAP_S = 0.08, 0.13
 _CONGESTED_DELAY_S = 0.08
 """A pass that waits this much longer than its network floor is queueing for links or peers."""
 _IDLE_PROBABILITY = 0.09
-_BREAK_EVEN_PROBABILITY = 0.3
+_BREAK_EVEN_PROBABILITY = 0.35
 """A less probable draft row in a large cohort costs more CPU time than it saves."""
 _MOSTLY_LOCAL_PROBABILITY = 0.5
+_SATURATED_WAIT_FRACTION = 0.7
 
 
 class SpeculationParameters(NamedTuple):
@@ -53,9 +54,14 @@ def choose_speculation(
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
     growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 0), 1)
     probability, refill_ratio = _IDLE_PROBABILITY * growth, 1 / growth
-    if forecast is not None and forecast.is_mostly_local:
+    if forecast is not None and _do_rows_add_waits(monitor, forecast):
         probability, refill_ratio = _MOSTLY_LOCAL_PROBABILITY, 1.0
     row_s, position_s = estimate_draft_row_s(config)
     return SpeculationParameters(
         True, probability + row_s / monitor.pass_s, position_s / monitor.pass_s, refill_ratio
     )
+
+
+def _do_rows_add_waits(monitor: LoadMonitor, forecast: Forecast) -> bool:
+    is_saturated = monitor.expert_wait_s > _SATURATED_WAIT_FRACTION * forecast.cohort_token_gap_s
+    return forecast.cohort_token_gap_s == 0 or (forecast.is_mostly_local and not is_saturated)

@@ -58,6 +58,8 @@ class Batch(Struct):
     hidden_states: Pointer[np.float32]
     queries: Pointer[np.uint8]
     attention_outputs: Pointer[np.uint8]
+    is_starting: bool
+    """Whether a cohort is of `starting_sequences`, and so outside `cohort_count`."""
     stage: int
     claimed_row_count: int
     finished_row_count: int
@@ -86,8 +88,6 @@ class EngineStatistics(Struct):
     accepted_tokens: int
     decode_latency_ns: int
     """Time from the end of one pass to the end of the next, summed over `decode_rows`."""
-    buffer_underrun_ns: int
-    """Time by which paced tokens were released after they were due."""
     decode_attention_positions: int
     prefill_attention_positions: int
     decode_attention_ns: int
@@ -120,9 +120,7 @@ class Scheduler(Struct):
     """Sequences with tokens or a status that the event loop has not collected."""
     buffer_ns: int
     tick_phase_ns: int
-    cohort_size: int
-    max_cohort_wait_ns: int
-    cohort_deadline_ns: int
+    max_cohort_size: int
     send_interval_ns: int
     """How long decode requests may wait to share a write."""
 

@@ -6,7 +6,7 @@ path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequ
 """
 
 from stickymoe.engine.drafting import draft_from_table, learn_from_rows
-from stickymoe.engine.pacing import is_buffer_low
+from stickymoe.engine.pacing import get_buffer_level, is_reply_starting
 from stickymoe.engine.prompt_lookup import draft_from_prompt
 from stickymoe.engine.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.attention import attend_rows
@@ -14,6 +14,8 @@ from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
 from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
+
+_MIN_BUFFER_RATIO = 0.45
 
 
 @kernel
@@ -93,11 +95,20 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
 
 
 @kernel
+def _choose_threshold(scheduler: Scheduler, sequence: Sequence, position: int) -> float:
+    """A sequence drafts more the emptier its jitter buffer is, which evens out their speeds."""
+    drafter, length = scheduler.drafter, position + 2
+    threshold = drafter.min_probability + position * drafter.min_probability_per_position
+    ratio = min(max(get_buffer_level(scheduler, sequence, length), _MIN_BUFFER_RATIO), 1.0)
+    if is_reply_starting(scheduler, sequence, length):
+        ratio = 0.0
+    return threshold * max(ratio, drafter.refill_ratio)
+
+
+@kernel
 def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: Row) -> None:
     decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
-    threshold = drafter.min_probability + row.position * drafter.min_probability_per_position
-    if is_buffer_low(scheduler, sequence, row.position + 2):
-        threshold *= drafter.refill_ratio
+    threshold = _choose_threshold(scheduler, sequence, row.position)
     max_position = sequence.max_length - 2  # The row at this position samples the last token.
     if drafter.table.size:
         draft_from_table(drafter.table, decoder, draft, row, max_position, threshold)

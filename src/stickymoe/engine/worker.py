@@ -129,7 +129,6 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
         exchange.next_timer_ns,
         exchange.next_flush_ns,
         exchange.next_fragment_ns,
-        scheduler.cohort_deadline_ns,
         scheduler.notification_ns,
     )
     if not scheduler.is_polling:

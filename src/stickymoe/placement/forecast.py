@@ -19,6 +19,8 @@ _SLOWEST_TENTH_DEVIATIONS = 1.755
 # The fraction of each SLO that the network may use; the rest is for compute and queues.
 _NETWORK_BUDGET = 0.9
 _PREFILL_PEER_COUNT = 2
+# Pacing hides a far home's variance, but some dialogues call more cold experts than the mean.
+_FAR_HOME_GAP_MARGIN = 1.4
 # From the entry node, to start the segment, for its KV, for the last row, and two for a loss.
 _SEGMENT_ROUND_TRIPS = 6
 
@@ -59,10 +61,10 @@ def compute_forecast(
         return msgspec.structs.replace(forecast, meets_slo=False)
     if forecast.meets_slo or not network.policies.parallel_prefill:
         return forecast
-    rtts_s = network.rtts_s[home]
+    rtts_s, gap_s = network.rtts_s[home], _FAR_HOME_GAP_MARGIN * forecast.token_gap_s
     for peer in np.argsort(rtts_s)[: _PREFILL_PEER_COUNT + 1]:
         prefill_s = _forecast_home(network, placement, popularity, peer).prefill_s
-        if _meets_slo(forecast.tail_token_gap_s, prefill_s + _SEGMENT_ROUND_TRIPS * rtts_s[peer]):
+        if _meets_slo(gap_s, prefill_s + _SEGMENT_ROUND_TRIPS * rtts_s[peer]):
             return msgspec.structs.replace(forecast, meets_slo=True, needs_prefill_peers=True)
     return forecast
 
