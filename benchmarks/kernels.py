@@ -4,12 +4,15 @@
     python benchmarks/kernels.py --model synthetic-large --filter attention
 
 Every figure is per core: the median and the range of the repeats, which alternate between cases.
+Times are thread CPU time, so another process on the same CPU does not count.
 
 The roofline of a call is the longer of two times: its cold bytes at the measured read bandwidth
 (`memory`), and its multiplications at the measured `vpdpbusd` rate. An attention score takes
 `head_dim` MACs for its key, twice that for its value (weights have two bytes), and the multiplier
 time of 10 more for its two scales and the denominator. The targets are 70% for decode attention,
-and 50% for prefill attention and experts.
+and 50% for prefill attention and experts. Both rooflines are measured in the same run, so they
+follow the CPU and its other load. A Zen 4 core peaks at 64 MACs per cycle. Only the `vnni`
+lowering has the multiplication roofline.
 """
 
 import argparse
@@ -290,12 +293,12 @@ def format_roofline(case, median_seconds):
 
 def measure_call_seconds(case, fixture, duration_s):
     """Run `case` for `duration_s` in a few long batches, so that threads rarely need the GIL."""
-    call_count, batch_size, elapsed_s, start_time = 0, 1, 0.0, time.perf_counter()
+    call_count, batch_size, elapsed_s, start_time = 0, 1, 0.0, time.thread_time()
     while elapsed_s < duration_s:
         case.function(fixture, case.row_count, fixture.iteration, fixture.iteration + batch_size)
         fixture.iteration += batch_size
         call_count += batch_size
-        elapsed_s = time.perf_counter() - start_time
+        elapsed_s = time.thread_time() - start_time
         batch_size = min(30 * call_count, int((duration_s / elapsed_s - 1) * call_count) + 1)
     return elapsed_s / call_count
 
@@ -335,12 +338,13 @@ def main():
     print(f"{arguments.model}, {LOWERING}, {arguments.threads} threads, context {context_tokens}")
     median_seconds = {case: statistics.median(seconds) for case, seconds in timings.items()}
     for case, seconds in timings.items():
-        median_s = median_seconds[case]
+        median_s, units = median_seconds[case], case.row_count * case.units_per_row
         print(
             f"{case.name:<20}{case.row_count:>4} rows"
-            f"{case.row_count * case.units_per_row / median_s:>12.2f} {case.unit:<9}"
+            f"{units / median_s:>12.2f} {case.unit:<9}"
             f"{format_roofline(case, median_seconds):<16}"
-            f"{median_s * 1e6:>11.2f} us/call ({min(seconds) * 1e6:.2f}-{max(seconds) * 1e6:.2f})"
+            f"{median_s * 1e6:>11.2f} us/call"
+            f"  ({units / max(seconds):.2f}-{units / min(seconds):.2f} {case.unit})"
         )
 
 
