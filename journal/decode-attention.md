@@ -6,7 +6,74 @@ A decode row of `synthetic-small` at context 5,600 reads 202 KB of cold KV per l
 at arbitrary addresses. The target is 70% of the measured memory bandwidth. The method and its noise
 are in [register-tiles.md](register-tiles.md).
 
-## Result
+## Result on Zen 4
+
+`python benchmarks/kernels.py --repeats 15 --duration-s 0.1`, one core of a 32-vCPU Zen 4 VM while a
+load test ran on 24 others. Three runs, with fully scattered blocks:
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Sequential read, GB/s | 11.1 | 13.5 | 20.9 |
+| 16 rows, GB/s | 7.7 (70%) | 8.6 (64%) | 12.2 (58%) |
+| 1 row, GB/s | 6.8 (62%) | 8.7 (65%) | 11.2 (53%) |
+| 2-row drafts, Gscore/s, and share of the `vpdpbusd` roofline | 1.14 (47%) | 1.13 (42%) | 1.77 (65%) |
+| 3-row drafts | 1.24 (50%) | 1.51 (56%) | 1.91 (70%) |
+
+**The target is met in one run of three.** Three earlier runs, timed by the wall clock on a CPU that
+other jobs also used, gave 76%, 68% and 68% for 16 rows.
+With `--contiguous`, three later runs gave 81%, 78% and 75%. A node's
+[block tables](block-allocation.md) lie between the two cases.
+
+## Prefetching into L2
+
+On Zen 4 the kernel first reached only 36-40%, and a7b85b9 was no faster, so no recent change had
+caused it. A row took 34 µs at best, more than its memory time (11) and its arithmetic (10) together.
+Contiguous blocks reached 37-47%, which ruled out scattering as the main cause. A standalone probe
+then read the kernel's address pattern, with eight dot products per cache line. GB/s in two runs:
+
+| Pattern | No prefetch | `prefetcht0` | `prefetcht1` |
+| --- | --- | --- | --- |
+| Sequential | 16.1, 11.9 | 11.0, 8.3 | 14.6, 11.2 |
+| Two passes over scattered blocks | 5.0, 4.1 | 5.3, 4.6 | 10.0, 8.1 |
+| Two passes over contiguous blocks | 5.4, 4.9 | 5.9, 5.2 | 13.0, 9.3 |
+
+A prefetch into L1 gains almost nothing on this CPU. The likely cause is that it holds one of L1's few
+miss buffers until the line arrives; no counter was read to confirm that. In the kernels, as paired
+ratios of time against `prefetcht0`, from two runs where two are given:
+
+| Variant | 16 rows | 2-row drafts | 3-row drafts | Decode step, 32 rows |
+| --- | --- | --- | --- | --- |
+| **Every prefetch into L2** | 0.52 | 0.64 | 0.80 | 0.55 |
+| Only the KV and weight streams | 0.61, 0.49 | 0.68, 0.64 | 0.83, 0.80 | 0.59, 0.55 |
+| Streams into L2, their repeats into L1 | 0.62 | 0.68 | 0.84 | 0.68 |
+| Streams into L2, no repeats | 0.60 | 0.78 | 0.89 | 0.60 |
+
+Nothing else helped. Against the chosen variant, leads of 24 and 96 segments instead of 40, no
+prefetch of scores, and chunks of one block took 0.99-1.03 of the time in the three attention cases;
+without repeats they took 1.02-1.10. A 3-row draft now runs at 81% of the speed of cached rows.
+
+**The trade-off is Zen 5,** where three alternating runs with 15% noise gave 1.04-1.10 of the time for
+attention. One hint for both CPUs was kept for simplicity. No Intel CPU was measured.
+
+## Drafts
+
+With speculation a sequence has two or three rows, and so as many tiles. The first tile waited for
+memory, and the later ones left it idle. The changes, in order:
+
+| Change | Why |
+| --- | --- |
+| One prefetch stream, paced over all tiles | Memory and the vector units work at the same time |
+| One call per slice of draft trees; a branch restores its KV from a 36-byte record | Sibling drafts had needed one call and one projection per branch |
+| Slices of up to 280 µs instead of 100 | One sequence's drafts overlap the next one's reads |
+| Up to four tiles take turns on chunks of one KV head | Prefetching the next sequence cannot overlap a long sequence or a short slice |
+| Each prefetch is repeated 16 segments later | The CPU drops some. Cold attention took about 7% less time |
+
+On Zen 5, a 3-row draft went from 7.9 to 6.3 ns per position. Except for the last row, each change's
+own gain was not recorded.
+
+## First result, on Zen 5
+
+This and the following sections describe the kernel before the changes above.
 
 `python benchmarks/kernels.py --filter 'memory|decode attention' --threads N`, 16 rows, per core:
 

@@ -6,10 +6,39 @@ In decode an expert sees one to three rows, and its 103 KB of weights are cold. 
 dozens. One GEMM must approach memory bandwidth in the first case and the VNNI peak in the second.
 The method and its noise are in [register-tiles.md](register-tiles.md).
 
-## Result
+## Result on Zen 4
+
+`synthetic-small` in the [three runs](decode-attention.md#result-on-zen-4), with SwiGLU, the rotation
+and quantization. The target is 50% of the lower roofline.
+
+| Case | GMAC/s | Roofline | Fraction |
+| --- | --- | --- | --- |
+| Cold, 1 row | 9.2, 10.2, 17.3 | Memory | 84%, 76%, 83% |
+| Cold, 3 rows | 25.7, 29.9, 41.9 | Memory | 77%, 74%, 67% |
+| Cold, 8 rows | 55.6, 69.9, 83.4 | Memory; `vpdpbusd` in run 3 | 63%, 65%, 52% |
+| Cold, 32 rows | 72.8, 87.2, 95.0 | `vpdpbusd`: 143, 156, 159 GMAC/s | 51%, 56%, 60% |
+| Cached, 32 rows | 79.1, 99.0, 99.5 | `vpdpbusd` | 56%, 63%, 63% |
+| Cached, 1 row | 33.0, 36.6, 38.6 | `vpdpbusd`; the L2 bandwidth is not modelled | **23%, 23%, 24%** |
+
+In the wall-clock runs on a shared CPU, cold experts with 32 rows reached 53%, 58% and **40%**.
+
+## Later changes
+
+| Change | Why | Gain |
+| --- | --- | --- |
+| A 3-row tile | Three rows had taken two passes over the weights | Not recorded |
+| Prefetching the down matrix during SwiGLU | Memory was idle between the two GEMMs | Not recorded |
+| Each row tile prefetches its share of the next panel, 8 KB ahead | Later row tiles left memory idle on wide panels | Not recorded; the first trial, below, had found none |
+| Each prefetch is repeated 4 KB later | The CPU drops some | Zen 4: without it, 1.04-1.24 of the time cold, and 0.83 for one cached row |
+| [Prefetching into L2](decode-attention.md#prefetching-into-l2) | On Zen 4, cold experts reached only 46-64% | Zen 4: 0.70-0.80 of the time for 1 to 8 cold rows, 1.01 for 32, and **1.34** for one cached row. Zen 5: 0.98 |
+
+The loss on a cached row is 0.7 µs, against 4 µs gained on a cold one. With L2 prefetches, distances
+of 4, 6 and 16 KB were within the noise of 8 KB.
+
+## First result, on Zen 5
 
 Weights are packed in panels of 64 channels with their scales, so an expert is one sequential
-stream, prefetched 4 KB ahead. `python benchmarks/kernels.py --model NAME`, per core:
+stream, then prefetched 4 KB ahead. `python benchmarks/kernels.py --model NAME`, per core:
 
 | Model | Case | Measured | Roofline in the same run | Fraction |
 | --- | --- | --- | --- | --- |

@@ -19,6 +19,8 @@ A prototype moved a `synthetic-small` cache of 22 scattered blocks (4.9 MB). Wal
 Layer-major seemed necessary for reloading layer by layer, but takes 24 requests for anything and a
 sparse file. Block-major reads a small model's whole cache in 3 ms, and a large model's blocks are big
 enough (about 330 KB per layer) to be read layer by layer anyway. XXH3 checksums add 1.5 ms.
+That single read delayed the first token, so the first layers later got
+[their own file](event-loop.md#time-to-first-token-outside-the-engine).
 
 The result, checksums and manifest included (`python -m benchmarks.kv_cache_spill`, medians):
 

@@ -6,7 +6,31 @@ Prefill attention bounds long first turns, rebuilds and verification. The design
 roofline is 4 Gscore/s per core, and the target is half of that. The method and its noise are in
 [register-tiles.md](register-tiles.md).
 
-## Result
+## Result on Zen 4
+
+The [three runs](decode-attention.md#result-on-zen-4) gave 1.66, 2.12 and 2.33 Gscore/s. The two
+rooflines disagree on the target:
+
+| Roofline | Fraction |
+| --- | --- |
+| The benchmark's: 58 MACs per score, at the `vpdpbusd` rate of the same run | 68%, 79%, 85% |
+| The same without the 10 MACs for scales and the denominator | 56%, 65%, 70% |
+| The design's estimate, 4 Gscore/s | **42%**, 53%, 58% |
+
+This core peaks at about 160 GMAC/s, or 2.8 Gscore/s, so it cannot reach the design's estimate.
+
+## The value pass, second version
+
+- The pass was bound by broadcast loads. The VNNI lowering now multiplies the low and the high bytes of
+  the weights separately, so values need no sign extension. That changed the KV block layout.
+- Scores become weights between the products, two groups ahead and in one basic block, so the vector
+  pipes that cannot multiply have work too.
+- Once a KV head is in L2, tiles run alone and prefetch nothing.
+
+A cached row then took 1.26 ns per position on Zen 5, which is 3.2 Gscore/s. The gain of each change
+was not recorded, nor why byte planes and fusion won here after they had tied in the trials below.
+
+## First result, on Zen 5
 
 `python benchmarks/kernels.py --filter 'prefill attention'`, `synthetic-small`, context 5,600:
 2.25 Gscore/s. Medians of other runs ranged from 1.7 to 2.8 with the machine's load, and from 1.2 to

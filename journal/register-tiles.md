@@ -8,9 +8,10 @@ and quick to compile. Numba's auto-vectorizer gives no control over register blo
 ## Choice
 
 A Numba type `Tile[dtype, rows, lanes]` with NumPy broadcasting, lowered to an LLVM array of
-vectors. A 4 x 64 int32 tile is 16 registers, so one function is the GEMM micro-kernel for 1, 2 and
-4 rows. Only the six functions in `kernels/lowering.py` have two lowerings. Model dimensions are
-run-time values: one compilation (15-24 s on a shared machine) serves every model.
+vectors. A 4 x 64 int32 tile is 16 registers, so one function is the GEMM micro-kernel for 1 to 4
+rows. Only the functions in `kernels/lowering.py` and `kernels/lowering_values.py` differ between
+lowerings. Model dimensions are run-time values: one compilation (15-24 s on a shared machine)
+serves every model.
 
 ## Measuring on a shared machine
 
@@ -22,6 +23,10 @@ same code. Ratios in the kernel entries come from a second one, unless stated: o
 variant, all pinned to one CPU, thread CPU time, 21 to 151 alternating slices of 4 ms, and the median
 of the paired ratios. Identical code then agrees within about 3%. Absolute times are comparable only
 within a table.
+
+`benchmarks/kernels.py` now uses thread CPU time too. On a 2.5 GHz Zen 4 VM, its `vpdpbusd` roofline
+was 114-118 GMAC/s in the minute in which a loop in assembly gave 116-127. Its best medians, about
+160, are that core's peak of one 512-bit instruction per cycle.
 
 ## Portable lowering
 
@@ -40,8 +45,25 @@ attention weights is 42% of a prefill step, and tiles sized for 32 registers spi
 lookup indices from the stack instead of extracting lanes took 0.86 of the prefill attention time,
 but the trial used an inline-assembly barrier, so it was not kept. No ARM CPU was tested.
 
+## AVX2 lowering
+
+A third lowering removes both costs. Weights are looked up with `vpshufb`, and GEMM tiles have 16
+lanes, so that they fit 16 registers. `vpmaddubsw` would saturate, so the sign of each centred weight
+moves to the other factor. The gain of each change was not recorded.
+
+`STICKYMOE_LOWERING=avx2 python benchmarks/kernels.py` on Zen 4, one run, beside the range of the
+[three VNNI runs](decode-attention.md#result-on-zen-4). No CPU without AVX-512 was measured.
+
+| Kernel | AVX2 | VNNI |
+| --- | --- | --- |
+| Decode attention, GB/s | 5.4 | 7.7-12.2 |
+| Prefill attention, Gscore/s | 0.72 | 1.66-2.33 |
+| Cached expert, 32 rows, GMAC/s | 42 | 79-100 |
+| Decode step, 32 rows, token/s | 897 | 1,181-1,902 |
+
 ## Fixed costs
 
 `project_qkv` plus `route_rows` cost 1.0 µs for one row and 0.56 µs per row for eight; sampling
 costs 0.55 µs. That is 3% of a token-layer at context 5,600, and no basic block exceeded a tenth of
-the profile, so they were left alone.
+the profile, so they were left alone. Later, each decode row was found to stall on the cold KV lines
+that it writes. They are now prefetched four rows ahead; the gain was not recorded.

@@ -50,7 +50,7 @@ home's, relative to an even split over the 10 surviving sites that can meet the 
 - No other node failed in any run. Every displaced dialogue got a first token, except 7% in the
   seed 2 run and 5% on the slow VM. Those runs ended overloaded, and displaced dialogues have no
   priority at admission. The slow VM also answered two turns with "no reachable replica" after
-  cloud-a returned; the cause was not found.
+  cloud-a returned; the cause was a [stale load report](#changes).
 - In the two default edge runs, 4.5 and 3.8 points of *others* are connection errors: clients whose
   *entry* site died. No server policy can make those first attempts good.
 - The return causes no storm: after it, 94.7% and 95.2% of *others* were good, and no dialogue was
@@ -73,3 +73,39 @@ silent for 10 s reconnects, and if its aborted rebuild still held the lease, adm
 warm cache and ran the rest of the rebuild ahead of decode. A damaged spill file did the same. The
 prefill is now planned again when the cache is smaller than assumed. Stalled turns in the naive run fell
 from 214 to 0. Rows that do not name the fix predate it.
+
+**A restarted home's stale report.** A restarted node is alive, with its previous process's load
+report, for over a second before it has loaded its experts. Entry nodes trusted that report and returned
+the node's "no reachable replica" to the client. The home now marks that error, and the entry node
+moves the turn if another node admits (edaf9ed).
+
+**Long rebuilds.** A silent rebuild outlasted its client's timeout, and the disconnect cancelled it. Streams
+now get [keep-alives](event-loop.md#keep-alives). A copy that is on disk is
+[reloaded behind its prefill](event-loop.md#time-to-first-token-outside-the-engine). Neither was
+measured alone under a site's loss.
+
+## Standby copies
+
+After a cloud's loss, only 93.2% of displaced dialogues had a first token within 15 s. A rebuild's cost
+grows with the square of the context, and a copy's only with its length. So a context over 10,000 tokens
+has a copy on another site's disk, extended whenever the missing tokens would cost more than the first
+10,000. That bounds a rebuild at a tenth of a full context's attention, for at most ten copies per
+dialogue.
+
+- The node is chosen by a hash of the dialogue, whatever the nodes' state, so a new home and a deletion
+  find the copy without an index.
+- A copy is optional. It is skipped at a node that is short of space, leaves memory once it is saved,
+  and has four times the eviction weight of a cache.
+- A deletion's purge may precede the copy, so the receiver reads the log afterwards.
+
+One dialogue on an otherwise idle `one-metro.toml` at f7b9609, with seven unpinned nodes on four shared
+Zen 4 vCPUs. It had turns of 15,000 and 1,000 tokens, and its home was killed 2 s before a 50-token turn.
+The settings alternated, and each pair had equal digests.
+
+| `standby_caches` | Time of that turn | Cached tokens, of 16,060 |
+| --- | --- | --- |
+| `false` | 7.0, 5.6, 8.8 s | 0 |
+| **`true`** | 1.4, 1.4, 2.2 s | 15,002 |
+
+The runs above predate standby copies. The trials behind the 10,000 tokens, and the gain during a
+site's loss under load, were not recorded.
