@@ -93,7 +93,9 @@ class DialogueNode:
         self.config = config
         self.site = config.address.site
         self.url = f"http://{config.address.host}:{config.address.http_port}"
-        self.forecast = SimpleNamespace(needs_prefill_peers=False, meets_slo=True, token_gap_s=0.07)
+        self.forecast = SimpleNamespace(
+            needs_prefill_peers=False, meets_slo=True, cohort_token_gap_s=0.07
+        )
         self.is_running = False
         self._cluster = cluster
         self.client = self.connect("alice")

@@ -17,11 +17,11 @@ from stickymoe.transport.membership import Membership, Topic
 LOAD_TOPIC = Topic("dialogues.load", LoadReport)
 POLL_INTERVAL_S = 0.2
 POLLS_PER_REPORT = 5
-_NEAR_TOKEN_GAP_S = 0.075
+_NEAR_COHORT_GAP_S = 0.09
 _LOAD_FACTOR_PER_S = 10.0
 _MAX_LOAD_FACTOR = 1.4
 _MAX_STANDBY_CACHE_FRACTION = 0.55
-_OVERFLOW_HOME_TOKENS_PER_CORE, _OVERFLOW_HOME_UTILIZATION = 1_500_000, 0.8
+_OVERFLOW_HOME_TOKENS_PER_CORE, _OVERFLOW_HOME_UTILIZATION = 1_500_000, 0.7
 """A home that needs prefill peers has later first tokens, so it fills only beyond this load."""
 
 
@@ -31,9 +31,7 @@ def _get_load_factor(forecast: Forecast | None) -> float:
     """
     if forecast is None:
         return 1.0
-    if forecast.needs_prefill_peers:
-        return _MAX_LOAD_FACTOR
-    excess_s = forecast.token_gap_s - _NEAR_TOKEN_GAP_S
+    excess_s = forecast.cohort_token_gap_s - _NEAR_COHORT_GAP_S
     return min(1 + _LOAD_FACTOR_PER_S * max(0.0, excess_s), _MAX_LOAD_FACTOR)
 
 
@@ -68,7 +66,7 @@ class HomeBalancer:
         """Publish load changes every few polls, and a change of eligibility at once."""
         self._membership.publish(LOAD_TOPIC, self.report)
         for poll_index in itertools.count():
-            deviation = self._engine.get_load().utilization - self._utilization
+            deviation = self._engine.get_load().decode_utilization - self._utilization
             self._utilization += deviation * POLL_INTERVAL_S / UTILIZATION_TIME_CONSTANT_S
             self.committed_load.remove_expired()
             report = self._create_report()

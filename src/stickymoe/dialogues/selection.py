@@ -45,7 +45,7 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     core_count: int
     committed_tokens_per_core: float = 0.0
     utilization: float = 0.0
-    """Busy fraction of the cores, smoothed over tens of seconds."""
+    """`EngineLoad.decode_utilization`, smoothed over `UTILIZATION_TIME_CONSTANT_S`."""
     memory_fraction: float = 0.0
     """KV bytes of the active dialogues, divided by the memory budget. May exceed 1."""
     cache_fraction: float = 0.0

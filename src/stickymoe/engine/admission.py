@@ -101,6 +101,7 @@ class AdmissionController:
         pressure, _ = self._find_scarcest_resource(is_rebuild=False)
         return EngineLoad(
             utilization=self._monitor.utilization,
+            decode_utilization=self._monitor.decode_utilization,
             running_count=self.running_count,
             prefill_backlog_s=self._planner.get_backlog_s(*PrefillClass),
             is_overloaded=pressure > 1,

@@ -46,6 +46,8 @@ class EngineLoad:
     """Whether admission now refuses even a short turn."""
     pressure: float = 0.0
     """The used fraction of the scarcer resource, decode time or KV memory. Over 1 is overload."""
+    decode_utilization: float = 0.0
+    """`utilization` without prefill attention, which fills all idle time during rebuilds."""
 
 
 class Generation(Protocol):
