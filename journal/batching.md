@@ -94,3 +94,42 @@ attention, but added more to each pass than that returned.
 Listing the slow gaps showed single pauses of 300 ms that no decode stall explains. Garbage
 collections took 15-34 ms in nodes and up to 66 ms in the load generator, so nodes now collect
 rarely and the generator only between steps. That the 300 ms pauses were collections is not proven.
+
+## Fewer cohorts, more drafts and a longer buffer
+
+The sections above describe timer-driven cohorts and a buffer of four tokens. These runs replaced
+both. They use half of `two-metros.toml` on Zen 5, skipped history prefill and 100 s windows, and are
+not verified.
+
+A pass reads each sequence's KV and each called expert from memory, whatever its row count. So the
+cheapest token comes from a long pass with several rows per sequence, which only a buffer can hide.
+
+| Change | Load per core | Result |
+| --- | --- | --- |
+| More cohorts, with the first drafter | 170 | 1.73-1.99 ms per token at every count: no gain |
+| 4 cohorts, the second drafter, a 0.7 s buffer, releases on a common tick | 155 | 85.1% good, 12% slow gaps, mostly at the start of a reply |
+| + new replies in their own cohorts, ahead of other work | 155 | 82%: short contexts, whose drafts are rejected more often, still had slow gaps |
+| + more drafts for a low buffer, and attention slices of 280 µs | 180 | 98.2% good, 0.1% slow gaps, 1.53 ms per token |
+| The same on a host that was 30% slower | 230 | 44%: low buffers raised passes to 3.5 rows and 230 ms |
+
+The first two runs at 155 used metro B with `cloud-e`, and the later ones metro A with `cloud-a`, so
+the last gain is not the change's alone. Longer slices alone cut attention from 9.0 to 7.5 ns per
+position of a sequence, because the next sequence is prefetched during the drafts of the last one.
+
+Cohort timers then went: a node keeps a fixed number of cohorts, and a sequence joins the next one that
+finishes. The draft threshold now falls continuously with the buffer's level. Neither has a measured
+gain of its own; they remove two constants and a timer. On all of `two-metros.toml` at 120 per core
+(Zen 4, real histories, 10 s per row):
+
+| Cohorts | Break-even probability | Pass, ms | Rows per sequence | Tokens per pass | Experts and sockets, % of CPU | ms per token |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | 0.35 | 153 | 2.46 | 1.81 | 37 | 2.41 |
+| **4** | **0.35** | 166 | 2.57 | 1.85 | 33 | 2.31 |
+| 3 | 0.35 | 162 | 2.59 | 1.86 | 31 | 2.29 |
+| 4 | 0.5 | 152 | 2.13 | 1.67 | 33 | 2.43 |
+
+The optimum is flat. Estimated and not built: aligning all homes' cohorts on the same layer, so that
+they share expert reads (12% of the CPU time), and a 125 ms tick (3-4%).
+
+**The cost to a user.** With eight or more streams on a home, text in mid-reply is about ten tokens
+behind the model. The first token and the end of the reply are not delayed.

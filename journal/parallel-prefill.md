@@ -33,24 +33,47 @@ so replies are too.
 
 The price is a copy of the context per peer: 4.3 MB at the mean context, 35 ms at 1 Gbit/s. It is
 sent in 400 µs fragments at no more than 85% of the link, so an expert frame waits for at most one.
-The planner uses the fewest peers that reach 210 ms, and none if even all of them would pass 270 ms.
+The planner uses the fewest peers that reach 200 ms, and none if even all of them would pass 270 ms.
 After 0.8 s without a first token the home computes the missing part itself.
 
 ## Chunks
 
 A prompt used to be one chunk per 256 rows, so a home's cores idled while that chunk waited for its
-experts. Interactive prompts are now cut by attention time, 50 ms a chunk, and all chunks finish a
+experts. Interactive prompts are now cut by attention time, 25 ms a chunk, and all chunks finish a
 layer before any starts the next. Cutting by rows instead was worse for short contexts, because each
 chunk reads the experts' weights again. Shorter prompts go first.
+
+## Gain
+
+A probe sent prompts of 200, 350 and 550 core-ms of attention to a loaded `two-metros.toml` (105
+dialogues per core, Zen 4, 3 ns per position), at contexts of 3,000-30,000, and changed the planner's
+constants before each prompt. Median first token and the share over 300 ms; 16-22 prompts per cell,
+not verified:
+
+| Variant | 200 | 350 | 550 | All |
+| --- | --- | --- | --- | --- |
+| No peers, 50 ms chunks | 206 ms, 6% | 611 ms, 72% | 613 ms, 91% | 61% |
+| Peers for 210 ms, 50 ms chunks | 199 ms, 12% | 231 ms, 24% | 290 ms, 50% | 31% |
+| Peers for 150 ms, 50 ms chunks | 214 ms, 6% | 311 ms, 56% | 291 ms, 45% | 38% |
+| Peers for 210 ms, 25 ms chunks | 166 ms, 0% | 263 ms, 33% | 276 ms, 48% | 29% |
+| Peers for 150 ms, 25 ms chunks | 172 ms, 6% | 246 ms, 28% | 257 ms, 41% | 27% |
+
+Peers halve the late share. More peers than needed gain nothing, and shorter chunks gain about 35 ms
+where one or two nodes suffice. The estimate was 20-25 ms too low without peers and 45-65 ms with
+them, so a hop now counts 7 ms instead of 4.
+
+What remains: a node gives a prompt only 1.0-1.3 of its two cores, because peers' expert calls go
+first; every chunk waits for the slowest earlier chunk at each layer; and beyond 24,000 tokens the
+copy of the context alone takes 200 ms.
 
 ## A distant cloud as a home
 
 `cloud-e` is 17-22 ms from the metros. One row waits there at few layers, but a chunk waits at all 24,
 so it could not be a home and 2 of 24 cores were idle. With peers computing all but the last token, its
 first tokens took 195-225 ms and its turns were 92-95% good (half of `two-metros.toml`, unverified).
-On `one-metro.toml`, where it is further from its only metro, they were 3-15% good: new dialogues call
-cold experts more often than the forecast's mean. So such a home needs a 40% margin on its gap, and
-fills only after the others.
+On a host with half the prefill speed 25% of its first tokens were late, against 7.4% elsewhere, and
+on `one-metro.toml`, where it is further from its only metro, 3-15% of its turns were good. So it
+takes new dialogues only once the other homes have about 130 per core, and turns that they hand over.
 
 ## Wrong guesses
 

@@ -11,12 +11,12 @@ from typing import NamedTuple
 
 from stickymoe.engine.costs import TurnCosts
 
-MAX_CHUNK_S = 0.05
+MAX_CHUNK_S = 0.025
 """The compute time of a chunk. A node computes one chunk while its others wait for experts."""
-_TARGET_LATENCY_S = 0.21
+_TARGET_LATENCY_S = 0.2
 _MAX_LATENCY_S = 0.27
 """A prompt that misses the SLO anyway must not take the priority of several nodes."""
-_HOP_DELAY_S = 0.004
+_HOP_DELAY_S = 0.007
 
 
 class PrefillNode(NamedTuple):

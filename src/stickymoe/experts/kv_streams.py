@@ -80,7 +80,9 @@ def _send_fragment(exchange: Exchange, stream: KvStream) -> int:
     if not payload:
         return NEVER_NS
     _copy_fragment(stream, output, cast_pointer(payload, np.uint8), row_count)
-    stream.send_ns = now_ns + int(row_count * row_ns / _MAX_LINK_UTILIZATION)
+    # Workers look at a stream only between tasks, so it may make up for one late fragment.
+    stream.send_ns = max(stream.send_ns, now_ns - _FRAGMENT_NS)
+    stream.send_ns += int(row_count * row_ns / _MAX_LINK_UTILIZATION)
     return stream.send_ns
 
 
