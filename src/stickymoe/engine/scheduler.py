@@ -79,6 +79,18 @@ def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
 
 
 @kernel
+def _get_slice_costs(scheduler: Scheduler, batch: Batch) -> tuple[int, float]:
+    """Return the minimum time of a slice, and the attention time of one position.
+
+    A large model decodes in one cohort, so each stage must occupy every worker by itself, and its
+    attention takes the time to read the KV (journal/granite-throughput.md).
+    """
+    if batch.experts.is_decode and scheduler.max_cohort_count == 1:
+        return 1, scheduler.costs.decode_position_ns
+    return _SLICE_NS, scheduler.costs.prefill_position_ns
+
+
+@kernel
 def _get_decode_slice_ns(scheduler: Scheduler, batch: Batch) -> int:
     """Attention fetches a slice's next sequence while it computes the drafts of the last one.
 
@@ -87,14 +99,16 @@ def _get_decode_slice_ns(scheduler: Scheduler, batch: Batch) -> int:
     position_count = 0
     for row in range(batch.claimed_row_count, batch.experts.calls.row_count):
         position_count += batch.rows[row].position
-    share_ns = position_count * scheduler.costs.prefill_position_ns / scheduler.worker_count
-    return min(max(int(share_ns), _SLICE_NS), _MAX_DECODE_SLICE_NS)
+    min_slice_ns, position_ns = _get_slice_costs(scheduler, batch)
+    share_ns = position_count * position_ns / scheduler.worker_count
+    return min(max(int(share_ns), min_slice_ns), _MAX_DECODE_SLICE_NS)
 
 
 @kernel
 def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
     """Assign the next rows of `batch` to `worker`. Return their estimated time in nanoseconds."""
-    costs, slice_ns, tile_rows = scheduler.costs, _SLICE_NS, _count_min_dense_rows(scheduler, batch)
+    slice_ns, position_ns = _get_slice_costs(scheduler, batch)
+    tile_rows = _count_min_dense_rows(scheduler, batch)
     if batch.stage == ATTEND and batch.experts.is_decode:
         slice_ns, tile_rows = _get_decode_slice_ns(scheduler, batch), 1
     elif batch.stage == ATTEND:
@@ -110,9 +124,9 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
         worker.row_count += row_count
         batch.claimed_row_count += row_count
         if batch.stage == ATTEND:
-            cost_ns = worker.position_count * costs.prefill_position_ns
+            cost_ns = worker.position_count * position_ns
         else:
-            cost_ns = worker.row_count * costs.dense_row_ns
+            cost_ns = worker.row_count * scheduler.costs.dense_row_ns
         if batch.claimed_row_count == batch.experts.calls.row_count:
             remove_index(scheduler.ready_batches, batch.index)
             break
