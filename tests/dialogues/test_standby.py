@@ -1,13 +1,15 @@
 """Standby copies of long caches."""
 
+import asyncio
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from stickymoe.dialogues.selection import select_standby_nodes
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS, STORE_COPY
 from tests.support.configs import create_topology
-from tests.support.dialogue_cluster import verify_history
+from tests.support.dialogue_cluster import FakeCopier, verify_history
 from tests.support.waiting import wait_until
 
 KEY = "alice/a"
@@ -41,6 +43,32 @@ async def test_a_copy_is_extended_only_when_its_missing_tokens_are_costly(cluste
     await home.put_turn("a", 2, message="x" * 3500)
     await wait_until(lambda: len(standby.engine.caches[KEY]) > copied_count + 4000)
     assert list(standby.engine.caches) == [KEY] and not other.engine.caches
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_a_copy_outlives_a_home_that_is_lost_while_extending_it(
+    cluster, monkeypatch, is_deleted
+):
+    home, standby, other = await start_long_dialogue(cluster)
+    copied_token_ids, fetch_tasks = standby.engine.caches[KEY], []
+
+    async def fetch_forever(*_arguments, **_options):
+        fetch_tasks.append(asyncio.current_task())
+        await asyncio.Future()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(FakeCopier, "fetch", fetch_forever)
+        await home.put_turn("a", 1, message="x" * 4500)
+        await wait_until(lambda: fetch_tasks)
+    if is_deleted:
+        await other.client.delete_dialogue("a")
+        standby.engine.caches[KEY] = copied_token_ids
+    await home.stop()
+    await asyncio.wait(fetch_tasks)
+    if is_deleted:
+        await wait_until(lambda: not standby.engine.caches)
+    else:
+        assert (await other.put_turn("a", 2)).usage.cached_tokens > MAX_REBUILD_TOKENS
 
 
 async def test_deletion_purges_the_copy_even_if_it_arrives_after_the_purge(cluster):

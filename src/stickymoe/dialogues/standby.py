@@ -12,7 +12,7 @@ from collections.abc import Set
 from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts
 from stickymoe.engine.interface import InferenceEngine
-from stickymoe.errors import ServiceError
+from stickymoe.errors import ServiceError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc import ItemCallback, Method
@@ -86,12 +86,18 @@ class StandbyCaches:
                         self._copied_lengths.put(key, token_count)
 
     async def _store_copy(self, peer: str, key: str, _send: ItemCallback) -> bool:
-        """A deletion's purge may precede the copy, so it stays only if the log still exists."""
-        view = self._turn_log.open_dialogue(key)
         try:
             is_complete = await self._copier.fetch(peer, key, is_standby=True)
-            await view.read()
         finally:
-            if not view.payloads:
-                self._engine.drop_cache(key)
-        return is_complete
+            # The loss of the home cancels this call, and its successor then needs the copy.
+            confirmation = self._tasks.spawn_task(self._confirm_copy(key))
+        return await asyncio.shield(confirmation) and is_complete
+
+    async def _confirm_copy(self, key: str) -> bool:
+        """A deletion's purge may precede the copy, so it stays only if the log still exists."""
+        view = self._turn_log.open_dialogue(key)
+        with contextlib.suppress(UnavailableError):
+            await view.read()
+        if not view.payloads:
+            self._engine.drop_cache(key)
+        return bool(view.payloads)
