@@ -3,7 +3,7 @@ import random
 
 import pytest
 
-from stickymoe.errors import BusyError
+from stickymoe.errors import BusyError, UnavailableError
 from tests.support.configs import create_topology
 from tests.support.engines import (
     assert_matches_reference,
@@ -34,6 +34,17 @@ async def test_aborts_in_any_phase_release_everything_and_keep_caches_valid(tmp_
     assert_matches_reference(requests[-1], retried_result)
     for request, result in zip(requests, results, strict=False):
         assert_matches_reference(request, result)
+
+
+async def test_dropping_a_cache_leaves_nothing_of_a_turn_that_has_not_started(tmp_path):
+    async with start_engines(tmp_path) as (node, *_):
+        generation = node.engine.submit(create_request("key", 10), lambda _token_ids: None)
+        generation.abort()
+        node.engine.drop_cache("key")
+        with pytest.raises(UnavailableError, match="aborted"):
+            await generation.wait()
+        assert node.kv_cache.get_usage().cache_count == 0
+        assert node.engine._executor.drafts._residuals.list_keys() == []
 
 
 async def test_turn_without_memory_is_refused_and_admitted_turns_finish(tmp_path):

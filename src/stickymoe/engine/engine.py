@@ -115,10 +115,13 @@ class Engine:
         return generation
 
     def drop_cache(self, cache_key: str) -> None:
-        self._kv_cache.drop(cache_key)
-        self._executor.drafts.drop_residuals(cache_key)
+        def drop_state(_task: object = None) -> None:
+            self._kv_cache.drop(cache_key)
+            self._executor.drafts.drop_residuals(cache_key)
+
+        drop_state()
         if task := self._last_tasks.get(cache_key):
-            task.add_done_callback(lambda _task: self._kv_cache.drop(cache_key))
+            task.add_done_callback(drop_state)  # Its sequence may not have started yet.
 
     def get_load(self) -> EngineLoad:
         return self._admission.get_load()
