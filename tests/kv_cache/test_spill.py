@@ -64,6 +64,14 @@ async def test_another_key_gets_no_hit_for_equal_tokens(manager):
     assert await run_turn(manager, "a", TOKEN_IDS) == 1000
 
 
+async def test_both_files_shrink_with_their_cache(manager, tmp_path):
+    await run_turn(manager, "a", TOKEN_IDS[:200])
+    await evict_from_memory(manager)
+    file_bytes = sum(path.stat().st_size for path in tmp_path.iterdir())
+    assert file_bytes <= manager.get_usage().disk_used_bytes
+    assert await run_turn(manager, "a", TOKEN_IDS) == 200
+
+
 async def test_first_layers_are_reported_before_the_others_are_read(manager, tmp_path):
     next(tmp_path.glob("*.kv")).unlink()
     lease, progress = manager.acquire("a", TOKEN_IDS, 2000), []

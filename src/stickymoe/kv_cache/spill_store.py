@@ -69,8 +69,9 @@ class SpillStore:
         self._layers = range(model_config.num_layers)
         self._block_bytes = get_block_bytes(model_config)
         head_layer_count = math.ceil(_HEAD_LAYER_FRACTION * len(self._layers))
+        self._head = _Segment(".kvhead", self._layers[:head_layer_count])
         self._tail = _Segment(".kv", self._layers[head_layer_count:])
-        self._segments = _Segment(".kvhead", self._layers[:head_layer_count]), self._tail
+        self._segments = self._head, self._tail
         group_size = math.ceil(_MIN_READ_BYTES / self._block_bytes)
         self.layer_groups = [
             self._layers[first : first + group_size] for first in self._layers[::group_size]
@@ -102,7 +103,7 @@ class SpillStore:
         return checksums
 
     def write_manifest(self, file: SpillFile, key: str, token_ids: TokenIds) -> None:
-        """End the file after the blocks of `token_ids`, which makes it recoverable."""
+        """End both files after the blocks of `token_ids`, which makes the cache recoverable."""
         block_count = count_blocks(len(token_ids))
         checksums = file.checksums[:block_count].tobytes()
         manifest = _Manifest(self._fingerprint, key, token_ids.tobytes(), checksums)
@@ -115,6 +116,7 @@ class SpillStore:
         with open_uncached(self._get_path(file, self._tail), os.O_WRONLY) as descriptor:
             transfer_buffers(os.pwritev, descriptor, [buffer], offset)
             os.ftruncate(descriptor, offset + len(buffer))
+        os.truncate(self._get_path(file, self._head), self._get_offset(self._head, block_count))
 
     def read_blocks(
         self,
