@@ -4,9 +4,11 @@ import contextlib
 import numpy as np
 import pytest
 
+from stickymoe.kv_cache.snapshots import SnapshotExchange
 from stickymoe.kv_cache.transfer import CacheTransfer
 from tests.support.configs import create_topology
 from tests.support.kv_caches import (
+    SMALL_BLOCK_BYTES,
     SMALL_CONFIG,
     WIDE_CONFIG,
     create_manager,
@@ -116,6 +118,43 @@ async def test_an_attached_cache_whose_snapshot_expired_is_rebuilt(tmp_path, mon
         assert await transfer.attach(SOURCE, "a")
         assert await run_turn(target, "a", TOKEN_IDS) == 0
         assert target.get_usage().failed_loads == 1
+
+
+async def test_an_attachment_that_no_turn_loads_expires(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.snapshots._SNAPSHOT_TTL_S", 0.05)
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        assert await transfer.attach(SOURCE, "a")
+        assert target.count_cached_tokens("a", TOKEN_IDS) == 9000
+        await asyncio.sleep(0.1)
+        assert target.get_usage().cache_count == 0
+
+
+async def test_an_attachment_does_not_replace_a_cache_that_extends_it(tmp_path):
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        await run_turn(target, "a", TOKEN_IDS[:9500])
+        assert await transfer.attach(SOURCE, "a")
+        assert await run_turn(target, "a", TOKEN_IDS) == 9500
+
+
+async def test_a_fetch_copies_a_cache_that_is_only_attached(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.snapshots._SNAPSHOT_TTL_S", 0.2)
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        assert await transfer.attach(SOURCE, "a")
+        assert await transfer.fetch(SOURCE, "a")
+        await asyncio.sleep(0.3)
+        assert await run_turn(target, "a", TOKEN_IDS) == 9000
+
+
+@pytest.mark.parametrize("byte_count", [0, 100, 2 * SMALL_BLOCK_BYTES // SMALL_CONFIG.num_layers])
+async def test_an_attached_cache_of_the_wrong_size_is_rebuilt(tmp_path, monkeypatch, byte_count):
+    async def read_truncated(*arguments):
+        return (await read_snapshot(*arguments))[:byte_count]
+
+    read_snapshot = SnapshotExchange._read_snapshot
+    monkeypatch.setattr(SnapshotExchange, "_read_snapshot", read_truncated)
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        assert await transfer.attach(SOURCE, "a")
+        assert await run_turn(target, "a", TOKEN_IDS) == 0
 
 
 async def test_attach_fails_for_a_large_cache_but_not_for_a_missing_one(tmp_path, monkeypatch):

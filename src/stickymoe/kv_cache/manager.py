@@ -112,6 +112,13 @@ class KvCacheManager:
         entry = self.get_entry(key)
         return entry.count_reusable_tokens(prompt_token_ids) if entry else 0
 
+    def has_local_copy(self, key: str, token_ids: TokenIds) -> bool:
+        """Return whether memory or disk holds the KV of all `token_ids`."""
+        entry = self.get_entry(key)
+        if entry is None or entry.load_remote is not None:
+            return False
+        return np.array_equal(entry.token_ids[: len(token_ids)], token_ids)
+
     def mark_used(self, key: str) -> None:
         """Keep a cache from aging towards eviction while its turn is being refused."""
         if entry := self.get_entry(key):
@@ -153,10 +160,13 @@ class KvCacheManager:
     def get_entry(self, key: str) -> CacheEntry | None:
         return self._index.entries.get(key)
 
-    def add_remote_cache(self, key: str, token_ids: TokenIds, load: BlockLoader) -> None:
-        """Let the next lease of `key` load its KV with `load`. No effect while `key` is leased."""
+    def add_remote_cache(
+        self, key: str, token_ids: TokenIds, load: BlockLoader, ttl_s: float
+    ) -> None:
+        """Let a lease of `key` within `ttl_s` load its KV with `load`, unless `key` is leased."""
         entry = CacheEntry(key, token_ids, last_used_s=time.monotonic(), load_remote=load)
         self._index.add_remote_entry(entry)
+        asyncio.get_running_loop().call_later(ttl_s, self._drop_if_unused, entry)
 
     async def read_block(self, entry: CacheEntry, block_index: int, layers: range) -> bytes:
         blocks = await self.read_blocks(entry, range(block_index, block_index + 1), layers)
@@ -280,5 +290,8 @@ class KvCacheManager:
 
     def _drop_unused_caches(self) -> None:
         for entry in list(self._index.entries.values()):
-            if entry.version == 0:
-                self.drop(entry.key)
+            self._drop_if_unused(entry)
+
+    def _drop_if_unused(self, entry: CacheEntry) -> None:
+        if entry.version == 0 and self.get_entry(entry.key) is entry:
+            self.drop(entry.key)

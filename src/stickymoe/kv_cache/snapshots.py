@@ -63,13 +63,21 @@ class SnapshotExchange:
             snapshot = await self._transport.call(peer, _OPEN, _OpenRequest(key), _OPEN_TIMEOUT_S)
         except ServiceError:
             return False
-        if snapshot.token_ids:
-            load = functools.partial(self._load_layers, peer, snapshot.snapshot_id)
-            self._manager.add_remote_cache(key, np.frombuffer(snapshot.token_ids, np.int32), load)
+        token_ids = np.frombuffer(snapshot.token_ids, np.int32)
+        # A retry of a turn that has already moved finds a longer cache here than at `peer`.
+        if len(token_ids) and not self._manager.has_local_copy(key, token_ids):
+            block_count = count_blocks(len(token_ids))
+            load = functools.partial(self._load_layers, peer, snapshot.snapshot_id, block_count)
+            self._manager.add_remote_cache(key, token_ids, load, _SNAPSHOT_TTL_S)
         return True
 
     async def _load_layers(
-        self, peer: str, snapshot_id: int, block_ids: list[int], on_progress: Callable[[int], None]
+        self,
+        peer: str,
+        snapshot_id: int,
+        block_count: int,
+        block_ids: list[int],
+        on_progress: Callable[[int], None],
     ) -> None:
         async def read_layers(first_layer: int) -> bytes:
             request = _ReadRequest(snapshot_id, first_layer)
@@ -77,14 +85,15 @@ class SnapshotExchange:
 
         def store_layers(first_layer: int, chunk: bytes) -> None:
             target = self._manager.pool[first_layer : first_layer + _LAYERS_PER_CALL]
-            blocks = np.frombuffer(chunk, np.uint8).reshape(len(target), -1, target.shape[2])
+            shape = len(target), block_count, target.shape[2]
+            blocks = np.frombuffer(chunk, np.uint8).reshape(shape)
             target[:, block_ids] = blocks[:, : len(block_ids)]
             on_progress(first_layer + len(target))
 
         try:
             first_layers = self._layers[::_LAYERS_PER_CALL]
             await run_pipelined(read_layers, store_layers, first_layers, _MAX_PENDING_CALLS)
-        except ServiceError as error:
+        except (ServiceError, ValueError) as error:  # ValueError: a chunk has the wrong size.
             raise OSError(f"cannot load a cache from {peer}: {error}") from None
 
     async def _open_snapshot(self, _peer: str, request: _OpenRequest) -> _Description:

@@ -84,10 +84,10 @@ class CacheTransfer:
             request = _DescribeRequest(key)
             description = await self._transport.call(peer, _DESCRIBE, request, _DESCRIBE_TIMEOUT_S)
             token_ids = np.frombuffer(description.token_ids, np.int32)
+            if self._manager.has_local_copy(key, token_ids):
+                return True
             # A cache is reused only up to the last token of a prompt, so add one.
             prompt_token_ids = np.append(token_ids, np.int32(0))
-            if self._manager.count_cached_tokens(key, prompt_token_ids) == len(token_ids):
-                return True
             lease = self._manager.acquire(key, prompt_token_ids, len(token_ids))
             if lease is None:
                 return False
