@@ -26,7 +26,7 @@ _MAX_SAMPLED_GAP_S = 1.25 * TARGET_TOKEN_GAP_S
 _MAX_SAMPLED_SLOW_GAP_FRACTION = 2.5 * TARGET_SLOW_GAP_FRACTION
 # Refusals do not shorten the wait for experts, so a pass may always compute for this long.
 _MIN_COMPUTE_S = 0.035
-_NEUTRAL_PRESSURE = 0.9
+NEUTRAL_PRESSURE = 0.9
 """At this pressure a node neither hands turns over nor attracts any."""
 _MIN_LIMIT_S, _MAX_LIMIT_S = 0.025, 0.15
 # A refused turn is as bad as a slow one, so the first refusals start near the SLO. Once many
@@ -68,7 +68,7 @@ class DecodeLimiter:
 
     def get_min_reported_pressure(self) -> float:
         """A node that is slow because of the network, or was just overloaded, has no room."""
-        return _NEUTRAL_PRESSURE if self._margin else min(self._get_gap_ratio(), _NEUTRAL_PRESSURE)
+        return NEUTRAL_PRESSURE if self._margin else min(self._get_gap_ratio(), NEUTRAL_PRESSURE)
 
     def _get_gap_ratio(self) -> float:
         return max(
