@@ -6,7 +6,7 @@ nodes form a pipeline, and a hop between them delays the first token once, not a
 
 import bisect
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from stickymoe.engine.costs import TurnCosts
@@ -50,14 +50,23 @@ def split_prefill(
     """
     work_s = costs.estimate_prefill_s(start_position, end_position)
 
-    def rank_nodes(nodes: list[PrefillNode]) -> float:
-        return max(_estimate_latency_s(nodes, work_s, end_position), _TARGET_LATENCY_S)
+    def estimate_latency_s(nodes: list[PrefillNode]) -> float:
+        return _estimate_latency_s(nodes, work_s, end_position)
+
+    def rank_nodes(nodes: list[PrefillNode]) -> tuple[float, int]:
+        return max(estimate_latency_s(nodes), _TARGET_LATENCY_S), len(nodes)
 
     # Where the wait for experts dominates, sending KV would add to the traffic that causes it.
     wait_bound_s = min(home.expert_wait_s + MAX_CHUNK_S, _MAX_LATENCY_S)
-    if rank_nodes([home]) <= max(wait_bound_s, _TARGET_LATENCY_S):
+    if estimate_latency_s([home]) <= max(wait_bound_s, _TARGET_LATENCY_S):
         return ()
-    options = [nodes for nodes in _list_options(home, peers) if rank_nodes(nodes) <= _MAX_LATENCY_S]
+    # A home that is far from its experts does best to compute only the last token.
+    options = [
+        nodes
+        for last_nodes in ([home], [])
+        for nodes in _add_peers(last_nodes, peers, estimate_latency_s)
+        if estimate_latency_s(nodes) <= _MAX_LATENCY_S
+    ]
     nodes = min([[home], *options], key=rank_nodes)
     duration_s = work_s / sum(node.speed for node in nodes)
     segments = []
@@ -71,12 +80,15 @@ def split_prefill(
     return tuple(segments)
 
 
-def _list_options(home: PrefillNode, peers: Sequence[PrefillNode]) -> Iterator[list[PrefillNode]]:
-    """A home that is far from its experts does best to compute only the last token."""
-    peers = sorted(peers, key=lambda peer: peer.expert_wait_s + 2 * peer.rtt_s)
-    for peer_count in range(1, len(peers) + 1):
-        yield [*peers[:peer_count], home]
-        yield peers[:peer_count]
+def _add_peers(
+    nodes: list[PrefillNode],
+    peers: Sequence[PrefillNode],
+    estimate_latency_s: Callable[[list[PrefillNode]], float],
+) -> Iterator[list[PrefillNode]]:
+    """Prepend the peer that gains the most to `nodes`, repeatedly, and yield each result."""
+    while options := [[peer, *nodes] for peer in peers if peer not in nodes]:
+        nodes = min(options, key=estimate_latency_s)
+        yield nodes
 
 
 def _estimate_latency_s(nodes: list[PrefillNode], work_s: float, token_count: int) -> float:

@@ -15,7 +15,10 @@ from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 
-_MIN_BUFFER_RATIO = 0.45
+_ROW_COST_POSITIONS = 3000
+"""A row's cost besides attention, as the context length whose attention costs the same."""
+_REFILL_COST_POSITIONS = 14_000
+_MAX_REFILL_RATIO = 0.8
 
 
 @kernel
@@ -96,10 +99,11 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
 
 @kernel
 def _choose_threshold(scheduler: Scheduler, sequence: Sequence, position: int) -> float:
-    """A sequence drafts more the emptier its jitter buffer is, which evens out their speeds."""
+    """A sequence drafts more the emptier its jitter buffer is, and the cheaper its rows are."""
     drafter, length = scheduler.drafter, position + 2
     threshold = drafter.min_probability + position * drafter.min_probability_per_position
-    ratio = min(max(get_buffer_level(scheduler, sequence, length), _MIN_BUFFER_RATIO), 1.0)
+    min_ratio = min((position + _ROW_COST_POSITIONS) / _REFILL_COST_POSITIONS, _MAX_REFILL_RATIO)
+    ratio = min(max(get_buffer_level(scheduler, sequence, length) ** 2, min_ratio), 1.0)
     if is_reply_starting(scheduler, sequence, length):
         ratio = 0.0
     return threshold * max(ratio, drafter.refill_ratio)
