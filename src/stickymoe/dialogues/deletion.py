@@ -34,7 +34,7 @@ class DialogueDeleter:
         nodes = _list_homes(view)
         if not view.is_deleted:
             await view.delete()
-        await self._purge_caches(key, nodes)
+        await self._purge_caches(key, view, nodes)
 
     async def delete_if_idle(self, key: str, view: DialogueLog, cutoff_s: float) -> bool:
         """Delete the dialogue unless it has a turn, even a concurrent one, after `cutoff_s`."""
@@ -43,7 +43,7 @@ class DialogueDeleter:
         if not payloads or decode_record(payloads[-1]).finished_at_s >= cutoff_s:
             return False
         if is_deleted := await view.delete_if_length(len(payloads)):
-            await self._purge_caches(key, nodes)
+            await self._purge_caches(key, view, nodes)
         return is_deleted
 
     async def retry_purges_periodically(self) -> None:
@@ -52,8 +52,9 @@ class DialogueDeleter:
             for node in list(filter(self._balancer.is_alive, self._pending_keys)):
                 await self._send_purge(node, list(self._pending_keys.pop(node)))
 
-    async def _purge_caches(self, key: str, nodes: set[str]) -> None:
-        nodes = nodes.union(self._balancer.list_standby_nodes(key))
+    async def _purge_caches(self, key: str, view: DialogueLog, homes: set[str]) -> None:
+        """`homes` precede the deletion, in which the deleted `view` may have seen a newer one."""
+        nodes = homes.union(_list_homes(view), self._balancer.list_standby_nodes(key))
         await asyncio.gather(*(self._send_purge(node, [key]) for node in nodes))
 
     async def _send_purge(self, node: str, keys: list[str]) -> None:

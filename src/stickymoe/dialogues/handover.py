@@ -18,15 +18,13 @@ from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import Handover, Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.dialogues.records import count_context_tokens
 from stickymoe.engine.interface import InferenceEngine
-from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.errors import BusyError
 from stickymoe.kv_cache.snapshots import MAX_SNAPSHOT_BYTES
-from stickymoe.tasks import TaskSet
 
 # A copy of this duration mostly hides behind the round trips of a prefill.
 HIDDEN_COPY_S = 0.06
 MAX_COPY_S = 1.0
 MAX_MOVABLE_MESSAGE_CHARACTERS = 256
-RELEASE_DELAY_S = 2.0
 
 
 class HandoverService:
@@ -40,7 +38,6 @@ class HandoverService:
         engine: InferenceEngine,
         copier: CacheCopier,
         costs: CopyCosts,
-        tasks: TaskSet,
     ) -> None:
         self._node_name = node_name
         self._home = home
@@ -48,7 +45,6 @@ class HandoverService:
         self._engine = engine
         self._copier = copier
         self._costs = costs
-        self._tasks = tasks
 
     async def run_turn(self, call: TurnCall, sink: TextSink | None) -> TurnOutcome:
         if call.handover is not None:
@@ -70,7 +66,7 @@ class HandoverService:
         target = self._select_target(call, limit, may_be_late=is_refused or pressure > 1)
         if target is None:
             return None
-        self._tasks.spawn_task(self._release_if_moved(call.key))
+        self._home.schedule_release(call.key)
         return Redirect(target, Handover(self._node_name, limit))
 
     def _select_target(
@@ -96,14 +92,6 @@ class HandoverService:
 
         return self._balancer.select_handover_target(call.key, pressure_limit, is_candidate)
 
-    async def _release_if_moved(self, key: str) -> None:
-        await asyncio.sleep(RELEASE_DELAY_S)
-        view = self._home.open_view(key)
-        with contextlib.suppress(UnavailableError):
-            await view.read()
-            if view.home != self._node_name and not self._home.has_running_turn(key):
-                self._home.release(key)
-
     async def _receive_turn(
         self, call: TurnCall, handover: Handover, sink: TextSink | None
     ) -> TurnOutcome:
@@ -121,4 +109,4 @@ class HandoverService:
         finally:
             attachment.cancel()
             if view.home != self._node_name:
-                self._tasks.spawn_task(self._release_if_moved(call.key))
+                self._home.schedule_release(call.key)

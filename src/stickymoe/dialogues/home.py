@@ -10,6 +10,7 @@ time. The log's write-once slots decide between competing homes.
 """
 
 import asyncio
+import contextlib
 import time
 
 import msgspec
@@ -40,6 +41,7 @@ from stickymoe.model.arrays import Int32Array
 from stickymoe.model.prompt import encode_turn_prompt
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import CompleteEvent, Usage
+from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 # About 1,000 dialogues of the standard workload. An evicted view costs one more quorum read.
@@ -48,6 +50,8 @@ VIEW_OVERHEAD_BYTES = 4096
 MAX_INLINE_TOKENIZE_CHARACTERS = 4096
 # At shutdown, lets the last outcomes reach their entry nodes before the transport closes.
 RELAY_DELIVERY_TIME_S = 0.1
+# Lets another node finish a takeover, and a retry return, before the log is read.
+RELEASE_DELAY_S = 2.0
 
 
 class Home:
@@ -61,6 +65,7 @@ class Home:
         turn_log: TurnLog,
         balancer: HomeBalancer,
         standby: StandbyCaches,
+        tasks: TaskSet,
     ) -> None:
         self.codec = codec
         self.prompt_token_count = self.cached_token_count = 0
@@ -69,6 +74,7 @@ class Home:
         self._turn_log = turn_log
         self._balancer = balancer
         self._standby = standby
+        self._tasks = tasks
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES_PER_CORE * config.site.cores_per_node)
         self._running: dict[str, RunningTurn] = {}
         self._is_stopping = False
@@ -132,6 +138,10 @@ class Home:
         self._balancer.committed_load.remove(key)
         self._engine.drop_cache(key)
 
+    def schedule_release(self, key: str) -> None:
+        """Call `release` after `RELEASE_DELAY_S`, unless the log then names this node as home."""
+        self._tasks.spawn_task(self._release_unless_home(key))
+
     def purge(self, key: str) -> None:
         """Fail the running turn of a deleted dialogue, and drop its state."""
         turn = self._running.get(key)
@@ -150,6 +160,19 @@ class Home:
             if not turn.outcome.done():
                 turn.outcome.set_exception(UnavailableError("the home node is shutting down"))
         await asyncio.sleep(RELAY_DELIVERY_TIME_S)
+
+    async def _release_unless_home(self, key: str) -> None:
+        await asyncio.sleep(RELEASE_DELAY_S)
+        view = self.open_view(key)
+        with contextlib.suppress(UnavailableError):
+            await view.read()
+            is_home = view.home == self._address.name and not view.is_deleted
+            if not is_home and key not in self._running:
+                self.release(key)
+
+    def _has_saved_last_turn(self, view: DialogueLog) -> bool:
+        payloads = view.payloads
+        return bool(payloads) and decode_record(payloads[-1]).home_node == self._address.name
 
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
         model, turn_input = self.codec.model, call.turn_input
@@ -244,6 +267,9 @@ class Home:
             del self._running[call.key]
             task.cancel()
             turn.abort_generation()
+            # A deletion purges only the nodes that the log names.
+            if turn.was_admitted and not self._has_saved_last_turn(view):
+                self.schedule_release(call.key)
 
         self._running[call.key] = turn
         turn.outcome.add_done_callback(clean_up)

@@ -47,10 +47,8 @@ class DialogueLayer:
         self._tasks = tasks = TaskSet()
         costs = CopyCosts(config, model.config)
         standby = StandbyCaches(transport, turn_log, self.balancer, engine, copier, costs, tasks)
-        self.home = Home(config, codec, engine, turn_log, self.balancer, standby)
-        handovers = HandoverService(
-            config.name, self.home, self.balancer, engine, copier, costs, tasks
-        )
+        self.home = Home(config, codec, engine, turn_log, self.balancer, standby, tasks)
+        handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
         self._router = TurnRouter(self.home, handovers, self.balancer, turn_log, transport)
         self._deleter = DialogueDeleter(self.home, self.balancer, transport)
         self.retention = RetentionSweeper(turn_log, self._deleter, transport, membership)

@@ -51,6 +51,7 @@ class RunningTurn:
         except RetryableError as refusal:
             # Raised only after the log read, which may still turn this request into a replay.
             self._admission = refusal
+        self.was_admitted = not isinstance(self._admission, RetryableError)
 
     @property
     def has_stop_match(self) -> bool:
