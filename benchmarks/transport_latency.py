@@ -90,7 +90,7 @@ async def run_client(config: NodeConfig, peer: str) -> None:
     np.random.default_rng(0).random(out=manager.pool.view(np.float64))
     manager.release(lease, TOKEN_IDS)
     print(f"while copying {manager.pool.size / 1e9:.2f} GB:")
-    await measure_echoes(transport, peer, 8, transfer.send(peer, "key"))
+    await measure_echoes(transport, peer, 8, transfer.send_cache(peer, "key"))
     assert await transport.call(peer, HASH_POOL, 0, 30) == hash_pool(manager)
     await transport.close()
 

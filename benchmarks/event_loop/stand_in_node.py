@@ -31,7 +31,7 @@ class TimedGeneration:
         self._on_tokens = on_tokens
         self._remaining_count = request.sampling.max_tokens
         self._finished = asyncio.Event()
-        self._task = asyncio.create_task(self._run(request, kv_cache, cohort))
+        self._task = asyncio.create_task(self._generate_tokens(request, kv_cache, cohort))
 
     async def wait(self):
         return await asyncio.shield(self._task)
@@ -45,7 +45,7 @@ class TimedGeneration:
         if not self._remaining_count:
             self._finished.set()
 
-    async def _run(self, request, kv_cache, cohort):
+    async def _generate_tokens(self, request, kv_cache, cohort):
         reply_ids = [TOKEN_ID] * self._remaining_count
         with contextlib.ExitStack() as stack:
             if kv_cache is not None:

@@ -57,7 +57,7 @@ async def test_a_copy_outlives_a_home_that_is_lost_while_extending_it(
         await asyncio.Future()
 
     with monkeypatch.context() as patch:
-        patch.setattr(FakeCopier, "fetch", fetch_forever)
+        patch.setattr(FakeCopier, "fetch_cache", fetch_forever)
         await home.put_turn("a", 1, message="x" * 4500)
         await wait_until(lambda: fetch_tasks)
     if is_deleted:

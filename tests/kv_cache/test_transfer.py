@@ -44,18 +44,18 @@ async def test_copy_is_exact_and_extends_a_prefix(tmp_path, config, is_spilled):
         if is_spilled:
             await evict_from_memory(source)
             await evict_from_memory(target)
-        assert await transfer.send(TARGET, "a")
-        assert await transfer.send(TARGET, "a")
+        assert await transfer.send_cache(TARGET, "a")
+        assert await transfer.send_cache(TARGET, "a")
         assert target.count_cached_tokens("b", TOKEN_IDS) == 0
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
 
 
 async def test_send_reports_failures(tmp_path):
     async with start_pair(tmp_path) as (transfer, source, target):
-        assert not await transfer.send(TARGET, "absent")
-        assert not await transfer.send("edge-3-0", "a")
+        assert not await transfer.send_cache(TARGET, "absent")
+        assert not await transfer.send_cache("edge-3-0", "a")
         lease = target.acquire("running", TOKEN_IDS, 10_000)
-        assert not await transfer.send(TARGET, "a")
+        assert not await transfer.send_cache(TARGET, "a")
         target.release(lease, TOKEN_IDS[:0])
 
         await evict_from_memory(source)
@@ -63,20 +63,20 @@ async def test_send_reports_failures(tmp_path):
         with path.open("r+b") as file:
             file.seek(40_000)  # in the third block
             file.write(b"damage")
-        assert not await transfer.send(TARGET, "a")
+        assert not await transfer.send_cache(TARGET, "a")
         assert await run_turn(target, "a", TOKEN_IDS) == 512
 
 
 async def test_copy_between_different_block_layouts_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr("stickymoe.kv_cache.transfer.LAYOUT_VERSION", -1)
+    monkeypatch.setattr("stickymoe.kv_cache.peer_lookup.LAYOUT_VERSION", -1)
     async with start_pair(tmp_path) as (transfer, _, target):
-        assert not await transfer.send(TARGET, "a")
+        assert not await transfer.send_cache(TARGET, "a")
         assert target.get_usage().cache_count == 0
 
 
 async def test_frames_of_a_cancelled_copy_do_not_reach_reused_blocks(tmp_path):
     async with start_pair(tmp_path, SLOW_LINK) as (transfer, _, target):
-        copy = asyncio.create_task(transfer.send(TARGET, "a"))
+        copy = asyncio.create_task(transfer.send_cache(TARGET, "a"))
         await wait_until(target.pool.any)
         copy.cancel()
         await wait_until(lambda: target.get_usage().leased_bytes == 0)
@@ -88,7 +88,7 @@ async def test_frames_of_a_cancelled_copy_do_not_reach_reused_blocks(tmp_path):
 
 async def test_copy_stops_when_the_source_gets_another_history(tmp_path):
     async with start_pair(tmp_path, SLOW_LINK) as (transfer, source, target):
-        copy = asyncio.create_task(transfer.send(TARGET, "a"))
+        copy = asyncio.create_task(transfer.send_cache(TARGET, "a"))
         await wait_until(lambda: target.get_usage().lease_count)
         await run_turn(source, "a", create_tokens(9000, seed=1))
         assert not await copy
@@ -104,7 +104,7 @@ async def test_an_attached_cache_loads_exactly_from_either_tier(
     async with start_pair(tmp_path, transfer_index=1) as (transfer, source, target):
         await wait_for_writes(source)
         await run_turn(source, "b", create_tokens((40 - resident_blocks) * 256, seed=2))
-        assert await transfer.attach(SOURCE, "a")
+        assert await transfer.attach_cache(SOURCE, "a")
         source.drop("a")
         await evict_from_memory(source)
         assert await run_turn(target, "a", token_ids) == shared_count
@@ -115,7 +115,7 @@ async def test_an_attached_cache_loads_exactly_from_either_tier(
 async def test_an_attached_cache_whose_snapshot_expired_is_rebuilt(tmp_path, monkeypatch):
     monkeypatch.setattr("stickymoe.kv_cache.snapshots._SNAPSHOT_TTL_S", 0)
     async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
-        assert await transfer.attach(SOURCE, "a")
+        assert await transfer.attach_cache(SOURCE, "a")
         assert await run_turn(target, "a", TOKEN_IDS) == 0
         assert target.get_usage().failed_loads == 1
 
@@ -123,7 +123,7 @@ async def test_an_attached_cache_whose_snapshot_expired_is_rebuilt(tmp_path, mon
 async def test_an_attachment_that_no_turn_loads_expires(tmp_path, monkeypatch):
     monkeypatch.setattr("stickymoe.kv_cache.snapshots._SNAPSHOT_TTL_S", 0.05)
     async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
-        assert await transfer.attach(SOURCE, "a")
+        assert await transfer.attach_cache(SOURCE, "a")
         assert target.count_cached_tokens("a", TOKEN_IDS) == 9000
         await asyncio.sleep(0.1)
         assert target.get_usage().cache_count == 0
@@ -132,15 +132,15 @@ async def test_an_attachment_that_no_turn_loads_expires(tmp_path, monkeypatch):
 async def test_an_attachment_does_not_replace_a_cache_that_extends_it(tmp_path):
     async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
         await run_turn(target, "a", TOKEN_IDS[:9500])
-        assert await transfer.attach(SOURCE, "a")
+        assert await transfer.attach_cache(SOURCE, "a")
         assert await run_turn(target, "a", TOKEN_IDS) == 9500
 
 
 async def test_a_fetch_copies_a_cache_that_is_only_attached(tmp_path, monkeypatch):
     monkeypatch.setattr("stickymoe.kv_cache.snapshots._SNAPSHOT_TTL_S", 0.2)
     async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
-        assert await transfer.attach(SOURCE, "a")
-        assert await transfer.fetch(SOURCE, "a")
+        assert await transfer.attach_cache(SOURCE, "a")
+        assert await transfer.fetch_cache(SOURCE, "a")
         await asyncio.sleep(0.3)
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
 
@@ -153,21 +153,21 @@ async def test_an_attached_cache_of_the_wrong_size_is_rebuilt(tmp_path, monkeypa
     read_snapshot = SnapshotExchange._read_snapshot
     monkeypatch.setattr(SnapshotExchange, "_read_snapshot", read_truncated)
     async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
-        assert await transfer.attach(SOURCE, "a")
+        assert await transfer.attach_cache(SOURCE, "a")
         assert await run_turn(target, "a", TOKEN_IDS) == 0
 
 
 async def test_attach_fails_for_a_large_cache_but_not_for_a_missing_one(tmp_path, monkeypatch):
     monkeypatch.setattr("stickymoe.kv_cache.snapshots.MAX_SNAPSHOT_BYTES", 100_000)
     async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
-        assert await transfer.attach(SOURCE, "absent")
-        assert not await transfer.attach(SOURCE, "a")
+        assert await transfer.attach_cache(SOURCE, "absent")
+        assert not await transfer.attach_cache(SOURCE, "a")
         assert target.get_usage().cache_count == 0
 
 
 async def test_a_standby_copy_leaves_memory_once_it_is_saved(tmp_path):
     async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
-        assert await transfer.fetch(SOURCE, "a", is_standby=True)
+        assert await transfer.fetch_cache(SOURCE, "a", is_standby=True)
         await wait_for_writes(target)
         assert target.get_usage().memory_used_bytes == 0
         assert await run_turn(target, "a", TOKEN_IDS) == 9000

@@ -69,14 +69,14 @@ class FakeCopier:
     def __init__(self, node, cluster):
         self._node, self._cluster = node, cluster
 
-    async def send(self, peer, key):
+    async def send_cache(self, peer, key):
         return self._copy_cache(self._node, self._find_node(peer), key)
 
-    async def fetch(self, peer, key, is_standby=False):
+    async def fetch_cache(self, peer, key, is_standby=False):
         return self._copy_cache(self._find_node(peer), self._node, key)
 
-    async def attach(self, peer, key):
-        await self.fetch(peer, key)
+    async def attach_cache(self, peer, key):
+        await self.fetch_cache(peer, key)
         return self._find_node(peer).is_running
 
     def _find_node(self, name):

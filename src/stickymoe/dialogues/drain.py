@@ -88,7 +88,7 @@ class Drainer:
         token_count = count_context_tokens(self._home.open_view(key).payloads)
         is_copied = self._costs.is_copy_faster(target, token_count)
         if is_copied:
-            await self._copier.send(target, key)
+            await self._copier.send_cache(target, key)
         request = AdoptRequest(key, recomputes_cache=not is_copied)
         await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
         self._home.release(key)

@@ -99,7 +99,7 @@ class HandoverService:
         if self._engine.get_load().pressure >= handover.pressure_limit:
             return Redirect(handover.source)
         view = self._home.open_view(call.key)
-        attachment = asyncio.create_task(self._copier.attach(handover.source, call.key))
+        attachment = asyncio.create_task(self._copier.attach_cache(handover.source, call.key))
         try:
             await view.read()
             if await attachment:

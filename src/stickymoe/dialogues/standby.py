@@ -66,7 +66,7 @@ class StandbyCaches:
                 for node in self._balancer.list_standby_nodes(key):
                     is_peer = node != self._config.name and node not in excluded_nodes
                     if is_peer and self._is_usable(node, token_count):
-                        await self._copier.fetch(node, key)
+                        await self._copier.fetch_cache(node, key)
 
     def _is_usable(self, node: str, token_count: int) -> bool:
         return self._balancer.is_alive(node) and self._costs.is_copy_faster(node, token_count)
@@ -87,7 +87,7 @@ class StandbyCaches:
 
     async def _store_copy(self, peer: str, key: str, _send: ItemCallback) -> bool:
         try:
-            is_complete = await self._copier.fetch(peer, key, is_standby=True)
+            is_complete = await self._copier.fetch_cache(peer, key, is_standby=True)
         finally:
             # The loss of the home cancels this call, and its successor then needs the copy.
             confirmation = self._tasks.spawn_task(self._confirm_copy(key))

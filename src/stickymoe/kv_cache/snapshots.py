@@ -12,9 +12,9 @@ import msgspec
 import numpy as np
 
 from stickymoe.errors import BusyError, NotFoundError, ServiceError
-from stickymoe.kernels.kv_layout import LAYOUT_VERSION
 from stickymoe.kv_cache.entry import Pool, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.kv_cache.peer_lookup import CacheLookup, find_entry
 from stickymoe.tasks import run_pipelined
 from stickymoe.transport.rpc import ItemCallback, Method
 from stickymoe.transport.transport import Transport
@@ -27,11 +27,6 @@ _LAYERS_PER_CALL = 2
 _MAX_PENDING_CALLS = 3
 
 
-class _OpenRequest(msgspec.Struct, array_like=True):
-    key: str
-    layout_version: int = LAYOUT_VERSION
-
-
 class _ReadRequest(msgspec.Struct, array_like=True):
     snapshot_id: int
     first_layer: int
@@ -42,7 +37,7 @@ class _Description(msgspec.Struct, array_like=True):
     token_ids: bytes = b""
 
 
-_OPEN = Method("kv_cache.open_snapshot", _OpenRequest, _Description, is_bulk=True)
+_OPEN = Method("kv_cache.open_snapshot", CacheLookup, _Description, is_bulk=True)
 _READ = Method("kv_cache.read_snapshot", _ReadRequest, bytes, is_bulk=True)
 
 
@@ -60,7 +55,7 @@ class SnapshotExchange:
     async def attach_cache(self, peer: str, key: str) -> bool:
         """Make the next lease of `key` load from `peer`. False: `peer` cannot serve its cache."""
         try:
-            snapshot = await self._transport.call(peer, _OPEN, _OpenRequest(key), _OPEN_TIMEOUT_S)
+            snapshot = await self._transport.call(peer, _OPEN, CacheLookup(key), _OPEN_TIMEOUT_S)
         except ServiceError:
             return False
         token_ids = np.frombuffer(snapshot.token_ids, np.int32)
@@ -96,11 +91,8 @@ class SnapshotExchange:
         except (ServiceError, ValueError) as error:  # ValueError: a chunk has the wrong size.
             raise OSError(f"cannot load a cache from {peer}: {error}") from None
 
-    async def _open_snapshot(self, _peer: str, request: _OpenRequest) -> _Description:
-        if request.layout_version != LAYOUT_VERSION:
-            raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {request.layout_version}")
-        entry = self._manager.get_entry(request.key)
-        if entry is None or len(entry.token_ids) == 0:
+    async def _open_snapshot(self, _peer: str, request: CacheLookup) -> _Description:
+        if (entry := find_entry(self._manager, request)) is None:
             return _Description()
         version, token_ids = entry.version, entry.token_ids
         block_count = count_blocks(len(token_ids))

@@ -10,9 +10,10 @@ import msgspec
 import numpy as np
 
 from stickymoe.errors import NotFoundError, ServiceError
-from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.entry import CacheLease, TokenIds, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.kv_cache.peer_lookup import CacheLookup, find_entry
 from stickymoe.kv_cache.snapshots import SnapshotExchange
 from stickymoe.tasks import run_pipelined
 from stickymoe.transport.rpc import ItemCallback, Method
@@ -22,11 +23,6 @@ logger = logging.getLogger(__name__)
 
 _MAX_PENDING_CHUNKS = 24
 _DESCRIBE_TIMEOUT_S = 30.0
-
-
-class _DescribeRequest(msgspec.Struct, array_like=True):
-    key: str
-    layout_version: int = LAYOUT_VERSION
 
 
 class _Description(msgspec.Struct, array_like=True):
@@ -47,7 +43,7 @@ class _ChunkRequest(msgspec.Struct, array_like=True):
         return count_blocks(self.end_position) - 1
 
 
-_DESCRIBE = Method("kv_cache.describe", _DescribeRequest, _Description, is_bulk=True)
+_DESCRIBE = Method("kv_cache.describe", CacheLookup, _Description, is_bulk=True)
 # Streams without items: they have no timeout on a thin link, and cancellation stops the peer.
 _FETCH = Method("kv_cache.fetch", str, bool, is_bulk=True)
 _READ_CHUNK = Method("kv_cache.read_chunk", _ChunkRequest, bytes, is_bulk=True)
@@ -61,10 +57,10 @@ class CacheTransfer:
         self._manager = manager
         self._snapshots = SnapshotExchange(manager, transport)
         transport.register(_DESCRIBE, self._describe_cache)
-        transport.register_stream(_FETCH, lambda peer, key, _send: self.fetch(peer, key))
+        transport.register_stream(_FETCH, lambda peer, key, _send: self.fetch_cache(peer, key))
         transport.register_stream(_READ_CHUNK, self._read_chunk)
 
-    async def send(self, peer: str, key: str) -> bool:
+    async def send_cache(self, peer: str, key: str) -> bool:
         """Copy the cache `key` to `peer`, and return whether `peer` now has all of it.
 
         `peer` leases `key` meanwhile. It keeps an incomplete copy, and a retry resumes from there.
@@ -74,14 +70,14 @@ class CacheTransfer:
         except ServiceError:
             return False
 
-    async def attach(self, peer: str, key: str) -> bool:
+    async def attach_cache(self, peer: str, key: str) -> bool:
         """Load the cache `key` from `peer` during the next turn, instead of before it."""
         return await self._snapshots.attach_cache(peer, key)
 
-    async def fetch(self, peer: str, key: str, is_standby: bool = False) -> bool:
-        """Like `send`, from `peer` to this node."""
+    async def fetch_cache(self, peer: str, key: str, is_standby: bool = False) -> bool:
+        """Like `send_cache`, from `peer` to this node."""
         try:
-            request = _DescribeRequest(key)
+            request = CacheLookup(key)
             description = await self._transport.call(peer, _DESCRIBE, request, _DESCRIBE_TIMEOUT_S)
             token_ids = np.frombuffer(description.token_ids, np.int32)
             if self._manager.has_local_copy(key, token_ids):
@@ -138,11 +134,8 @@ class CacheTransfer:
             for group in range(len(self._manager.layer_groups))
         ]
 
-    async def _describe_cache(self, _peer: str, request: _DescribeRequest) -> _Description:
-        if request.layout_version != LAYOUT_VERSION:
-            raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {request.layout_version}")
-        entry = self._manager.get_entry(request.key)
-        if entry is None or len(entry.token_ids) == 0:
+    async def _describe_cache(self, _peer: str, request: CacheLookup) -> _Description:
+        if (entry := find_entry(self._manager, request)) is None:
             raise NotFoundError("the peer has no cache of this key")
         return _Description(entry.version, entry.token_ids.tobytes())
 
