@@ -10,6 +10,7 @@ from stickymoe.engine.costs import TurnCosts
 from stickymoe.engine.prefill_split import PrefillNode, Segment, split_prefill
 from stickymoe.engine.segment_messages import COMPUTE_SEGMENT, SegmentRequest
 from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.kv_cache.transfer import CacheTransfer
 from tests.support.engines import (
     MODEL,
     assert_matches_reference,
@@ -17,6 +18,7 @@ from tests.support.engines import (
     create_request,
     start_engines,
 )
+from tests.support.kv_caches import evict_from_memory
 from tests.support.waiting import wait_until
 
 COSTS = TurnCosts(MODEL.config)
@@ -130,6 +132,28 @@ async def test_home_recomputes_after_lost_frames(tmp_path, monkeypatch, is_heale
         link.is_blocked = not is_healed
         result = await generation
         assert count_prefills(home) == (1, 1)
+    assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize("tier", ["disk", "damaged_disk", "peer"])
+async def test_segments_follow_a_cache_that_is_still_loading(tmp_path, monkeypatch, tier):
+    request = create_request("key", 700)
+    async with start_splitting_engines(tmp_path, monkeypatch, timeout_s=3.0) as (home, peer, _):
+        request = create_next_request(request, await home.generate(request), 300)
+        await evict_from_memory(home.kv_cache)
+        if tier == "peer":
+            transfer, _ = (CacheTransfer(node.kv_cache, node.transport) for node in (home, peer))
+            assert await transfer.send_cache(peer.name, "key")
+            home.kv_cache.drop("key")
+            assert await transfer.attach_cache(peer.name, "key")
+            peer.kv_cache.drop("key")
+        if tier == "damaged_disk":
+            (path,) = tmp_path.rglob("*.kv")
+            path.write_bytes(bytes(path.stat().st_size))
+        result = await home.generate(request)
+        assert count_prefills(home)[0] == 2
+        assert (home.kv_cache.get_usage().loaded_bytes > 0) == (tier != "damaged_disk")
+    assert result.num_cached_tokens == (0 if tier == "damaged_disk" else 711)
     assert_matches_reference(request, result)
 
 
