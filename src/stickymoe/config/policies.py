@@ -22,16 +22,23 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # Without them a site's loss rebuilds long contexts from their start. Turn them off to save a
     # third of the spill space: journal/site-loss.md.
     standby_caches: bool = True
-    # "serial" waits for each expert of a row in turn; it is a baseline only.
+    # "serial" waits for each expert of a row in turn, which gains nothing. Select it as a baseline
+    # only: journal/hot-experts.md.
     dispatch: Literal["parallel", "serial"] = "parallel"
     # "immediate" sends every row at once: token gaps are shorter on a lightly loaded node, but
     # frames exhaust the CPU far sooner. Select it where load stays low: journal/batching.md.
     batching: Literal["cohorts", "immediate"] = "cohorts"
+    # Without it a call to a silent peer waits for a 50 ms timeout. Turn it off to save CPU time on
+    # lossy links: journal/hot-experts.md.
     hedging: bool = True
     # Expert connections per peer where a link's `loss_percent` is 0.25 or more. A loss blocks only
     # its own connection: journal/hot-experts.md.
     lossy_link_connections: Annotated[int, msgspec.Meta(ge=1, le=MAX_CONNECTIONS_PER_PEER)] = 8
+    # Without it each prefill puts a gap into every stream of a busy home. Turn it off to send each
+    # token at once: journal/batching.md.
     pacing: bool = True
+    # Without it long messages have later first tokens. Turn it off to save a copy of the context
+    # per peer where traffic between sites is costly: journal/parallel-prefill.md.
     parallel_prefill: bool = True
     # "auto" drafts less as passes lengthen, unless they are paced. "always" ignores their length,
     # which shortens turns on a quiet home but can lengthen their slowest gaps. Select it for long

@@ -70,4 +70,4 @@ class InferenceEngine(Protocol):
     def get_load(self) -> EngineLoad: ...
 
     def get_statistics(self) -> dict[str, int]:
-        """Return the fields of `EngineStatistics` and `ExpertStatistics`."""
+        """Return the fields of `EngineStatistics`, `ExpertStatistics` and `GapCounters`."""
