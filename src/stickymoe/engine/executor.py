@@ -20,6 +20,7 @@ from stickymoe.engine.interface import GenerationRequest, TokenCallback
 from stickymoe.engine.pacing import UPDATE_FIELD_COUNT, collect_updates
 from stickymoe.engine.prefill_planning import PrefillSchedule
 from stickymoe.engine.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
+from stickymoe.engine.thread_scheduling import WORKER_THREAD_NAME, configure_threads
 from stickymoe.engine.worker import run_worker
 from stickymoe.errors import BusyError
 from stickymoe.experts.allocation import KV_STREAM_COUNT
@@ -30,9 +31,6 @@ from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
 
 logger = logging.getLogger(__name__)
-
-_MIN_PINNED_WORKERS = 3
-"""Two pinned workers often wait behind the event loop (journal/worker-wakeups.md)."""
 
 
 @dataclass(slots=True)
@@ -64,7 +62,7 @@ class Executor:
         self._free_stream_indices = list(range(KV_STREAM_COUNT))
         self.drafts = DraftPool(scheduler.drafter, scheduler.decoder, len(workers))
         self._threads = [
-            threading.Thread(target=self._run_worker, args=[worker], name="worker", daemon=True)
+            threading.Thread(target=self._run_worker, args=[worker], name=WORKER_THREAD_NAME, daemon=True)
             for worker in workers
         ]
         self._running: dict[int, RunningSequence] = {}
@@ -78,7 +76,7 @@ class Executor:
         asyncio.get_running_loop().add_reader(self._update_fd, self._publish_updates)
         for thread in self._threads:
             thread.start()
-        self._pin_workers()
+        self.scheduler.is_cooperative = configure_threads(self._threads)
 
     def close(self) -> None:
         """Stop the workers, each after its current slice."""
@@ -173,17 +171,6 @@ class Executor:
         finally:
             set_kv_stream_open(self.scheduler, index, False)
             self._free_stream_indices.append(index)
-
-    def _pin_workers(self) -> None:
-        """Give each worker its own CPU, if the process has exactly that many.
-
-        In a virtual machine Linux avoids halted vCPUs, and queues a woken worker behind its waker.
-        """
-        cpu_ids = os.sched_getaffinity(0)
-        if len(cpu_ids) == len(self._threads) >= _MIN_PINNED_WORKERS:
-            for thread, cpu_id in zip(self._threads, cpu_ids, strict=True):
-                assert thread.native_id is not None
-                os.sched_setaffinity(thread.native_id, {cpu_id})
 
     def _run_worker(self, worker: Worker) -> None:
         try:

@@ -22,6 +22,7 @@ from stickymoe.native.libc import eventfd_write, get_monotonic_ns, sched_yield
 from stickymoe.native.pointer import cast_pointer, get_address
 from stickymoe.native.poller import wait_for_events
 
+YIELD_INTERVAL_NS = 100_000
 MAX_WAKEUP_COUNT = 4
 """Each wakeup delays the waker's own task, so the woken workers wake any others."""
 _MAX_UNYIELDING_SPIN_NS = 100_000
@@ -79,6 +80,21 @@ def spin_on_sockets(scheduler: Scheduler) -> None:
                 break
         lock_exchange(exchange)
         scheduler.statistics.spin_ns += exchange.now_ns - start_ns
+
+
+@kernel
+def yield_cpu(scheduler: Scheduler, worker: Worker) -> None:
+    """Between tasks, let the event loop run. A preempted task would stall its whole batch.
+
+    The worker then runs for as long as it has waited, so that a busy thread cannot starve it.
+    """
+    exchange = scheduler.exchange
+    start_ns = exchange.now_ns
+    if scheduler.is_cooperative and start_ns >= worker.next_yield_ns:
+        release_lock(exchange.lock)
+        sched_yield()
+        lock_exchange(exchange)
+        worker.next_yield_ns = exchange.now_ns + (exchange.now_ns - start_ns) + YIELD_INTERVAL_NS
 
 
 @kernel

@@ -141,6 +141,8 @@ class Scheduler(Struct):
     waking_worker_count: int
     busy_worker_count: int
     max_spin_ns: int
+    is_cooperative: bool
+    """Whether the node's other threads wait for a worker to yield, instead of preempting it."""
     is_polling: bool
     poll_deadline_ns: int
     next_poll_ns: int
@@ -152,6 +154,7 @@ class Worker(Struct):
 
     workspace: Workspace
     semaphore: Pointer[np.int64]
+    next_yield_ns: int
     wakeups: IndexList
     """Entries taken from `parked_workers`, to be woken outside the lock."""
     expert_addresses: Pointer[np.int64]

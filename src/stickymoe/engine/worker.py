@@ -5,7 +5,13 @@ the most urgent slice. The lock is held except during tasks and system calls.
 """
 
 from stickymoe.engine.batching import create_cohorts, create_prefill_chunks
-from stickymoe.engine.idle_workers import park_worker, spin_on_sockets, unlock_and_wake_workers
+from stickymoe.engine.idle_workers import (
+    YIELD_INTERVAL_NS,
+    park_worker,
+    spin_on_sockets,
+    unlock_and_wake_workers,
+    yield_cpu,
+)
 from stickymoe.engine.scheduler import (
     claim_slice,
     find_runnable_batch,
@@ -172,6 +178,7 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
     while not scheduler.is_stopping:
         start_ns = exchange.now_ns
         _process_events(scheduler)
+        yield_cpu(scheduler, worker)
         batch_index = find_runnable_batch(scheduler)
         if exchange.local_requests.count > 0:
             _run_local_request(scheduler, worker)
@@ -181,5 +188,6 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
             scheduler.busy_worker_count -= 1
             start_ns += _wait_for_work(scheduler, worker)
             scheduler.busy_worker_count += 1
+            worker.next_yield_ns = exchange.now_ns + YIELD_INTERVAL_NS
         scheduler.statistics.busy_ns += exchange.now_ns - start_ns
     unlock_and_wake_workers(scheduler, worker, scheduler.waking_worker_count + 1)
