@@ -67,3 +67,23 @@ more. On 2-core nodes it was 127, 125 and 122 ms with spins of 0, 60 and 250 us.
   all, on nodes that were more than half idle.
 - **`SCHED_IDLE` workers**, so that the network path preempts them. The tunnel waited in a run queue
   for only 4-9% of the time, and the one trial had the longest pass of its run (252 ms against 241).
+
+## The event loop between tasks
+
+On a busy 2-core node the event loop takes a fifth of a core, in bursts of up to 3 ms, and each burst
+preempted a worker within a slice. The slice's batch then stalled although the other worker was free,
+and in a parallel prefill so did every later node. Now the other threads use `SCHED_BATCH`, which
+does not preempt on a wakeup, and workers call `sched_yield` between tasks.
+
+`two-metros.toml` at 95 per core on Zen 4, seven rounds of 5 s per variant on one running cluster.
+Median prefill time in ms, by the cost model's core-ms; not verified:
+
+| Variant | Under 10 | 10-40 | 40-100 | 100-200 | 200-450 | Decode pass |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default policy | 121 | 146 | 169 | 218 | 320 | 150 |
+| `SCHED_BATCH` alone | 122 | 140 | 162 | 222 | 296 | 148 |
+| **With yields** | 117 | 139 | 155 | 206 | 255 | 147 |
+
+The last prefill column has only 24-27 prompts per row. A yield gives up a time slice to any busy
+thread, so it applies only to a node that is confined to as many CPUs as it has workers, and a worker
+that has waited runs for as long before it yields again. That back-off was added after these runs.

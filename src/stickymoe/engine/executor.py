@@ -62,7 +62,9 @@ class Executor:
         self._free_stream_indices = list(range(KV_STREAM_COUNT))
         self.drafts = DraftPool(scheduler.drafter, scheduler.decoder, len(workers))
         self._threads = [
-            threading.Thread(target=self._run_worker, args=[worker], name=WORKER_THREAD_NAME, daemon=True)
+            threading.Thread(
+                target=self._run_worker, args=[worker], name=WORKER_THREAD_NAME, daemon=True
+            )
             for worker in workers
         ]
         self._running: dict[int, RunningSequence] = {}
