@@ -83,18 +83,21 @@ def spin_on_sockets(scheduler: Scheduler) -> None:
 
 
 @kernel
-def yield_cpu(scheduler: Scheduler, worker: Worker) -> None:
+def yield_cpu(scheduler: Scheduler, worker: Worker) -> bool:
     """Between tasks, let the event loop run. A preempted task would stall its whole batch.
 
     The worker then runs for as long as it has waited, so that a busy thread cannot starve it.
+    Return whether the lock was released.
     """
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
-    if scheduler.is_cooperative and start_ns >= worker.next_yield_ns:
-        release_lock(exchange.lock)
-        sched_yield()
-        lock_exchange(exchange)
-        worker.next_yield_ns = exchange.now_ns + (exchange.now_ns - start_ns) + YIELD_INTERVAL_NS
+    if not scheduler.is_cooperative or start_ns < worker.next_yield_ns:
+        return False
+    release_lock(exchange.lock)
+    sched_yield()
+    lock_exchange(exchange)
+    worker.next_yield_ns = exchange.now_ns + (exchange.now_ns - start_ns) + YIELD_INTERVAL_NS
+    return True
 
 
 @kernel

@@ -178,13 +178,13 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
     while not scheduler.is_stopping:
         start_ns = exchange.now_ns
         _process_events(scheduler)
-        yield_cpu(scheduler, worker)
+        has_yielded = yield_cpu(scheduler, worker)
         batch_index = find_runnable_batch(scheduler)
         if exchange.local_requests.count > 0:
             _run_local_request(scheduler, worker)
         elif batch_index >= 0:
             _run_slice(scheduler, scheduler.batches[batch_index], worker)
-        else:
+        elif not has_yielded:  # A sequence added during the yield has no chunk yet.
             scheduler.busy_worker_count -= 1
             start_ns += _wait_for_work(scheduler, worker)
             scheduler.busy_worker_count += 1
