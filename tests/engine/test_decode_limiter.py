@@ -17,7 +17,7 @@ def create_monitor(token_gap_s, pass_s, expert_wait_s, slow_gap_fraction=0.0):
     return SimpleNamespace(**locals())
 
 
-def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.055, max_smooth_gap_s=0.14):
+def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07, max_smooth_gap_s=0.14):
     """Return the token gaps and the refused fraction of the last 200 of 260 seconds."""
     rng = np.random.default_rng(seed)
     turns, gaps_s, refusals = [], [], []

@@ -14,7 +14,8 @@ import numpy as np
 
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 
-TARGET_TOKEN_GAP_S = 0.115
+TARGET_TOKEN_GAP_S = 0.122
+"""Just under the slowest pace of a jitter buffer, one token in two ticks."""
 TARGET_SLOW_GAP_FRACTION = 0.02
 _SLOW_GAP_EXPONENT = 1 / 8
 """Maps the fraction of slow gaps to the scale of the mean gap, which grows far less steeply."""
@@ -31,7 +32,7 @@ NEUTRAL_PRESSURE = 0.9
 _MIN_LIMIT_S, _MAX_LIMIT_S = 0.025, 0.15
 # A refused turn is as bad as a slow one, so the first refusals start near the SLO. Once many
 # clients wait anyway, the admitted turns get a margin, which outlasts the surge's backlog.
-_MAX_OVERLOAD_MARGIN = 0.22
+_MAX_OVERLOAD_MARGIN = 0.25
 _OVERLOAD_WAITING_RATIOS = (0.15, 0.3)
 _MARGIN_DURATION_S = 60.0
 
