@@ -34,7 +34,7 @@ so replies are too.
 The price is a copy of the context per peer: 4.3 MB at the mean context, 35 ms at 1 Gbit/s. It is
 sent in 400 µs fragments at no more than 85% of the link, so an expert frame waits for at most one.
 The planner uses the fewest peers that reach 200 ms, and none if even all of them would pass 270 ms.
-After 0.8 s without a first token the home computes the missing part itself.
+After 0.8 s without a first token the home computes the whole prompt itself.
 
 ## Chunks
 

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import time
 
 import pytest
 
@@ -51,6 +52,20 @@ def test_thin_links_are_not_used():
     assert split_prefill(COSTS, 5000, find_end_position(5000, 0.3), HOME, peers) == ()
 
 
+def test_fastest_peer_is_chosen_before_the_nearest():
+    peers = [PEERS[0]._replace(speed=0.2, rtt_s=0.002), PEERS[1]]
+    (segment,) = split_prefill(COSTS, 5000, find_end_position(5000, 0.3), HOME, peers)
+    assert segment.node == "peer-1"
+
+
+def test_segment_of_a_long_prompt_yields_to_a_shorter_prompt_of_its_own_size():
+    planner = prefill_planning.PrefillPlanner(MODEL.config, lambda: HOME, list)
+    positions = 5000, find_end_position(5000, 0.15)
+    segment = planner.plan_range(*positions, has_waiting_user=True, min_prompt_work_s=0.8)
+    prompt = planner.plan_range(*positions, has_waiting_user=True)
+    assert prompt.schedule.deadline_ns < segment.schedule.deadline_ns < time.monotonic_ns()
+
+
 def test_segments_are_consecutive_and_leave_the_last_token():
     rng = random.Random(0)
     split_count = 0
@@ -94,6 +109,15 @@ async def start_splitting_engines(root, monkeypatch, timeout_s=60.0):
 def count_prefills(node):
     statistics = node.engine.get_statistics()
     return statistics["parallel_prefills"], statistics["failed_parallel_prefills"]
+
+
+async def test_peer_that_starts_a_prefill_is_offered_at_a_lower_speed(tmp_path, monkeypatch):
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, *_):
+        clients = home.engine.segment_client, peer.engine.segment_client
+        await clients[1].refresh_offers()
+        clients[1].notify_peers(3600)
+        await wait_until(lambda: min(node.speed for node in clients[0].list_peers()) < 1e-3)
+        assert max(node.speed for node in clients[0].list_peers()) > 1e-3
 
 
 async def test_replies_match_reference(tmp_path, monkeypatch):

@@ -67,7 +67,7 @@ class AdmissionController:
         token_s = self._costs.estimate_decode_token_s(prompt_length) + _TOKEN_OVERHEAD_S
         decode_pass_s = token_s / self._core_count
         reservation = Reservation(request.cache_key, prefill, decode_pass_s)
-        self._planner.active_plans.add(prefill)
+        self._planner.start_plan(prefill)
         self._limiter.load_s += decode_pass_s
         self.running_count += 1
         return reservation
@@ -83,10 +83,10 @@ class AdmissionController:
         reservation.prefill = self._planner.plan_turn(
             request, num_cached_tokens, may_use_peers=False
         )
-        self._planner.active_plans.add(reservation.prefill)
+        self._planner.start_plan(reservation.prefill)
 
     def finish_prefill(self, reservation: Reservation) -> None:
-        self._planner.active_plans.discard(reservation.prefill)
+        self._planner.finish_plan(reservation.prefill)
 
     def release(self, reservation: Reservation) -> None:
         self.finish_prefill(reservation)

@@ -65,7 +65,9 @@ class Engine:
         list_peers = (
             self.segment_client.list_peers if config.topology.policies.parallel_prefill else list
         )
-        planner = PrefillPlanner(model.config, self._get_prefill_node, list_peers)
+        planner = PrefillPlanner(
+            model.config, self._get_prefill_node, list_peers, self.segment_client.notify_peers
+        )
         SegmentServer(
             transport,
             self._executor,

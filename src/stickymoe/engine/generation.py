@@ -150,11 +150,11 @@ class EngineGeneration:
 
     async def _receive_prefix(self, lease: CacheLease, sequence: RunningSequence) -> bool:
         """Get the KV before this node's rows from disk and from peers. False: either has failed."""
-        segments = self._reservation.prefill.segments
-        if not segments:
+        plan = self._reservation.prefill
+        if not plan.segments:
             return await self._load_cache(lease, sequence)
         results = await asyncio.gather(
-            self._segment_client.compute_segments(sequence, segments),
+            self._segment_client.compute_segments(sequence, plan),
             self._load_cache(lease, sequence),
         )
         return all(results)

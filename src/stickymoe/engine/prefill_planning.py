@@ -27,8 +27,8 @@ class PrefillClass(enum.Enum):
 
 
 _PREFILL_PASS_S = 0.12
-_MAX_LEAD_S, _LEAD_LOSS_PER_S = 0.9, 2.0
-"""An interactive prefill precedes decode by a lead that falls with its duration."""
+_MAX_LEAD_S, _LEAD_LOSS_PER_DOUBLING_S, _SMALL_PROMPT_S = 1.5, 0.25, 0.03
+"""An interactive prefill precedes decode by a lead that falls with the work of its whole prompt."""
 _MAX_INTERACTIVE_PREFILL_S = 0.26
 _MAX_INTERACTIVE_BACKLOG_S = 0.5
 _MAX_SHORT_PREFILL_S = 2.0
@@ -52,21 +52,25 @@ class PrefillPlan:
     prefill_class: PrefillClass
     duration_s: float
     """The time for all of this node's cores to compute its own part."""
+    prompt_work_s: float
+    """The core-seconds of all nodes' parts together."""
     num_cached_tokens: int
     segments: tuple[Segment, ...]
     """The parts that peers compute, between the cached tokens and this node's part."""
 
 
 class PrefillPlanner:
-    """`active_plans` has the admitted plans that have not finished."""
+    """`on_start` gets the duration of each interactive plan that starts."""
 
     def __init__(
         self,
         config: ModelConfig,
         get_home: Callable[[], PrefillNode],
         list_peers: Callable[[], Sequence[PrefillNode]],
+        on_start: Callable[[float], None] = lambda _duration_s: None,
     ) -> None:
-        self.active_plans: set[PrefillPlan] = set()
+        self._active_plans: set[PrefillPlan] = set()
+        self._on_start = on_start
         self._layer_count = config.num_layers
         self._costs = TurnCosts(config)
         self._get_home = get_home
@@ -92,7 +96,11 @@ class PrefillPlanner:
         end_position: int,
         has_waiting_user: bool,
         segments: tuple[Segment, ...] = (),
+        min_prompt_work_s: float = 0.0,
     ) -> PrefillPlan:
+        """`min_prompt_work_s` applies where the range is a segment of another node's prompt."""
+        range_work_s = self._costs.estimate_prefill_s(num_cached_tokens, end_position)
+        prompt_work_s = max(range_work_s, min_prompt_work_s)
         positions = range(
             segments[-1].end_position if segments else num_cached_tokens, end_position
         )
@@ -100,13 +108,23 @@ class PrefillPlanner:
         duration_s = work_s / self._get_home().speed
         prefill_class = self._classify_prefill(duration_s, has_waiting_user)
         if prefill_class is PrefillClass.INTERACTIVE:
-            schedule = self._schedule_interactive(positions, duration_s)
+            schedule = self._schedule_interactive(positions, prompt_work_s)
         else:
             schedule = self._schedule_background(positions, duration_s, prefill_class)
-        return PrefillPlan(schedule, prefill_class, duration_s, num_cached_tokens, segments)
+        return PrefillPlan(
+            schedule, prefill_class, duration_s, prompt_work_s, num_cached_tokens, segments
+        )
+
+    def start_plan(self, plan: PrefillPlan) -> None:
+        self._active_plans.add(plan)
+        if plan.prefill_class is PrefillClass.INTERACTIVE:
+            self._on_start(plan.duration_s)
+
+    def finish_plan(self, plan: PrefillPlan) -> None:
+        self._active_plans.discard(plan)
 
     def get_backlog_s(self, *prefill_classes: PrefillClass) -> float:
-        plans = self.active_plans
+        plans = self._active_plans
         return sum(plan.duration_s for plan in plans if plan.prefill_class in prefill_classes)
 
     def _classify_prefill(self, duration_s: float, has_waiting_user: bool) -> PrefillClass:
@@ -119,18 +137,18 @@ class PrefillPlanner:
             return PrefillClass.INTERACTIVE
         return PrefillClass.SHORT if duration_s <= _MAX_SHORT_PREFILL_S else PrefillClass.LONG
 
-    def _schedule_interactive(self, positions: range, duration_s: float) -> PrefillSchedule:
+    def _schedule_interactive(self, positions: range, prompt_work_s: float) -> PrefillSchedule:
         """All chunks finish a layer before any starts the next, so the last one is never behind.
 
         Each chunk reads the experts' weights again, so only attention justifies smaller ones.
         """
         attention_s = self._costs.estimate_attention_s(positions.start, positions.stop)
         chunk_count = math.ceil(attention_s / self._get_home().speed / MAX_CHUNK_S)
+        lead_loss_s = _LEAD_LOSS_PER_DOUBLING_S * math.log2(1 + prompt_work_s / _SMALL_PROMPT_S)
         return PrefillSchedule(
             num_scheduled_tokens=positions.start,
             chunk_row_count=_count_chunk_rows(len(positions), chunk_count),
-            deadline_ns=time.monotonic_ns()
-            + int((_LEAD_LOSS_PER_S * duration_s - _MAX_LEAD_S) * 1e9),
+            deadline_ns=time.monotonic_ns() - int((_MAX_LEAD_S - lead_loss_s) * 1e9),
             chunk_budget_ns=1,
             layer_budget_ns=int(_PREFILL_PASS_S / self._layer_count * 1e9),
         )

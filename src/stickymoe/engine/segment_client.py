@@ -8,12 +8,15 @@ import secrets
 import time
 
 from stickymoe.engine.executor import Executor, RunningSequence
+from stickymoe.engine.prefill_planning import PrefillPlan
 from stickymoe.engine.prefill_split import PrefillNode, Segment
 from stickymoe.engine.segment_messages import (
     COMPUTE_SEGMENT,
     GET_OFFER,
+    NOTIFY_PREFILL,
     SEGMENT_TIMEOUT_S,
     STREAM_ID_BITS,
+    PrefillNotice,
     SegmentRequest,
 )
 from stickymoe.errors import ServiceError
@@ -26,6 +29,8 @@ logger = logging.getLogger(__name__)
 _REFRESH_INTERVAL_S = 4.0
 _MAX_PEER_COUNT = 6
 _LINK_EFFICIENCY = 0.8
+_MIN_NOTICE_S = 0.05
+_HALF_SPEED_BACKLOG_S = 0.06
 
 
 class SegmentClient:
@@ -42,7 +47,9 @@ class SegmentClient:
         self._kv_bytes_per_token = kv_bytes_per_token
         self._peers: dict[str, PrefillNode] = {}
         self._refresh_s = -math.inf
+        self._busy_until_s: dict[str, float] = {}
         self._tasks = TaskSet()
+        transport.register_notification(NOTIFY_PREFILL, self._record_notice)
 
     async def close(self) -> None:
         await self._tasks.cancel_tasks()
@@ -52,18 +59,25 @@ class SegmentClient:
         if time.monotonic() >= self._refresh_s:
             self._refresh_s = time.monotonic() + _REFRESH_INTERVAL_S
             self._tasks.spawn_task(self.refresh_offers())
-        return list(self._peers.values())
+        return list(map(self._discount_offer, self._peers.values()))
 
     async def refresh_offers(self) -> None:
         nodes = self._dispatcher.list_nearest_peers()[:_MAX_PEER_COUNT]
         peers = await asyncio.gather(*(self._request_offer(*node) for node in nodes))
         self._peers = {peer.name: peer for peer in peers if peer}
 
-    async def compute_segments(
-        self, sequence: RunningSequence, segments: tuple[Segment, ...]
-    ) -> bool:
-        """Return whether `sequence` has received the KV of all `segments`, or has ended."""
-        calls = [self._tasks.spawn_task(self._call_peer(sequence, item)) for item in segments]
+    def notify_peers(self, duration_s: float) -> None:
+        """Tell the near nodes that this one is busy with a prefill for `duration_s`."""
+        if duration_s >= _MIN_NOTICE_S:
+            for node in self._peers:
+                self._transport.send_notification(node, NOTIFY_PREFILL, PrefillNotice(duration_s))
+
+    async def compute_segments(self, sequence: RunningSequence, plan: PrefillPlan) -> bool:
+        """Return whether `sequence` has received the KV of all segments, or has ended."""
+        calls = [
+            self._tasks.spawn_task(self._call_peer(sequence, segment, plan.prompt_work_s))
+            for segment in plan.segments
+        ]
         try:
             await asyncio.wait(
                 [sequence.first_update, *calls],
@@ -74,7 +88,7 @@ class SegmentClient:
             for call in calls:
                 call.cancel()
             await asyncio.wait(calls)
-        missing = [item for item in segments if item.end_position > sequence.kv_lengths[-1]]
+        missing = [item for item in plan.segments if item.end_position > sequence.kv_lengths[-1]]
         statistics = self._executor.scheduler.statistics
         statistics.parallel_prefills += 1
         if not missing or sequence.first_update.done():
@@ -82,6 +96,14 @@ class SegmentClient:
         statistics.failed_parallel_prefills += 1
         self._peers.pop(missing[0].node, None)
         return False
+
+    def _record_notice(self, node: str, notice: PrefillNotice) -> None:
+        start_s = max(time.monotonic(), self._busy_until_s.get(node, 0.0))
+        self._busy_until_s[node] = start_s + notice.duration_s
+
+    def _discount_offer(self, peer: PrefillNode) -> PrefillNode:
+        busy_s = max(0.0, self._busy_until_s.get(peer.name, 0.0) - time.monotonic())
+        return peer._replace(speed=peer.speed / (1 + busy_s / _HALF_SPEED_BACKLOG_S))
 
     async def _request_offer(self, node: str, rtt_s: float) -> PrefillNode | None:
         try:
@@ -93,7 +115,9 @@ class SegmentClient:
         transfer_s_per_token = self._kv_bytes_per_token * byte_s
         return PrefillNode(node, offer.speed, offer.expert_wait_s, rtt_s, transfer_s_per_token)
 
-    async def _call_peer(self, sequence: RunningSequence, segment: Segment) -> None:
+    async def _call_peer(
+        self, sequence: RunningSequence, segment: Segment, prompt_work_s: float
+    ) -> None:
         """Keep the segment's stream open until cancelled, or until the peer fails."""
         node, start_position, end_position = segment
         stream_id = secrets.randbits(STREAM_ID_BITS)
@@ -111,7 +135,7 @@ class SegmentClient:
                     )
                 )
 
-            request = SegmentRequest(stream_id, start_position, token_ids)
+            request = SegmentRequest(stream_id, start_position, token_ids, prompt_work_s)
             try:
                 await self._transport.call_stream(node, COMPUTE_SEGMENT, request, open_stream)
             except ServiceError as error:

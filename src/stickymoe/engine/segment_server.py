@@ -67,7 +67,12 @@ class SegmentServer:
         self._validate_request(request)
         self._check_availability()
         positions = range(request.start_position, request.start_position + len(request.token_ids))
-        plan = self._planner.plan_range(positions.start, positions.stop, has_waiting_user=True)
+        plan = self._planner.plan_range(
+            positions.start,
+            positions.stop,
+            has_waiting_user=True,
+            min_prompt_work_s=request.prompt_work_s,
+        )
         if plan.prefill_class is not PrefillClass.INTERACTIVE:
             raise BusyError(f"the node cannot start {plan.duration_s:.2f} s of prefill at once")
         # The KV before the segment comes from the home, so its token ids are never read.
@@ -80,8 +85,8 @@ class SegmentServer:
         sequence = self._executor.start_sequence(
             prompt, lease.block_table, plan.schedule, lambda _token_ids: None
         )
-        self._planner.active_plans.add(plan)
-        sequence.status.add_done_callback(lambda _status: self._planner.active_plans.remove(plan))
+        self._planner.start_plan(plan)
+        sequence.status.add_done_callback(lambda _status: self._planner.finish_plan(plan))
         try:
             await self._stream_kv(sequence, request.stream_id, positions, send_item)
         finally:
