@@ -78,12 +78,12 @@ def main():
     parser.add_argument("--topology", type=Path, default=Path("scenarios/granite-metro.toml"))
     parser.add_argument("--policies", nargs="+", default=["auto", "off"])
     parser.add_argument("--streams", nargs="+", type=int, default=[1, 12])
-    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seeds", nargs="+", type=int, default=[0, 1, 2], help="one per round")
     parser.add_argument("--reply-tokens", type=int, default=64)
     arguments = parser.parse_args()
     interrupt_on_stop_signals()
     topology, results, dialogues = load_topology(arguments.topology), defaultdict(list), []
-    for seed in range(arguments.rounds):
+    for seed in arguments.seeds:
         for policy in arguments.policies:
             policies = replace(topology.policies, speculation=policy)
             with start_cluster(replace(topology, policies=policies)) as cluster:

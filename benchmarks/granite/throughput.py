@@ -120,13 +120,9 @@ async def measure_server(client, nodes):
     return [*rates, await measure_decode(client, nodes[0])]
 
 
-def measure_stickymoe():
-    with start_cluster(TOPOLOGY) as cluster:
-        for site in LOG_SITES:
-            cluster_file = cluster.directory.cluster_file
-            run_command("drain", site.name, "--cluster", cluster_file, check=True)
-        rates, dialogues = asyncio.run(run_with_client(cluster, measure_server))
-    assert_equal_to_reference(dialogues, backend="fast")
+def measure_stickymoe(cluster, saved_dialogues):
+    rates, dialogues = asyncio.run(run_with_client(cluster, measure_server))
+    saved_dialogues.extend(dialogues)
     return rates
 
 
@@ -174,10 +170,8 @@ def print_row(label, values):
     print(f"{label:42}" + "".join(f"{value:14.0f}" for value in values), flush=True)
 
 
-def main():
-    arguments = parse_arguments()
-    interrupt_on_stop_signals()
-    cases = {"roofline": measure_roofline, "stickymoe": measure_stickymoe}
+def list_peer_cases(arguments):
+    cases = {}
     if python := arguments.transformers_python:
         for variant in arguments.transformers_variants:
             cases[f"transformers {variant}"] = partial(measure_transformers, python, variant)
@@ -185,14 +179,34 @@ def main():
         cases[f"llama.cpp {gguf.stem}"] = partial(
             measure_llama_cpp, arguments.llama_batched_bench, gguf, arguments.llama_options
         )
+    return cases
+
+
+def run_cases(cases, round_count):
     headings = [*(f"prefill {prefill.prompt_tokens}" for prefill in PREFILLS), "decode"]
     print(f"{'tokens/s':42}" + "".join(f"{heading:>14}" for heading in headings))
     results = defaultdict(list)
-    for name in list(cases) * arguments.rounds:
+    for name in list(cases) * round_count:
         results[name].append(cases[name]())
         print_row(name, results[name][-1])
     for name, rates in results.items():
         print_row(f"median, {name}", np.median(rates, axis=0))
+
+
+def main():
+    arguments, dialogues = parse_arguments(), []
+    interrupt_on_stop_signals()
+    with start_cluster(TOPOLOGY) as cluster:
+        for site in LOG_SITES:
+            cluster_file = cluster.directory.cluster_file
+            run_command("drain", site.name, "--cluster", cluster_file, check=True)
+        cases = {
+            "roofline": measure_roofline,
+            "stickymoe": partial(measure_stickymoe, cluster, dialogues),
+        }
+        run_cases(cases | list_peer_cases(arguments), arguments.rounds)
+    assert_equal_to_reference(dialogues, backend="fast")
+    print(f"all {len(dialogues)} dialogues equal the reference")
 
 
 if __name__ == "__main__":
