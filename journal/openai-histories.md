@@ -67,3 +67,36 @@ node's `/metrics` for the same turns:
 The node's timer starts after the request is parsed and its history is located. An earlier comparison
 with a `stickymoe bench` trace of the same sizes was inconclusive (median gaps of 152 ms against
 81-131 ms): the clients ran at different moments and the machine's load changed between them.
+
+## Measured again, on Zen 4
+
+Commit f96c57c, with the seven nodes of `one-metro.toml` on four CPUs that other jobs also used. The
+APIs gave identical replies. Microseconds of node CPU per reply token:
+
+| Run | API | Each repeat | Mean |
+| --- | --- | --- | --- |
+| 1,000-token history, 350-token reply, 24 streams | Dialogue | 5,208, 4,659, 5,202, 4,872, 5,104 | 5,009 |
+| | Chat | 5,236, 4,840, 5,402, 5,280, 4,859 | +2.3% |
+| | Responses | 4,995, 5,078, 5,096, 5,231, 4,998 | +1.4% |
+| 5,600-token history, 350-token reply, 24 streams | Dialogue | 4,242, 5,273, 3,814 | 4,443 |
+| | Chat | 4,815, 5,163, 5,561 | +16.6% |
+| | Responses | 4,964, 4,778, 5,154 | +11.8% |
+| 1,000-token history, 64-token reply, roaming | Dialogue | 5,944, 6,395, 7,043, 6,069, 5,365, 7,403 | 6,370 |
+| | Chat | 7,854, 7,556, 6,466, 7,365, 7,359, 8,281 | +17.4% |
+| | Responses | 7,074, 5,601, 5,009, 7,412, 6,621, 7,819 | +3.4% |
+
+The first run (`--streams 24 --history-bytes 1000 --repeats 5`) is the steadiest, and meets the 10%
+limit. The second misses it, but its dialogue repeats differ by 38%, and the event loops, where the
+APIs differ, account for 3 points of the excess. **With 64-token replies chat misses the limit**: it
+cost more in five of six repeats, and 25 ms more per turn on the event loops alone. That is presumably
+the index read and write; it was not profiled.
+
+The commands of `docs/openai.md` ran unchanged, one at a time, with aiperf 0.13.0 and guidellm 0.8.1.
+Each made 40 turns without an error, and aiperf again reported 76.2% cached prompt tokens.
+
+| Tool | Endpoint | First token: tool, node | Token gap: tool, node |
+| --- | --- | --- | --- |
+| aiperf | Chat | 131, 122 | 42.4, 42.4 |
+| aiperf | Responses | 114, 106 | 42.8, 42.1 |
+| guidellm | Chat | 131, 121 | 39.7, 39.8 |
+| guidellm | Responses | 121, 113 | 39.4, 39.4 |

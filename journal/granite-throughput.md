@@ -1,0 +1,93 @@
+# Granite's throughput and latency
+
+## Problem
+
+On 8 cores, prefill and 32-stream decode should reach twice the fastest peer and a third of the
+roofline. A decode pass reads nearly all 1.3 GB of weights, and passes 96 stage barriers. The engine
+was tuned for `synthetic-small`, where many cohorts occupy the workers and no stage has to.
+
+## Changes
+
+On Zen 5, one cohort and dense slices sized by the worker count took decode from 274 to about 560
+tokens/s, together with the spinning of [worker-wakeups.md](worker-wakeups.md). On 8 Zen 4 vCPUs the
+workers were still busy for under half of the time. A temporary trace of every task showed why.
+Milliseconds per pass of 32 streams, one run each; each row adds to the one above:
+
+| Variant | Projection | Attention | Router | Experts | Head | Pass |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 9.7 | 33.1 | 8.1 | 32.7 | 7.3 | 91.0 |
+| Attention slices by KV read time, without a minimum | 9.7 | 7.0 | 4.9 | 32.1 | 7.8 | 61.5 |
+| **Dense slices without a minimum** | 8.1 | 6.6 | 4.3 | 29.9 | 5.5 | 54.5 |
+| The second row with L1 instead of L2 prefetch | 10.0 | 9.5 | 4.8 | 36.9 | 9.0 | 70.3 |
+
+Attention ran as **one** slice: its multiplications were estimated at 83 us, below the minimum slice,
+and reading its KV took 1,340 us. The dense stages ran as four slices for the same reason.
+
+Removing the minimum while keeping the old estimate could not be told from the chosen form (269 and
+273 tokens/s, with L1 prefetch). Those two runs took 114 ms per pass, where the same code later took
+70; the cause was not found. The estimate was corrected because it also decides whether idle workers
+are woken.
+
+Counting only the tokens that arrive while all streams run was rejected as a measure: the jitter
+buffer holds 0.7 s of tokens and releases them at a reply's end. Decode is timed over whole turns,
+which include 384 prompt tokens and the saves. Accepted drafts were 2-4% of the tokens.
+
+## Result
+
+    PYTHON -m benchmarks.granite.export_gguf ibm-granite/granite-3.1-1b-a400m-instruct granite-F16.gguf
+    llama-quantize granite-F16.gguf granite-Q8_0.gguf Q8_0
+    taskset -c 0-7 python -m benchmarks.granite.throughput --transformers-python PYTHON --gguf granite-Q8_0.gguf
+
+Tokens/s on 8 vCPUs of a shared Zen 4 virtual machine, in alternating runs. All 148 dialogues equal
+the reference. A star marks a run during which another job loaded the same CPUs for part of the time.
+
+| Server | Prefill, 512 | Prefill, 2,048 | Decode, 32 streams |
+| --- | --- | --- | --- |
+| Roofline | 2,580, 2,920, 3,022\*, 2,999 | 2,353, 2,663, 2,756\*, 2,735 | 1,323, 1,268, 1,481\*, 1,799 |
+| stickymoe | 1,369, 1,318\*, 1,022\*, 1,405 | 1,262, 1,222\*, 961\*, 1,398 | 473, 305\*, 305\*, 516 |
+| Fraction of the roofline | 53%, 45%, 34%, 47% | 54%, 46%, 35%, 51% | 36%, **24%, 21%, 29%** |
+| transformers 5.27.1, bfloat16 | 252, 227, 94\* | 219, 202, 295\* | 40, 62, 78\* |
+| llama.cpp 9222, Q8_0 | 82, 76, 119 | 81, 75, 96 | 36, 30, 32 |
+
+The slowest run is over three times the peers' fastest in every column. **Decode reached a third of
+its roofline in only one of two undisturbed runs.** The roofline follows the memory bandwidth, which
+was 59-84 GB/s, and decode does not follow it in proportion. Any other process on a worker's CPU
+delays every barrier.
+
+The peers' settings came from short trials on 2 to 4 CPUs. transformers decoded 62 tokens/s with
+`bfloat16:grouped_mm`, 39 with `bfloat16:eager` and 19 with `float32:grouped_mm`. llama.cpp decoded 18
+with Q8_0, 7 with Q4_0 and 5 with F16. **conda-forge's llama.cpp uses SSE3 only**, so it says little
+about a native build, which was not measured. It has no converter either; the exported file was
+checked only by one sensible completion.
+
+## What limits decode
+
+The expert stage takes 30 of the 54 ms, and its tasks would take 18 if they filled all workers. A layer
+has 16 tasks of two experts each, in index order, and the longest takes 0.9 of the stage's 1.25 ms.
+Each dense slice also reads its whole matrix. Not built: one task per expert, longest first, and dense
+slices by output channel.
+
+## Across emulated sites
+
+    taskset -c 0-7 python -m benchmarks.granite.latency --reply-tokens 48
+
+`granite-metro.toml`, with 29-41 new prompt tokens per turn. The three seeds ran at the same time, on
+separate CPUs. Seed 1 reached a time limit before its `off` run ended; the 64 dialogues of the other
+two equal the reference. Traffic is all bytes on the expert channels per prompt or reply token.
+
+| Streams | `speculation` | Median first token, ms | Mean gap, ms | p95 gap, ms | Tokens per pass | Traffic, kB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `auto` | 192, 216, 200 | 84, 87, 83 | 128, 133, 133 | 1.01-1.02 | 148-150 |
+| 1 | `off` | 209, 199 | 83, 82 | 122, 119 | 1 | 148-149 |
+| 12 | `auto` | 506, 383, 379 | 115, 114, 108 | 164, 163, 167 | 1.09-1.11 | 93-96 |
+| 12 | `off` | 442, 414 | 117, 125 | 157, 174 | 1 | 90-108 |
+
+Two earlier, unverified rounds with 64-token replies had mean gaps (`auto` against `off`) of 79 and 82
+against 84 and 82 ms for one stream, and 110 and 114 against 118 and 108 for twelve. Prompt lookup
+therefore gains nothing measurable for one stream on these messages, and about 4% (-6% to 13%) for
+twelve. A token waits for remote experts at 15 to 20 of its 24 layers. One stream's traffic was
+112 kB per token in the earlier rounds, on an earlier commit; the difference is unexplained.
+
+In `python -m benchmarks.granite.failover`, on 4 shared CPUs, the new home rebuilt 209 tokens, sent its
+first token after 978 ms, and recalled both facts of the first turn. All replies equal the NumPy
+reference.
