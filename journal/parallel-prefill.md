@@ -73,7 +73,9 @@ so it could not be a home and 2 of 24 cores were idle. With peers computing all 
 first tokens took 195-225 ms and its turns were 92-95% good (half of `two-metros.toml`, unverified).
 On a host with half the prefill speed 25% of its first tokens were late, against 7.4% elsewhere, and
 on `one-metro.toml`, where it is further from its only metro, 3-15% of its turns were good. So it
-takes new dialogues only once the other homes have about 130 per core, and turns that they hand over.
+becomes a home only once the others have about 130 dialogues per core. Before that rule, the few
+dialogues that a site loss or a handover sent there were 24-27% good, mostly because a home with so few
+streams did not pace them. It now always does.
 
 ## Wrong guesses
 

@@ -168,6 +168,15 @@ async def test_new_dialogue_avoids_an_entry_node_that_misses_the_slo(cluster):
     assert (await entry.put_turn("d", 0)).home != entry.site
 
 
+async def test_far_node_becomes_a_home_only_while_the_others_are_loaded(cluster):
+    far, *near = (node.dialogues.balancer for node in cluster.nodes)
+    cluster.nodes[0].forecast.needs_prefill_peers = True
+    await wait_until(lambda: not far.report.meets_slo)
+    for balancer in near:
+        balancer.committed_load.record("long", 10**8)
+    await wait_until(lambda: far.report.meets_slo)
+
+
 async def test_per_turn_policy_changes_the_home(tmp_path):
     topology = create_topology(policies=Policies(home_selection="per_turn"))
     async with run_dialogue_cluster(tmp_path, topology) as cluster:

@@ -11,7 +11,7 @@ from tests.support.engines import MODEL, create_request
 
 
 def create_controller(leased_fraction=0.0):
-    monitor = SimpleNamespace(utilization=0.0)
+    monitor = SimpleNamespace(utilization=0.0, decode_utilization=0.0)
     planner = PrefillPlanner(MODEL.config, lambda: PrefillNode("home", 2.0, 0.1), list)
     return AdmissionController(MODEL.config, 2, monitor, planner, lambda: leased_fraction)
 

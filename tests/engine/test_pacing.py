@@ -55,5 +55,5 @@ def test_release_rate_follows_the_buffer_level(held_count, released_count, tick_
 
 @pytest.mark.parametrize(("running_count", "released_count"), [(1, 5), (99, 1)])
 def test_only_a_busy_home_holds_tokens(running_count, released_count):
-    scheduler = create_scheduler(choose_buffer_ns(running_count))
+    scheduler = create_scheduler(choose_buffer_ns(running_count, is_far=False))
     assert collect_after_update(scheduler, length=5) == (released_count, RUNNING)

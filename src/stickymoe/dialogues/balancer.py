@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import Callable, Set
+from statistics import fmean
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues import selection
@@ -161,13 +162,19 @@ class HomeBalancer:
             and (report := self._membership.get_value(LOAD_TOPIC, node)) is not None
         }
 
+    def _needs_overflow_home(self) -> bool:
+        reports = self._collect_reports({self._config.name}).values()
+        loads = [report.committed_tokens_per_core for report in reports if report.meets_slo]
+        return not loads or fmean(loads) > _OVERFLOW_HOME_TOKENS_PER_CORE
+
     def _create_report(self) -> LoadReport:
         site = self._config.site
         forecast, load = self._get_forecast(), self._engine.get_load()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
         committed_tokens = self.committed_load.committed_tokens * _get_load_factor(forecast)
-        utilization = self._utilization
+        utilization, meets_slo = self._utilization, forecast is not None and forecast.meets_slo
         if forecast is not None and forecast.needs_prefill_peers:
+            meets_slo &= self._needs_overflow_home()
             utilization = max(utilization, _OVERFLOW_HOME_UTILIZATION)
             committed_tokens += _OVERFLOW_HOME_TOKENS_PER_CORE * site.cores_per_node
         return LoadReport(
@@ -176,7 +183,7 @@ class HomeBalancer:
             utilization=utilization,
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
-            meets_slo=forecast is not None and forecast.meets_slo,
+            meets_slo=meets_slo,
             has_expert_coverage=forecast is not None,
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,

@@ -158,10 +158,11 @@ class Engine:
             await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
             self._monitor.record_sample()
             self._admission.record_sample()
-            if self._policies.pacing:
-                self._scheduler.buffer_ns = choose_buffer_ns(self._admission.running_count)
-                self._scheduler.tick_phase_ns = get_tick_phase_ns()
             forecast = self._get_forecast()
+            if self._policies.pacing:
+                is_far = forecast is not None and forecast.needs_prefill_peers
+                self._scheduler.buffer_ns = choose_buffer_ns(self._admission.running_count, is_far)
+                self._scheduler.tick_phase_ns = get_tick_phase_ns()
             speculation = choose_speculation(
                 self._policies.speculation,
                 self._model_config,

@@ -23,8 +23,9 @@ _STARTING_LEVEL, _MAX_STARTING_TOKENS = 0.5, 12
 _MIN_PACED_SEQUENCES = 8
 
 
-def choose_buffer_ns(running_count: int) -> int:
-    return _BUFFER_NS if running_count >= _MIN_PACED_SEQUENCES else 0
+def choose_buffer_ns(running_count: int, is_far: bool) -> int:
+    """The passes of a home that `is_far` from its peers vary too much even when it is idle."""
+    return _BUFFER_NS if is_far or running_count >= _MIN_PACED_SEQUENCES else 0
 
 
 @kernel
