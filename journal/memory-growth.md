@@ -65,3 +65,10 @@ dialogue equalled the reference. The limit for the p95 gap of other streams is +
 | 1 | 116.5 s | 2.3 s | 18.5 s | 37.4 ms | 36.2 ms | 36.1 ms |
 | 2 | 104.5 s | 3.1 s | 19.5 s | 35.2 ms | 36.8 ms | 36.4 ms |
 | 3 | 110.9 s | 2.9 s | 18.8 s | 36.3 ms | 36.5 ms | 36.4 ms |
+
+## A restart with a full disk
+
+After an hour of load every node's disk budget was full, so its most recent caches were only in
+memory. A restart of all 12 nodes then caused 420 rebuilds in four minutes, against none before the
+disks filled, and the first minute was 53-69% good. A stopping node now writes those caches in place of
+its idlest files. The gain under load was not measured.

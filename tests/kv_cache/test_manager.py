@@ -131,3 +131,15 @@ async def test_large_leases_discard_no_recent_cache_while_the_disk_is_full(tmp_p
     for index, token_count in list(enumerate(sizes))[-20:]:
         assert manager.count_cached_tokens(str(index), create_tokens(3000)) == token_count
     await manager.close()
+
+
+async def test_restart_with_a_full_disk_keeps_the_most_recent_caches(tmp_path):
+    manager, token_ids = create_manager(tmp_path, 16, 30), create_tokens(500)
+    for index in range(40):
+        await run_turn(manager, str(index), token_ids)
+        await wait_for_writes(manager)
+    await manager.close()
+    manager = create_manager(tmp_path, 16, 30)
+    await manager.start()
+    assert [index for index in range(30, 40) if manager.get_entry(str(index)) is None] == []
+    await manager.close()

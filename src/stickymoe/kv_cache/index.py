@@ -7,6 +7,7 @@ both budgets. Only beyond it does the eviction policy discard a cache.
 """
 
 import itertools
+import math
 import random
 import uuid
 from collections.abc import Callable, Iterable
@@ -144,6 +145,10 @@ class CacheIndex:
         self.entries[entry.key] = entry
         self.disk_used_bytes += entry.file.size_bytes
         self._requeue_entry(entry)
+
+    def require_writes(self) -> None:
+        """Make every unsaved cache due for a write, at the expense of the idlest files."""
+        self._reserve_block_count = math.inf
 
     def start_write(self, now_s: float) -> SpillWrite | None:
         """Reserve disk space for the next write, if one is due. One write runs at a time."""

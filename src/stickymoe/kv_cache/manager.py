@@ -100,7 +100,9 @@ class KvCacheManager:
         await self.prefaulter.wait_until_resident()
 
     async def close(self) -> None:
-        """Finish pending I/O, so that the next process finds the idle caches on disk."""
+        """Write the recent caches, so that the next process finds them on disk."""
+        self._index.require_writes()
+        self._start_writes()
         if self._write_task:
             await asyncio.wait([self._write_task], timeout=_CLOSE_TIMEOUT_S)
         self._is_closed = True
