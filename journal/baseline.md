@@ -7,6 +7,37 @@ draft agreement and the top-five expert share. The tag is therefore on the first
 frozen model. `engine/` and `experts/` are identical in the two commits. Other packages changed
 between them, including the attention kernels, whose scores were widened to int32.
 
+## Comparison at 14-15 dialogues per core, on AVX2
+
+Otherwise idle virtual machines with 32 AMD EPYC vCPUs (family 25, model 1: Zen 3), with AVX2 and
+without VNNI. Loading a dialogue's history takes 9-12 core-seconds there, against 2-2.7 on Zen 5, so
+only a low load fits in a run of six minutes. Nodes were about 30% busy: **these runs do not compare
+capacities.** The baseline uses its portable kernels, and the candidate its AVX2 lowering.
+
+Each commit had its own checkout, virtual environment and kernel cache, and ran its own load generator
+on `two-metros.toml`. The baseline ran first in each pair.
+
+```sh
+OPTIONS="--lead-in 40 --duration 45 --verify-fraction 0.05 --seed $SEED"
+python benchmarks/short_run.py --dialogues-per-core $LOAD --drain 5 $OPTIONS   # baseline
+python -m benchmarks.policies default --load $LOAD --drain $DRAIN $OPTIONS     # candidate
+```
+
+`DRAIN` was 50 for `e0252dd`, whose runs also measured turn times. Times are p50/p95/p99 in ms. No run
+had a violation.
+
+| Seed | Load | Commit | Good % (turns) | CPU ms per token | First token | Token gap | History load, s | Replies verified |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8101 | 15 | baseline | 89.2 (148) | 6.12 | 153/457/773 | 77/98/109 | 165 | 27 |
+| 8101 | 15 | `e0252dd` | 98.7 (149) | 5.73 | 128/233/321 | 0/116/131 | 135 | 43 |
+| 8102 | 15 | baseline | 86.0 (129) | 6.84 | 157/973/3,580 | 81/100/115 | 186 | 32 |
+| 8102 | 15 | `e0252dd` | 94.6 (130) | 6.19 | 136/305/2,891 | 0/115/126 | 157 | 41 |
+
+- Every turn that was not good had a late first token.
+- The candidate's median gap is 0 because accepted drafts arrive in one event. Its p95 gap is longer
+  than the baseline's.
+- The pair with seed 8103 did not fit in the machine's hour.
+
 ## Comparison at 100 dialogues per core: every run timed out
 
 The candidate was `ae44fed751f63b7d55ee35ebfcd0ac7abedbd6a3`. **No run finished its history load, so

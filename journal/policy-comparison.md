@@ -1,5 +1,49 @@
 # The default policies against their alternatives
 
+| Question | Result | Topology |
+| --- | --- | --- |
+| Twice the SLO capacity of the EPLB-style policy | **Not shown.** Both are near 95% at 50 per core, and fail at 90 | One metro |
+| Under half the p95 turn time of the naive policy | Met in both pairs: 0.38 and 0.45 | Two metros |
+| Under half that of the non-sticky policy | **Missed:** 0.56 and 0.90. Only 45% of its turns are good, at 2.7-3.0 times the CPU per token | Two metros |
+| Cohorts or immediate sends | Cohorts: 24-38% less CPU per token | One metro |
+| Concentrated or striped layers | Concentrated: 40-57% of the frames, and a shorter median gap | One metro |
+| One 2-core node or two 1-core nodes | One node: the p95 first token is 40-60% shorter | One metro |
+
+## Two metros on one machine
+
+The AVX2 machines of `baseline.md`, whose slow history load restricts these runs to low loads. Variants
+alternate within each seed, each on a fresh cluster. Every history was checked, and the replies of 5% of
+the dialogues were compared with the reference, with no violation. Loads are in dialogues per core, and
+first tokens and gaps are p50/p95/p99 in ms.
+
+```sh
+python -m benchmarks.policies VARIANT --load $LOAD --lead-in 40 --duration 45 --drain $DRAIN \
+    --verify-fraction 0.05 --seed $SEED
+```
+
+### Turn time at 15 dialogues per core
+
+Commit `e0252dd`. `DRAIN` was 90 for `naive`, 50 for `default` and 75 for `per-turn`. An unfinished turn
+counts with its time so far. Those of `default` had all run for longer than its p95, which is therefore
+exact; the others' p95 is a lower bound.
+
+| Seed | Variant | Good % (turns) | Not good | First token | Gap | Turn p50/p95, s | Unfinished | CPU ms | Waits |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8101 | `naive` | 30.9 (149) | ttft 34.2, gaps 34.9 | 272/439/945 | 125/221/262 | 26.0/95.9 | 6 | 7.19 | 21.0 |
+| 8101 | `default` | 98.7 (149) | ttft 1.3 | 128/233/321 | 0/116/131 | 10.2/36.5 | 1 | 5.73 | 9.4 |
+| 8101 | `per-turn` | 45.0 (149) | ttft 29.5, gaps 5.4, busy 18.1, held_up 2.0 | 252/6,767/25,893 | 26/125/152 | 15.2/64.8 | 3 | 17.40 | 9.0 |
+| 8102 | `naive` | 23.1 (130) | ttft 32.3, gaps 44.6 | 268/813/3,657 | 125/199/269 | 31.2/91.6 | 6 | 9.08 | 21.2 |
+| 8102 | `default` | 94.6 (130) | ttft 5.4 | 136/305/2,891 | 0/115/126 | 12.0/41.4 | 1 | 6.19 | 9.7 |
+| 8102 | `per-turn` | 45.4 (130) | ttft 37.7, gaps 2.3, busy 14.6 | 275/9,547/14,872 | 31/125/163 | 17.5/45.8 | 1 | 16.73 | 9.2 |
+| 8103 | `naive` | 24.7 (158) | ttft 34.2, gaps 41.1 | 272/657/1,653 | 125/177/262 | 28.5/101.5 | 7 | 7.89 | 20.5 |
+
+- `naive` and `per-turn` change only their own policies. Both keep speculation, pacing and parallel prefill.
+- The p95 turn is a long reply, so decoding sets its time. The non-sticky policy decodes almost as fast
+  as the default, and loses in the first token, whose p95 is 29-31 times as long.
+- The rest of the third round did not fit in the machine's hour, so there are two pairs, not three.
+
+## Earlier runs on one metro
+
 `hot-experts.md` describes the VMs, the versions of the code, the columns and the verification. All runs
 use `one-metro.toml` and the standard workload, with 90-100 s windows that end before its burst:
 
@@ -8,19 +52,9 @@ python -m benchmarks.policies VARIANT --topology scenarios/one-metro.toml --load
     --duration 100 --drain 10 --verify-fraction 0.05
 ```
 
-Without `--topology`, the command runs `two-metros.toml` on one 32-core machine. That was not done, and
-no pair has three alternating runs. A step has 70-1,600 turns, so good shares are uncertain by 1-3 points.
+No pair has three alternating runs. A step has 70-1,600 turns, so good shares are uncertain by 1-3 points.
 
-| Question | Result |
-| --- | --- |
-| Twice the SLO capacity of the EPLB-style policy | **Not shown.** On one machine both are near 95% at 50 per core, and fail at 90 |
-| Under half the p95 turn time of the naive policy | Met: 0.29 |
-| Under half that of the non-sticky policy | Met in one pair (0.46), missed in the other (0.77) |
-| Cohorts or immediate sends | Cohorts: 24-38% less CPU per token |
-| Concentrated or striped layers | Concentrated: 40-57% of the frames, and a shorter median gap |
-| One 2-core node or two 1-core nodes | One node: the p95 first token is 40-60% shorter |
-
-## Placement and batching on one machine
+### Placement and batching on one machine
 
 Code 5, 1-core nodes. Each VM ran two variants, in the order shown.
 
@@ -64,7 +98,7 @@ Code 5, 1-core nodes. Each VM ran two variants, in the order shown.
   tokens, though: `cloud-e` becomes a home, and its users pay a 22 ms relay. That cause was not isolated.
 - The `immediate` run on VM 80 had 18-29% steal and shows nothing.
 
-## 2-core nodes on two machines
+### 2-core nodes on two machines
 
 `double` gives each node the cores and memory of `two-metros.toml`. Traffic between the two VMs passes a
 tunnel that costs CPU and delay per frame, so **this setting favours policies with few frames**.
@@ -102,7 +136,7 @@ tunnel that costs CPU and delay per frame, so **this setting favours policies wi
 - Two 1-core nodes cannot share a long prefill, and their smaller cohorts need 55-86% more frames. The
   code 6 pair exchanged the VMs. Both 1-core runs at load 50 had 13% steal; those at 80 and 110 did not.
 
-## Turn time at equal load
+### Turn time at equal load
 
 Load 60, with no `--drain` limit, so that turns run to their end.
 
@@ -117,7 +151,7 @@ Load 60, with no `--drain` limit, so that turns run to their end.
 The non-sticky policy refused 27-49% of first attempts. A turn's time includes its retries, but turns
 still unfinished 60 s after the window are not in it, which flatters both baselines.
 
-## A failed first attempt: capacity searches
+### A failed first attempt: capacity searches
 
 Code 2, one VM per variant. A search stops at the first load under 95% and bisects downward. With 1-core
 nodes nearly every load is within noise of 95%, so it gave capacities from 0 to 30 that mean nothing.
