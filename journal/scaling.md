@@ -3,8 +3,9 @@
 ## Problem
 
 The target is 200,000 dialogues on 172 nodes of 8 cores, or 145 per core. Until these runs, load
-tests had used at most 12 nodes of 2 cores. **The target was missed by a wide margin on the machines
-available**, so the 172-node load test was not run.
+tests had used at most 12 nodes of 2 cores. **The target was missed on the machines available**, so
+the 172-node load test was not run. [The second series](#capacity-of-the-second-series) has the
+latest figures.
 
 ## Machines and method
 
@@ -106,7 +107,7 @@ three sets of machines, at 80 per core on one metro with 50 s windows:
 The last is the most promising, but the spread exceeds its gain and it gives up two workers, so the
 default stands. It should be the first experiment on dedicated machines.
 
-## Capacity, one 8-core machine per node
+## Capacity of the first series
 
 Standard workload with real histories, a 60 s lead-in, **120 s windows, a 10 s drain and a 5% sample
 verified**, so none is a contract run. The code predates the adaptive decode limit. Only two loads
@@ -130,8 +131,114 @@ checked, and no run had a violation.
   loss from the chance of drawing starved machines.
 - **Nodes per site.** Sites of four nodes held four times the load per site with nearly the same
   good fraction. Their shared link bandwidth was not tested at higher loads.
-- **Projection, not a measurement:** 17.5 per core on 1,376 such cores is about 24,000 dialogues,
-  12% of the target. The largest load that met the SLO is 6,020.
+
+## What limits an 8-core node
+
+The second series followed speculation under load, a fixed number of cohorts, the jitter buffer,
+parallel prefill and bit-packed responses. An idle round trip between two machines took 1.6-3.5 ms,
+against the emulated 2-5 ms. Four runs of 120-420 s shared one population on two metros, with real
+histories and a 5 s drain. All 19,653 histories were checked and 5,850 of 114,433 turns were verified,
+with no violation.
+
+| Commit | Per core | Good | Edge CPU | Where turns failed |
+| --- | --- | --- | --- | --- |
+| f7b9609 | 70 | 95.4% | 27-37% | Two homes were 85% and 89% good, the other edges 95-99% |
+| f7b9609, variants rotating | 110 | 91.1% | 43-52% | `cloud-e` was 55% good and one starved machine 69%, the rest 93-98% |
+| 46efd42, variants rotating | 110 | 84.7% | 49-54% | Everywhere: see the variants |
+| 46efd42, variants rotating | 100 | 93.2% | 36-47% | 94-98% for three minutes, then 80% and 87% per 30 s |
+
+**Half of the CPU is idle at the limit.** At 100 per core a pass took 170 ms, of which 140 ms was the
+wait for experts, against a network floor of 60-120 ms. Frames were handled 0.7-1.1 ms after their
+emulated arrival, at 250 Mbit/s per node. The event loop took 30-40% of a core. For tens of seconds at
+a time, passes grew to 200 ms or more while the CPU use of the nodes fell. Other tenants of the hosts
+are the likely cause, which was not confirmed.
+
+Variants were switched on every node at once, every 9-15 s. Rows are comparable only within a table.
+First, the means of the edge nodes over two rotations at f7b9609 and 110 per core:
+
+| Variant | ms per token | CPU, % of a core |
+| --- | --- | --- |
+| Default: 4 cohorts, pinned workers, 60 us spins | 88, 93 | 346, 353 |
+| 8 cohorts | 86, 83 | 356, 370 |
+| 16 cohorts | 89, 81 | 373, 398 |
+| Drafts that ignore congestion: 4.4 per pass instead of 2.6 | 79, 83 | 388, 396 |
+| 400 us spins | 88, 87 | 389, 410 |
+| Unpinned workers | 94, 86 | 339, 339 |
+| `SCHED_IDLE` workers | 95, 94 | 317, 339 |
+
+I took more cohorts and more drafts for gains. The clients' verdicts, by the variant in force when a
+turn was sent, showed the opposite: both delay first tokens, probably by adding to the tunnel's queues.
+A turn outlasts a variant, so these tables say little about gaps.
+
+| Variant at 110 per core, about 5,500 turns each | Good | Late first tokens |
+| --- | --- | --- |
+| **Default** | 90.5% | 255 |
+| 10 cohorts | 84.1% | 566 |
+| + drafts that ignore congestion | 78.9% | 886 |
+| + 400 us spins | 85.5% | 561 |
+
+| Variant at 100 per core, about 3,800 turns each, without those on `cloud-e` | Good | Late first tokens |
+| --- | --- | --- |
+| Default | 93.2% | 184 |
+| **No [handover](handover.md) before the home is full** | 96.4% | 63 |
+| + no standby copies | 94.9% | 84 |
+| + no standby copies and no parallel prefill | 95.0% | 72 |
+| + fewer drafts instead: 1.4-2.2 per pass | 94.4% | 98 |
+
+Moved turns were only 32-68% good in these runs: when the network causes slow gaps, a cache copy is
+slow too. So a home below 60% utilization now keeps its turns until it is full. The price is that
+dialogues also stay on a machine that is starved for good. The final rule was not rotated against the
+old one.
+
+## Capacity of the second series
+
+Commit 928be3e with default settings, and one 8-core machine per site. The generator ran on one more
+machine for two metros, and as four shards for 43 sites. Each topology had one population with real
+histories and a fresh seed (80655 and 80743), and three runs in the order listed. Each is a single
+**contract run**: a 60 s lead-in, 300 s and a full drain.
+
+```sh
+echo "workload.toml 8640" | python -m benchmarks.workload_sequence --cluster cluster.json --processes 7
+```
+
+An uncommitted wrapper added the shard options, turned off the placement samples, and spread
+verification over the machines afterwards. Machines were selected before the runs by their idle round
+trip: one of the two metros' was replaced (6 ms), and the slowest 5 of 52 were dropped for 43 sites.
+
+| Topology | Dialogues | Per core | Good | Long contexts | Late first token | Slow gaps | Refused | Worst edge home |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Two metros, 96 cores | 8,640 | **90** | **96.2%** of 22,365 | 94.0% | 1.8% | 2.0% | 0.04% | 72% |
+| | 11,520 | 120 | 85.3% of 30,154 | 87.4% | 6.3% | 7.3% | 0.9% | 44% |
+| | 9,600 | 100 | 92.5% of 24,869 | 92.8% | 2.9% | 3.6% | 0.4% | 83% |
+| 43 sites, 344 cores | 27,520 | **80** | **97.4%** of 72,319 | 95.6% | 1.7% | 0.9% | 0.02% | 84% |
+| | 34,400 | 100 | 92.7% of 89,762 | 92.4% | 4.0% | 2.9% | 0.2% | 39% |
+| | 30,960 | 90 | 91.7% of 80,834 | 92.4% | 4.2% | 3.9% | 0.1% | 17% |
+
+No run had a violation. On two metros, all 25,908 histories and all 176,204 turns were checked. On 43
+sites, all 75,848 histories were checked, and 25,940 of 503,600 turns verified.
+
+- **43 sites keep 89% of the two metros' capacity per core**, 80 against 90. The failing loads bound
+  that ratio between 80% and 100%. The two metros count the idle `cloud-e`; without it the ratio is 81%.
+- **Single machines decide a run.** At 90 per core, one home of the two metros was 72% good and the
+  other edges 97-99%. Its machine had 35% CPU steal in a later sample. Nodes used 20-54% of their cores
+  in all six runs, `cloud-e` of the two metros aside. Dedicated machines were not available.
+- **The order confounds the loads.** The 43 sites were worse at 90 than earlier at 100. One home fell
+  from 98% to 39% and 17% good over the three runs; starvation is likely, but was not confirmed. By
+  the last run the two metros' spill budgets were also full.
+- **Projection, not a measurement:** 80 per core on 1,376 such cores is about 110,000 dialogues, 55%
+  of the target. It assumes that sites of four nodes scale, which only the first series showed, at 17.5
+  per core. **The largest load that met the SLO is 27,520.**
+
+Not built: moving idle dialogues off a home that stays slow. Handover moves a cache while its turn
+waits, and only 17-34% of the moved turns were good in these runs.
+
+### The order of the history load
+
+A busy home refuses long prompts before short ones, so in slot order the long histories finish last,
+on a few nodes: 6,720 dialogues took 338 s. These six runs loaded the longest first, which took 284 s
+for 8,640, with newer code and a lower concurrency. But placement marks some nodes that the load
+saturates as slow, and such nodes get no new dialogues. Most dialogues now arrive in the last minute,
+so the 43 sites began with 35 to 1,324 homes per node, and 9 nodes marked. The change was not kept.
 
 ## Mistakes
 
@@ -140,3 +247,6 @@ checked, and no run had a violation.
   time. The 43-site rows ran on the same nodes afterwards, with that load's idle caches still present.
 - `bench` called every node from `init` unconfined, so no run on separate machines could have been a
   contract run. It now reads each node's CPU affinity.
+- A file from a newer commit, copied over an older tree, crashed every node at its start, and my wait
+  for the run had no timeout of its own. That cost ten minutes of 13 machines, and the planned trial of
+  a limit on the cohorts of starting replies, which send about two thirds of a node's decode frames.

@@ -56,6 +56,7 @@ gave, in decode tokens/s for 32 streams and for one:
 For `synthetic-small` none of this is a measurable gain in the final code. On 8-core nodes at 80 per
 core, the pass was 152 ms pinned, 145 unpinned and 145 with 400 us spins, which cost 69% of a core
 more. On 2-core nodes it was 127, 125 and 122 ms with spins of 0, 60 and 250 us. The gain is Granite's.
+Two metros of 8-core nodes at 110 per core again showed no clear difference ([scaling.md](scaling.md)).
 
 ## Not built
 
