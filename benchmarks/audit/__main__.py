@@ -5,6 +5,7 @@ python -m benchmarks.audit --cluster cluster.json --duration 300
 """
 
 import argparse
+import math
 import random
 import sys
 import time
@@ -31,6 +32,9 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--topology", type=Path, default=Path(__file__).with_name("topology.toml"))
     add_argument("--turns", type=int, default=20_000, help="minimum number of completed turns")
     add_argument("--rounds", type=int, help="run only the first ROUNDS rounds of faults")
+    add_argument(
+        "--time-limit", type=float, default=math.inf, help="start no round after this many seconds"
+    )
     add_argument("--clients", type=int, default=128, help="number of concurrent dialogues")
     add_argument("--long-clients", type=int, default=4, help="more dialogues, with long messages")
     add_argument("--think", type=float, default=1.5, help="mean seconds between a client's turns")
@@ -54,13 +58,15 @@ async def run_audit(arguments: argparse.Namespace, output_directory: Path) -> Re
         arguments.think,
         arguments.turns,
         arguments.long_clients,
+        arguments.time_limit,
     )
     print(f"Recording to {output_directory} with seed {options.seed}", flush=True)
     if arguments.cluster is not None:
         cluster = load_cluster_file(arguments.cluster)
         return await audit_running_cluster(cluster, arguments.duration, options)
-    rounds = plan_rounds(random.Random(options.seed))[: arguments.rounds]
-    return await audit_local_cluster(load_topology(arguments.topology), rounds, options)
+    topology = load_topology(arguments.topology)
+    rounds = plan_rounds(random.Random(options.seed), topology.max_context_tokens)
+    return await audit_local_cluster(topology, rounds[: arguments.rounds], options)
 
 
 def main() -> None:
@@ -74,6 +80,8 @@ def main() -> None:
     (output_directory / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)))
     for finding in report.findings[:MAX_PRINTED_FINDINGS]:
         print(f"{finding.kind} {finding.subject}: {finding.detail}")
+    for name, count in report.coverage.items():
+        print(f"{count:12} {name}")
     print(
         f"{report.completed_turns} turns, {sum(report.outcomes.values())} requests, "
         f"{sum(report.faults.values())} faults: {len(report.findings)} violations"

@@ -8,6 +8,7 @@ lies below the state that an earlier response proved, or above what clients had 
 import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from http import HTTPStatus
 
 from benchmarks.audit.record import Finding, Operation, convert_violations, create_turn
 from stickymoe.bench.history import DialogueRecord, check_history
@@ -17,6 +18,14 @@ DELETED = 1 << 62
 # With any other outcome, the API promises that the request applied nothing.
 POSSIBLY_APPLIED_OUTCOMES = ("ok", "unavailable", "no_response", "disconnected", "not_found")
 REFUSAL_OUTCOMES = ("busy", "turn_conflict", "turn_out_of_order", "context_length_exceeded")
+ERROR_STATUSES = {
+    "context_length_exceeded": 400,
+    "not_found": 404,
+    "turn_conflict": 409,
+    "turn_out_of_order": 409,
+    "busy": 429,
+    "unavailable": 503,
+}
 
 
 def group_by_dialogue(operations: Iterable[Operation]) -> dict[str, list[Operation]]:
@@ -52,6 +61,7 @@ def check_dialogue(operations: Sequence[Operation], max_context_tokens: int) -> 
             record.add_completion(item.index, item.request, item.event, streamed_text)
     errors = [(item, *error) for item in operations for error in _check_response(item, history)]
     errors += _check_context_limit(operations, max_context_tokens)
+    errors += _check_replays(operations, history)
     errors += _check_linearizability(operations, history)
     return convert_violations(check_history(record, history)) + [
         Finding(kind, dialogue_key, f"{item.method} at start_s={item.start_s:.3f}: {detail}")
@@ -74,6 +84,11 @@ def _check_response(operation: Operation, history: Sequence[Turn]) -> Iterator[t
     request, event, outcome = operation.request, operation.event, operation.outcome
     if outcome not in POSSIBLY_APPLIED_OUTCOMES + REFUSAL_OUTCOMES:
         yield "rejected", f"unexpected {outcome}: {operation.error_message}"
+    if operation.status >= HTTPStatus.BAD_REQUEST and outcome in ERROR_STATUSES:
+        if operation.status != ERROR_STATUSES[outcome]:
+            yield "malformed", f"{outcome} has status={operation.status}"
+        if outcome in ("busy", "unavailable") and not operation.retry_after.isdecimal():
+            yield "malformed", f"{outcome} has Retry-After={operation.retry_after!r}"
     if request and request.stream and event:
         token_count = operation.streamed_token_count
         if token_count != event.usage.completion_tokens:
@@ -105,6 +120,25 @@ def _check_context_limit(
             yield item, "truncated", "a turn beyond the context limit was served"
         if not is_oversized and item.outcome == "context_length_exceeded":
             yield item, "rejected", f"unexpected {item.outcome}: {item.error_message}"
+
+
+def _check_replays(
+    operations: Sequence[Operation], history: Sequence[Turn]
+) -> Iterator[tuple[Operation, str, str]]:
+    """A completed turn's request never gets `busy`, and its replays repeat `home` and `usage`."""
+    originals: dict[int, Operation] = {}
+    for item in sorted(operations, key=lambda item: item.end_s):
+        if not is_saved_request(item, history):
+            continue
+        original = (
+            originals.setdefault(item.index, item) if item.event else originals.get(item.index)
+        )
+        if original is None or (expected := original.event) is None:
+            continue
+        if item.outcome == "busy" and item.start_s > original.end_s:
+            yield item, "rejected", f"busy for the request saved at index={item.index}"
+        if item.event and (item.event.home, item.event.usage) != (expected.home, expected.usage):
+            yield item, "changed", f"{item.event} has another home or usage than {expected}"
 
 
 def _check_linearizability(

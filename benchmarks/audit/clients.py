@@ -27,6 +27,12 @@ ALPHABET = 'etaoin shrdlu\n"é歪🙂'
 SHORT_MESSAGE_CHARACTERS = (1, 24)
 LONG_MESSAGE_CHARACTERS = (800, 2850)  # 1,000 to 4,000 bytes of ALPHABET.
 IDEMPOTENCY_KEY_FRACTION = 0.5
+# This tenant has no clients of its own. It only repeats other tenants' requests.
+OUTSIDER_TENANT = "outsider"
+
+
+class RetryTimeoutError(TimeoutError):
+    """A request kept failing for `RETRY_TIMEOUT_S`."""
 
 
 class Client(abc.ABC):
@@ -55,6 +61,10 @@ class Client(abc.ABC):
         self, request: TurnRequest, on_token: TokenCallback | None = None
     ) -> Operation:
         """Make one attempt at the entry node."""
+
+    @abc.abstractmethod
+    async def run_outsider_requests(self) -> None:
+        """As `OUTSIDER_TENANT`, try to reach this dialogue and its cache."""
 
     async def run_random_behavior(self) -> None:
         behaviors, weights = zip(*self.BEHAVIOR_WEIGHTS.items(), strict=True)
@@ -102,7 +112,7 @@ class Client(abc.ABC):
         operation = await send(node or self._recorder.choose_node(self._rng))
         while operation.outcome in RETRYABLE_OUTCOMES:
             if time.monotonic() > deadline:
-                raise TimeoutError(f"still failing after {RETRY_TIMEOUT_S:g} s: {operation}")
+                raise RetryTimeoutError(f"still failing after {RETRY_TIMEOUT_S:g} s: {operation}")
             await asyncio.sleep(self._rng.uniform(0, max_delay_s))
             max_delay_s = min(3 * max_delay_s, 2.0)
             operation = await send(self._recorder.choose_node(self._rng))
@@ -111,6 +121,7 @@ class Client(abc.ABC):
 
 class DialogueClient(Client):
     _history_token_count = 0
+    _home_site = ""
 
     async def send_request(
         self, request: TurnRequest, on_token: TokenCallback | None = None
@@ -134,7 +145,18 @@ class DialogueClient(Client):
         if winner.event:
             usage = winner.event.usage
             self._history_token_count = usage.prompt_tokens + usage.completion_tokens
+            self._home_site = winner.event.home
         return winner
+
+    async def run_outsider_requests(self) -> None:
+        """Enter at the home's site, so that the same id is likely to get the same home."""
+        outsider = DialogueClient(self._recorder, self._rng, OUTSIDER_TENANT, self.dialogue_id)
+        nodes = [node.name for node in self._recorder.cluster.nodes if node.site == self._home_site]
+        outsider.entry_node = self._rng.choice(nodes or [self.entry_node])
+        await outsider.read_dialogue()
+        await outsider._put_with_retries(len(self.requests), replace(self.requests[0], system=None))
+        await outsider.run_turn(self.requests[0])
+        await outsider.delete_during_turn()
 
     async def run_roaming_turn(self) -> None:
         self.entry_node = self._recorder.choose_node(self._rng)
@@ -276,6 +298,30 @@ class OpenAiClient(Client):
         original, edited = await self._send_and_disconnect(), self.create_request()
         await self.run_turn(original, edited, original, replace(edited, stream=False))
 
+    async def run_turn_with_read(self) -> None:
+        await self.run_turn()
+        if self._path == RESPONSES_PATH and self.requests:
+            await self._read_last_response(self.tenant)
+
+    async def run_outsider_requests(self) -> None:
+        """Name the last response, and then send its request with the whole history."""
+        if not self.requests:
+            return
+        request = self.requests[-1]
+        post = partial(self._recorder.post_turn, tenant=OUTSIDER_TENANT, idempotency_key="")
+        post = partial(post, request=request, previous_response_id=self._response_id)
+        if self._path == RESPONSES_PATH:
+            await self._read_last_response(OUTSIDER_TENANT)
+            await self._send_with_retries(partial(post, path=RESPONSES_PATH, is_foreign=True))
+        await self._send_with_retries(partial(post, path=CHAT_PATH), self.entry_node)
+
+    async def _read_last_response(self, tenant: str) -> None:
+        await self._send_with_retries(
+            lambda node: self._recorder.get_response(
+                node, tenant, self._response_id, self.requests[-1], tenant != self.tenant
+            )
+        )
+
     async def run_turns_with_one_key(self) -> None:
         """Race two requests for one Idempotency-Key, and then send both again."""
         requests = self.create_request(), self.create_request()
@@ -304,7 +350,8 @@ class OpenAiClient(Client):
         return operation
 
     BEHAVIOR_WEIGHTS: ClassVar = {
-        run_turn: 80,
+        run_turn: 70,
+        run_turn_with_read: 10,
         run_duplicated_turn: 12,
         run_edited_retry: 8,
         run_turns_with_one_key: 8,

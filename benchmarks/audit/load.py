@@ -8,15 +8,19 @@ from collections.abc import AsyncIterator, Iterator
 from benchmarks.audit.clients import (
     LONG_MESSAGE_CHARACTERS,
     MAX_TURNS_PER_DIALOGUE,
+    OUTSIDER_TENANT,
     SHORT_MESSAGE_CHARACTERS,
     Client,
     DialogueClient,
     OpenAiClient,
+    RetryTimeoutError,
 )
+from benchmarks.audit.record import Finding
 from benchmarks.audit.recorder import Recorder
 
 OPENAI_FRACTION = 0.3
 DELETED_FRACTION = 0.2
+OUTSIDER_FRACTION = 0.3
 # Dialogues whose id is in use at a second tenant, which in half of them has the same random seed.
 SHARED_ID_FRACTION = 0.2
 # Bounds the tokens of a turn with a long message, and those of the short turns that follow it.
@@ -38,12 +42,22 @@ class _DialogueLoop:
 
     async def run_dialogues(self, is_long: bool) -> None:
         while not self._stop_event.is_set():
-            async with asyncio.TaskGroup() as tasks:
-                for client in self._create_clients():
-                    tasks.create_task(self._run_dialogue(client, is_long))
+            clients = self._create_clients()
+            # The outsider's dialogue must have only one client.
+            has_outsider = len(clients) == 1 and OUTSIDER_TENANT in self._recorder.api_keys
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    for client in clients:
+                        tasks.create_task(self._run_dialogue(client, is_long, has_outsider))
+            except* RetryTimeoutError as errors:
+                finding = Finding("stalled", clients[0].dialogue_id, str(errors.exceptions[0]))
+                self._recorder.findings.append(finding)
 
     def _create_clients(self) -> list[Client]:
-        rng, tenants = self._rng, list(self._recorder.api_keys)
+        rng, tenants = (
+            self._rng,
+            [name for name in self._recorder.api_keys if name != OUTSIDER_TENANT],
+        )
         rng.shuffle(tenants)
         client_type = OpenAiClient if rng.random() < OPENAI_FRACTION else DialogueClient
         dialogue_id, seed = f"{rng.getrandbits(48):012x}", rng.getrandbits(64)
@@ -52,7 +66,7 @@ class _DialogueLoop:
             for tenant in tenants[: 2 if rng.random() < SHARED_ID_FRACTION else 1]
         ]
 
-    async def _run_dialogue(self, client: Client, is_long: bool) -> None:
+    async def _run_dialogue(self, client: Client, is_long: bool, has_outsider: bool) -> None:
         for character_range in self._iterate_message_sizes(client, is_long):
             await asyncio.sleep(self._rng.uniform(0, 2 * self._think_s))
             if self._stop_event.is_set():
@@ -64,6 +78,9 @@ class _DialogueLoop:
                 await client.send_oversized_turn()
             if self._rng.random() < DELETED_FRACTION:
                 await client.delete_during_turn()
+                return  # The outsider's copy of a message would count as text that was not purged.
+        if has_outsider and self._rng.random() < OUTSIDER_FRACTION:
+            await client.run_outsider_requests()
 
     def _iterate_message_sizes(self, client: Client, is_long: bool) -> Iterator[tuple[int, int]]:
         """A long dialogue has long messages while they certainly fit, and then short ones."""

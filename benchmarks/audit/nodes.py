@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import time
 from collections.abc import Collection, Iterator
 from typing import Any
@@ -14,6 +15,8 @@ from tests.support.cluster import RunningCluster
 IDLE_TIMEOUT_S = 30.0
 ERROR_LEVELS = ("error", "critical")
 CORRUPTION_MESSAGE = "turn log is corrupt"
+# Matches the marker of each API's messages, and the system message.
+MESSAGE_TEXT_PATTERN = re.compile(r"<([\w-]+/)?[0-9a-f]{12}>|Be brief\.")
 
 
 async def fetch_statuses(cluster: RunningCluster) -> list[dict[str, Any]]:
@@ -44,9 +47,15 @@ async def check_nodes_are_idle(cluster: RunningCluster) -> list[Finding]:
 def check_node_logs(
     cluster: RunningCluster, corrupted_sites: Collection[str] = ()
 ) -> Iterator[Finding]:
-    """Report logged errors: the API turns an unexpected exception into a retryable 503."""
+    """Report messages, keys and errors. The API turns an unexpected exception into a 503."""
     for site in cluster.sites:
         for line in cluster.read_log(site).splitlines():
+            if (
+                MESSAGE_TEXT_PATTERN.search(line)
+                or cluster.api_key in line
+                or cluster.admin_key in line
+            ):
+                yield Finding("logged_secret", site, line)
             with contextlib.suppress(ValueError):  # A full disk truncates lines.
                 entry = json.loads(line)
                 is_expected = site in corrupted_sites and entry["message"] == CORRUPTION_MESSAGE

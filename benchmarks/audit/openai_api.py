@@ -44,24 +44,45 @@ class AuditClient(NodeClient):
         if operation.idempotency_key:
             self._headers["Idempotency-Key"] = operation.idempotency_key
         async with self._open_response("POST", path, body) as response:
-            operation.dialogue_id = response.headers["X-Dialogue-Id"]
-            operation.index = int(response.headers["X-Turn-Index"])
+            _record_position(response, operation)
             if body["stream"]:
                 result = await _read_events(response.content, on_token)
             else:
                 result = msgspec.json.decode(await response.read())
-        finish_reason: FinishReason
-        if path == CHAT_PATH:
-            choice, token_count = result["choices"][0], result["usage"]["completion_tokens"]
-            reply = operation.streamed_text if body["stream"] else choice["message"]["content"]
-            finish_reason = choice["finish_reason"]
-        else:
-            reply = result["output"][0]["content"][0]["text"]
-            token_count = result["usage"]["output_tokens"]
-            finish_reason = "stop" if result["status"] == "completed" else "length"
-        usage = Usage(0, 0, token_count)
-        operation.event = CompleteEvent(operation.index, reply, finish_reason, "", "", [], usage)
-        operation.response_id, operation.streamed_token_count = result["id"], token_count
+        _record_result(path, result, operation)
+
+    async def get_response(self, response_id: str, operation: Operation) -> None:
+        async with self._open_response("GET", f"{RESPONSES_PATH}/{response_id}", None) as response:
+            _record_position(response, operation)
+            _record_result(RESPONSES_PATH, msgspec.json.decode(await response.read()), operation)
+
+
+def _record_position(response: aiohttp.ClientResponse, operation: Operation) -> None:
+    operation.dialogue_id = response.headers["X-Dialogue-Id"]
+    operation.index = int(response.headers["X-Turn-Index"])
+
+
+def _record_result(path: str, result: Any, operation: Operation) -> None:
+    finish_reason: FinishReason
+    if path == CHAT_PATH:
+        choice, input_name, output_name = result["choices"][0], "prompt", "completion"
+        reply = choice["message"]["content"] if "message" in choice else operation.streamed_text
+        finish_reason = choice["finish_reason"]
+    else:
+        reply, input_name, output_name = (
+            result["output"][0]["content"][0]["text"],
+            "input",
+            "output",
+        )
+        finish_reason = "stop" if result["status"] == "completed" else "length"
+    counts = result["usage"]
+    usage = Usage(
+        counts[f"{input_name}_tokens"],
+        counts[f"{input_name}_tokens_details"]["cached_tokens"],
+        counts[f"{output_name}_tokens"],
+    )
+    operation.event = CompleteEvent(operation.index, reply, finish_reason, "", "", [], usage)
+    operation.response_id, operation.streamed_token_count = result["id"], usage.completion_tokens
 
 
 async def _read_events(stream: aiohttp.StreamReader, on_token: TokenCallback) -> Any:

@@ -11,15 +11,16 @@ from stickymoe.schema import Turn, TurnRequest
 
 # The API names no sites. `disks.check_all_disks` counts the sites that have the turn.
 UNNAMED_SITES = ["unnamed site 1", "unnamed site 2"]
+OPENAI_METHODS = ("POST", "GET_RESPONSE")
 
 
 def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], list[Finding]]:
     """Attribute all attempts of a request to the position at which it first completed."""
     histories = {item.dialogue_key: item.turns or [] for item in operations if item.method == "GET"}
-    converted = [item for item in operations if item.method != "POST"]
+    converted = [item for item in operations if item.method not in OPENAI_METHODS]
     attempts_by_request = defaultdict(list)
     for item in operations:
-        if item.method == "POST" and item.request:
+        if item.method in OPENAI_METHODS and item.request and not item.is_foreign:
             attempts_by_request[item.tenant, replace(item.request, stream=True)].append(item)
     served_counts = Counter(
         (attempts[0].tenant, attempts[0].idempotency_key)

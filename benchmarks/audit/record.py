@@ -16,9 +16,11 @@ class Operation(msgspec.Struct, omit_defaults=True):
 
     `outcome` is "ok", an API error code, "no_response", "disconnected" or "invalid_response".
     A POST goes to an OpenAI endpoint; its `dialogue_id` is empty until response headers arrive.
+    GET_RESPONSE reads the saved response to `request`. `is_foreign` marks a request that names
+    another tenant's response. `status` is 0 without response headers.
     """
 
-    method: Literal["PUT", "GET", "DELETE", "POST"]
+    method: Literal["PUT", "GET", "DELETE", "POST", "GET_RESPONSE"]
     dialogue_id: str
     node: str
     index: int = 0
@@ -34,6 +36,9 @@ class Operation(msgspec.Struct, omit_defaults=True):
     response_id: str = ""
     tenant: str = DEFAULT_TENANT
     idempotency_key: str = ""
+    is_foreign: bool = False
+    status: int = 0
+    retry_after: str = ""
 
     @property
     def dialogue_key(self) -> str:
@@ -46,6 +51,7 @@ class Fault(msgspec.Struct):
 
     `observed_phase` is the phase that the probe's client saw at the injection.
     `blocked_directions` has a partition's (sending site, receiving site) pairs.
+    `has_standby_history` gives the probe a history that is long enough for a standby copy.
     """
 
     action: str
@@ -58,6 +64,7 @@ class Fault(msgspec.Struct):
     observed_phase: str = ""
     start_s: float = 0.0
     end_s: float = 0.0
+    has_standby_history: bool = False
 
 
 class Finding(msgspec.Struct, frozen=True):

@@ -5,14 +5,17 @@ import contextlib
 import random
 import time
 from collections.abc import AsyncIterator, Iterator
+from contextvars import ContextVar
 from functools import partial
+from typing import Any
 
 import aiohttp
+from msgspec.structs import replace
 
 from benchmarks.audit.openai_api import AuditClient, build_body
-from benchmarks.audit.record import Operation
+from benchmarks.audit.record import Finding, Operation
 from stickymoe.bench.server_usage import fetch_counters
-from stickymoe.client import ConnectionFailedError, TokenCallback, create_session
+from stickymoe.client import ConnectionFailedError, TokenCallback
 from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import ServiceError, UsageError
@@ -21,13 +24,15 @@ from stickymoe.schema import TokenEvent, TurnRequest
 SILENCE_TIMEOUT_S = 15.0
 READER_STALL_S = 5.0
 
+_current_operation = ContextVar[Operation | None]("current_operation", default=None)
+
 
 class DisconnectError(Exception):
     """Raised by a token callback to close the connection."""
 
 
 class Recorder:
-    """`api_keys` has the key of each tenant."""
+    """`api_keys` has the key of each tenant. `findings` has the retry timeouts."""
 
     def __init__(
         self,
@@ -40,6 +45,7 @@ class Recorder:
         self.max_context_tokens = max_context_tokens
         self.api_keys = {DEFAULT_TENANT: cluster.api_key}
         self.operations: list[Operation] = []
+        self.findings: list[Finding] = []
         self.completed_turns: set[tuple[str, int]] = set()
         self._urls = {node.name: node.url for node in cluster.nodes}
         self._session = session
@@ -79,15 +85,30 @@ class Recorder:
         idempotency_key: str,
         request: TurnRequest,
         on_token: TokenCallback | None = None,
+        is_foreign: bool = False,
     ) -> Operation:
-        operation = Operation(
-            "POST", "", node, request=request, tenant=tenant, idempotency_key=idempotency_key
-        )
+        operation = Operation("POST", "", node, request=request, tenant=tenant)
+        operation.idempotency_key, operation.is_foreign = idempotency_key, is_foreign
         body = build_body(path, request, previous_response_id)
         with self._record_attempt(operation) as client:
             await client.post_turn(
                 path, body, operation, partial(_record_token, operation, on_token)
             )
+        return operation
+
+    async def get_response(
+        self,
+        node: str,
+        tenant: str,
+        response_id: str,
+        request: TurnRequest,
+        is_foreign: bool = False,
+    ) -> Operation:
+        """`request` is the one that `response_id` answered."""
+        operation = Operation("GET_RESPONSE", "", node, tenant=tenant, is_foreign=is_foreign)
+        operation.request = replace(request, stream=False)
+        with self._record_attempt(operation) as client:
+            await client.get_response(response_id, operation)
         return operation
 
     async def get_dialogue(self, node: str, tenant: str, dialogue_id: str) -> Operation:
@@ -110,6 +131,7 @@ class Recorder:
         url = self._urls[operation.node]
         self.operations.append(operation)
         operation.start_s = time.monotonic()
+        context_token = _current_operation.set(operation)
         try:
             yield AuditClient(session, url, self.api_keys[operation.tenant], SILENCE_TIMEOUT_S)
             operation.outcome = "ok"
@@ -125,20 +147,34 @@ class Recorder:
             pass
         finally:
             operation.end_s = time.monotonic()
+            _current_operation.reset(context_token)
 
 
 @contextlib.asynccontextmanager
 async def open_recorder(cluster: ClusterFile) -> AsyncIterator[Recorder]:
-    trace_config = aiohttp.TraceConfig()
-    trace_config.on_request_end.append(_stall_reader)
     async with (
-        create_session() as session,
-        aiohttp.ClientSession(trace_configs=[trace_config]) as stalling_session,
+        _create_session(_record_headers) as session,
+        _create_session(_record_headers, _stall_reader) as stalling_session,
     ):
         samples = [sample for sample in await fetch_counters(session, cluster) if sample]
         if not samples:
             raise UsageError(f"no node answers, for example {cluster.nodes[0].url}")
         yield Recorder(cluster, samples[0].max_context_tokens, session, stalling_session)
+
+
+def _create_session(*header_callbacks: Any) -> aiohttp.ClientSession:
+    trace_config = aiohttp.TraceConfig()
+    trace_config.on_request_end.extend(header_callbacks)
+    connector = aiohttp.TCPConnector(limit=0)
+    return aiohttp.ClientSession(connector=connector, trace_configs=[trace_config])
+
+
+async def _record_headers(
+    _session: object, _context: object, parameters: aiohttp.TraceRequestEndParams
+) -> None:
+    if (operation := _current_operation.get()) is not None:
+        operation.status = parameters.response.status
+        operation.retry_after = parameters.response.headers.get("Retry-After", "")
 
 
 def _record_token(operation: Operation, on_token: TokenCallback | None, event: TokenEvent) -> None:

@@ -32,6 +32,11 @@ LONG_PREFILL_ACTIONS = (
 )
 LONG_PROBE_MESSAGE_CHARACTERS = 2250
 MAX_LONG_PREFILL_TRIGGER_DELAY_S = 0.3
+# Homes are lost with a context over 10,000 tokens, which has a standby copy, or is being copied.
+STANDBY_ACTIONS = ("kill", "pause", "partition", "wipe")
+STANDBY_PROBE_MESSAGE_CHARACTERS = 8200
+STANDBY_MIN_CONTEXT_LIMIT = 16_384
+MAX_STANDBY_DELAY_S = 2.0
 ROUND_SIZES = (1, 2, 3)
 PROBE_MESSAGE_CHARACTERS = 500
 PROBE_REPLY_TOKENS = 12
@@ -46,10 +51,11 @@ MAX_RESTART_DELAY_S = 1.0
 PAUSED_ENTRY_TIMEOUT_S = 2.0
 
 
-def plan_rounds(rng: random.Random) -> list[list[Fault]]:
+def plan_rounds(rng: random.Random, max_context_tokens: int = 0) -> list[list[Fault]]:
     """Return every combination of action, role and phase once, and a cluster restart per phase.
 
     A round has at most one fault that loses writes, which is the limit of the log's guarantee.
+    A `max_context_tokens` of at least `STANDBY_MIN_CONTEXT_LIMIT` adds rounds for standby copies.
     """
     faults = list(itertools.starmap(Fault, itertools.product(SITE_ACTIONS, ROLES, PHASES)))
     faults += itertools.starmap(
@@ -62,6 +68,11 @@ def plan_rounds(rng: random.Random) -> list[list[Fault]]:
     for round_faults, size in zip(rounds, sizes, strict=True):
         round_faults.extend(faults.pop() for _ in range(size - 1))
     rounds += [[Fault("cluster_restart", "all", phase)] for phase in PHASES]
+    if max_context_tokens >= STANDBY_MIN_CONTEXT_LIMIT:
+        rounds += [
+            [Fault(action, "home", phase, has_standby_history=True)]
+            for action, phase in itertools.product(STANDBY_ACTIONS, PHASES)
+        ]
     rng.shuffle(rounds)
     return rounds
 
@@ -97,6 +108,8 @@ class RoundRunner:
     async def _prepare_probe(self, fault: Fault, used_sites: Collection[str]) -> DialogueClient:
         """Start dialogues until the site with `fault.role` is not another fault's target."""
         character_count = LONG_PROBE_MESSAGE_CHARACTERS if fault.phase == LONG_PREFILL else 0
+        if fault.has_standby_history:
+            character_count = STANDBY_PROBE_MESSAGE_CHARACTERS
         while not fault.sites or fault.sites[0] in used_sites:
             client = DialogueClient(self._recorder, self._rng)
             event = (
@@ -107,6 +120,8 @@ class RoundRunner:
             client.entry_node, fault.dialogue_id = entry.name, client.dialogue_id
             fault.sites = await self._find_sites(fault.role, entry.site, event)
             fault.probe_home = event.home
+        if fault.has_standby_history:
+            await asyncio.sleep(self._rng.uniform(0, MAX_STANDBY_DELAY_S))
         if fault.action == "old_disk":
             await self._injector.save_snapshot(fault.sites[0])
             await client.run_turn()

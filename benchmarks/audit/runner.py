@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections import Counter
@@ -12,7 +13,8 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.audit.checker import check_dialogue, group_by_dialogue
-from benchmarks.audit.clients import DialogueClient
+from benchmarks.audit.clients import OUTSIDER_TENANT, DialogueClient
+from benchmarks.audit.coverage import count_log_messages, count_responses, sample_node_counters
 from benchmarks.audit.disks import check_all_disks, list_completions
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.load import generate_load
@@ -23,6 +25,7 @@ from benchmarks.audit.record import Fault, Finding, Operation, write_json_lines
 from benchmarks.audit.recorder import Recorder, open_recorder
 from benchmarks.audit.replies import check_replies
 from benchmarks.audit.rounds import RoundRunner
+from benchmarks.audit.tenants import check_tenant_isolation
 from stickymoe.bench.concurrency import run_bounded
 from stickymoe.client import NodeClient, create_session
 from stickymoe.cluster.keys import KeyEditor
@@ -36,7 +39,7 @@ from tests.support.ports import lease_ports
 
 ROUND_TIMEOUT_S = 600.0
 READ_CONCURRENCY = 32
-ADDED_TENANTS = ("second", "third")
+ADDED_TENANTS = ("second", "third", OUTSIDER_TENANT)
 LONG_MESSAGE_BYTES = 1000
 
 
@@ -48,10 +51,14 @@ class AuditOptions:
     think_s: float
     min_turn_count: int = 0
     long_client_count: int = 0
+    time_limit_s: float = math.inf
 
 
 class Report(msgspec.Struct):
-    """`faults_in_phase` counts the faults whose probe turn was in the planned phase."""
+    """`faults_in_phase` counts the faults whose probe turn was in the planned phase.
+
+    `coverage` counts the uses of mechanisms that depend on load and timing.
+    """
 
     seed: int
     completed_turns: int
@@ -63,6 +70,7 @@ class Report(msgspec.Struct):
     outcomes: dict[str, int]
     faults: dict[str, int]
     faults_in_phase: int
+    coverage: dict[str, int]
     findings: list[Finding]
 
 
@@ -77,8 +85,11 @@ async def audit_local_cluster(
             injector = FaultInjector(cluster, proxy, recorder.operations, rng)
             runner = RoundRunner(topology, injector, recorder, rng)
             with _save_record(recorder, injector.faults, options):
-                async with _generate_load(recorder, rng, options):
-                    await _run_rounds(runner, rounds, recorder)
+                async with (
+                    sample_node_counters(cluster) as coverage,
+                    _generate_load(recorder, rng, options),
+                ):
+                    await _run_rounds(runner, rounds, recorder, options.time_limit_s)
                     while len(recorder.completed_turns) < options.min_turn_count:
                         await asyncio.sleep(0.1)
                 findings = injector.findings + await check_nodes_are_idle(cluster)
@@ -92,7 +103,8 @@ async def audit_local_cluster(
         disks = {site: injector.read_disk(site, completions) for site in cluster.sites}
         findings += check_all_disks(disks, operations, injector.corrupted_sites)
         findings += check_node_logs(cluster, injector.corrupted_sites)
-    return _create_report(recorder, injector.faults, findings, options)
+        coverage.update(count_log_messages(cluster))
+    return _create_report(recorder, injector.faults, findings, coverage, options)
 
 
 async def audit_running_cluster(
@@ -105,7 +117,7 @@ async def audit_running_cluster(
             async with _generate_load(recorder, rng, options):
                 await asyncio.sleep(duration_s)
             await read_all_dialogues(recorder, rng)
-    return _create_report(recorder, [], [], options)
+    return _create_report(recorder, [], [], Counter(), options)
 
 
 @contextlib.contextmanager
@@ -159,10 +171,12 @@ def _save_record(recorder: Recorder, faults: list[Fault], options: AuditOptions)
 
 
 async def _run_rounds(
-    runner: RoundRunner, rounds: Iterable[Sequence[Fault]], recorder: Recorder
+    runner: RoundRunner, rounds: Iterable[Sequence[Fault]], recorder: Recorder, time_limit_s: float
 ) -> None:
     start_s = time.monotonic()
     for faults in rounds:
+        if time.monotonic() - start_s > time_limit_s:
+            return
         async with asyncio.timeout(ROUND_TIMEOUT_S):
             await runner.run_round(faults)
         names = ", ".join(f"{fault.action} {fault.role} in {fault.phase}" for fault in faults)
@@ -181,6 +195,7 @@ async def read_all_dialogues(recorder: Recorder, rng: random.Random) -> None:
 def check_record(recorder: Recorder) -> list[Finding]:
     """Call after `read_all_dialogues`."""
     converted, findings = convert_posts(recorder.operations)
+    findings += [*recorder.findings, *check_tenant_isolation(recorder.operations)]
     dialogues = group_by_dialogue(converted).values()
     for operations in dialogues:
         findings += check_dialogue(operations, recorder.max_context_tokens)
@@ -188,7 +203,11 @@ def check_record(recorder: Recorder) -> list[Finding]:
 
 
 def _create_report(
-    recorder: Recorder, faults: list[Fault], findings: list[Finding], options: AuditOptions
+    recorder: Recorder,
+    faults: list[Fault],
+    findings: list[Finding],
+    coverage: Counter[str],
+    options: AuditOptions,
 ) -> Report:
     outcomes = Counter(f"{item.method} {item.outcome}" for item in recorder.operations)
     turns = {
@@ -207,5 +226,6 @@ def _create_report(
         outcomes=dict(sorted(outcomes.items())),
         faults=dict(Counter(fault.action for fault in faults)),
         faults_in_phase=sum(fault.phase == fault.observed_phase for fault in faults),
+        coverage=dict(sorted((coverage + count_responses(recorder.operations, faults)).items())),
         findings=findings + check_record(recorder),
     )

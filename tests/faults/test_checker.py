@@ -10,6 +10,7 @@ from benchmarks.audit.disks import SiteDisk, check_all_disks
 from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.record import Operation, create_turn
 from benchmarks.audit.replies import check_replies
+from benchmarks.audit.tenants import check_tenant_isolation
 from stickymoe.kernels.backend import FastBackend
 from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
@@ -62,7 +63,9 @@ def find_violation_kinds(*operations):
         replace(operation, start_s=index, end_s=operation.end_s or index + 0.5)
         for index, operation in enumerate([create_put(FIRST), *operations])
     ]
+    isolation_findings = list(check_tenant_isolation(record))
     record, findings = convert_posts(record)
+    findings += isolation_findings
     findings += check_dialogue(record, CONTEXT_LIMIT) + check_replies("synthetic-small", [record])
     return {finding.kind for finding in findings}
 
@@ -193,3 +196,38 @@ def test_disks_must_hold_completed_turns_and_no_deleted_text():
     assert find_kinds({"a": disk, "b": SiteDisk(), "c": disk}, put) == {"not_durable"}
     assert find_kinds({"a": disk}, put) == {"not_durable"}
     assert find_kinds({"a": SiteDisk(), "b": disk}, put, create_delete()) == {"not_purged"}
+
+
+def test_replay_must_not_be_busy_or_report_other_usage():
+    put, get = create_put(FIRST, SECOND), create_get(FIRST, SECOND)
+    busy = create_refusal(1, SECOND, "busy")
+    assert not find_violation_kinds(busy, replace(put, end_s=3.7), busy, get)
+    assert find_violation_kinds(put, busy, get) == {"rejected"}
+    replay = replace(put, event=replace(put.event, usage=Usage(9, 0, 8)))
+    assert find_violation_kinds(put, replay, get) == {"changed"}
+
+
+def test_refusal_must_have_its_status_and_retry_after():
+    busy = replace(create_refusal(1, SECOND, "busy"), status=429, retry_after="2")
+    get = create_get(FIRST)
+    assert not find_violation_kinds(busy, get)
+    assert find_violation_kinds(replace(busy, retry_after=""), get) == {"malformed"}
+    assert find_violation_kinds(replace(busy, status=503), get) == {"malformed"}
+
+
+@pytest.mark.parametrize("method", ["PUT", "POST"])
+def test_cache_hit_needs_an_earlier_request_of_the_same_tenant(method):
+    put = replace(create_put(FIRST), method=method, start_s=1, end_s=2)
+    hit = replace(put, event=replace(put.event, usage=Usage(9, 4, 8)))
+    earlier = replace(put, event=None, outcome="disconnected", start_s=0, end_s=0.5)
+    assert not list(check_tenant_isolation([earlier, hit]))
+    assert not list(check_tenant_isolation([replace(earlier, tenant="other"), put]))
+    findings = check_tenant_isolation([replace(earlier, tenant="other"), hit])
+    assert [finding.kind for finding in findings] == ["not_isolated"]
+
+
+def test_response_of_another_tenant_must_not_be_found():
+    read = replace(create_put(FIRST), method="GET_RESPONSE", tenant="other", is_foreign=True)
+    refusal, get = replace(read, event=None, outcome="not_found"), create_get(FIRST)
+    assert not find_violation_kinds(refusal, get)
+    assert find_violation_kinds(read, get) == {"not_isolated"}
