@@ -27,7 +27,7 @@ All rows but the last use the timeout. Rates are good turns per second, by the t
 Every reply of the first two default runs was verified. The naive row sets both bounds of the limit
 in `engine/decode_limiter.py` to 9 s.
 
-## The design
+## The first design
 
 `DecodeLimiter` limits the forecast decode work of the running turns. The limit is the 5 s mean of
 that work, scaled by the gap's headroom. The target falls from 145 to 118 ms as refusals become
@@ -64,3 +64,20 @@ verified), refusals rose steadily from 0 to 44% on three far homes, although the
 stayed at 101-118 ms: 76.9% good, 15.7% `busy`. Each refusal lowered the target, which refused more.
 The margin now starts at 20% refused and is full at 40%; starting at 33% failed the closed-loop tests.
 The surge runs were not repeated after this change.
+
+## The present design
+
+The numbers of the trials behind these changes were not recorded, except as stated.
+
+- **The signal is the gaps that the event loop sends.** Under overload, streams missed the SLO at a mean
+  of 90 ms per token, far below the target. The limiter now also holds gaps over 150 ms to 2%.
+- **Retries yield to first attempts,** which replaces lowering the target as refusals grow. A retry has
+  already missed the SLO. One admission in about thirty still goes to one, so all of them progress.
+- **The margin applies only while many clients wait.** A limit strict enough for a surge refused turns
+  at ordinary load.
+- **A nearly full home [hands turns over](handover.md)** before it refuses any.
+
+The mean gap's target was first set to 115 ms, and the same commit made the simulated network of
+`test_decode_limiter.py` faster, from 70 to 55 ms. That hid 1.3% of refusals below capacity. A review
+found it. The test has its 70 ms again, and the target is 122 ms, just under the slowest pace of a
+jitter buffer; 118 and 120 ms each failed one case. The margin rose from 22% to 25% with it.

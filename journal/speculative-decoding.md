@@ -75,3 +75,18 @@ against 80 (one run of one stream on `granite-metro.toml` with `home_selection =
 `--policies always off --messages "Write a Python function for binary search." "Rewrite it with type
 hints."`). Those sites hold two thirds of the experts, so a resident-expert drafter is the next one
 to build for real checkpoints.
+
+## Under load, with the second drafter
+
+The results above predate [the second drafter](draft-prediction.md) and the
+[long jitter buffer](batching.md#fewer-cohorts-more-drafts-and-a-longer-buffer). A paced home no longer
+raises its threshold for long passes. It rises from 0.09 to 0.35 with utilization or congestion, and falls
+for a sequence whose buffer is low, the more so the shorter its context.
+
+On an idle `one-metro.toml`, `auto` gave 6.5 waits per token against 20.9 for `off`. On
+`two-metros.toml` at 80 per core (Zen 4, two runs), a token had 0.88-0.94 draft rows, of which 51-52% were
+accepted: 1.9 tokens per pass and 11.1-11.2 waits per token. **The aim of 10 is met only at light load.**
+
+Rejected rows are then 30% of all decode rows. That is not a net cost: those passes take 140-180 ms, so
+without drafts a stream would miss the gap SLO, and shorter passes need more cohorts. Capacity with
+speculation off was not measured at this size.
