@@ -23,8 +23,8 @@ python benchmarks/short_run.py --dialogues-per-core $LOAD --drain 5 $OPTIONS   #
 python -m benchmarks.policies default --load $LOAD --drain $DRAIN $OPTIONS     # candidate
 ```
 
-`DRAIN` was 50 for `e0252dd`, whose runs also measured turn times. Times are p50/p95/p99 in ms. No run
-had a violation.
+`DRAIN` was 50 for `e0252dd`, whose runs also measured turn times, and 5 for `fa4eb5f`.
+Times are p50/p95/p99 in ms. No run had a violation.
 
 | Seed | Load | Commit | Good % (turns) | CPU ms per token | First token | Token gap | History load, s | Replies verified |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -32,11 +32,16 @@ had a violation.
 | 8101 | 15 | `e0252dd` | 98.7 (149) | 5.73 | 128/233/321 | 0/116/131 | 135 | 43 |
 | 8102 | 15 | baseline | 86.0 (129) | 6.84 | 157/973/3,580 | 81/100/115 | 186 | 32 |
 | 8102 | 15 | `e0252dd` | 94.6 (130) | 6.19 | 136/305/2,891 | 0/115/126 | 157 | 41 |
+| 8201 | 14 | baseline | 88.6 (132) | 6.84 | 154/425/1,850 | 80/97/107 | 174 | 22 |
+| 8201 | 14 | `fa4eb5f` | 97.0 (133) | 6.42 | 132/261/1,280 | 36/116/127 | 126 | 80, with a later step |
 
-- Every turn that was not good had a late first token.
-- The candidate's median gap is 0 because accepted drafts arrive in one event. Its p95 gap is longer
+- The candidate has 8-10 points more good turns and 6-10% less CPU per token. Every turn that was not
+  good had a late first token, except one that the baseline refused.
+- Only the candidate's first run met the whole SLO. Its third missed on long contexts, with 62.5% good.
+- The candidate's median gap is short because accepted drafts arrive in one event. Its p95 gap is longer
   than the baseline's.
-- The pair with seed 8103 did not fit in the machine's hour.
+- A pair with seed 8103 did not fit in the first machine's hour. The third pair ran on a second
+  machine, with a later commit.
 
 ## Comparison at 100 dialogues per core: every run timed out
 

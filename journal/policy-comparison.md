@@ -2,7 +2,7 @@
 
 | Question | Result | Topology |
 | --- | --- | --- |
-| Twice the SLO capacity of the EPLB-style policy | **Not shown.** Both are near 95% at 50 per core, and fail at 90 | One metro |
+| Twice the SLO capacity of the EPLB-style policy | **Indicated on AVX2, not established.** The default is 95.7-96.5% good at 28 per core. At 14, EPLB-style placement is 87.1-94.0% good and the conventional system 80.7-90.8%. No capacity was bracketed | Two metros |
 | Under half the p95 turn time of the naive policy | Met in both pairs: 0.38 and 0.45 | Two metros |
 | Under half that of the non-sticky policy | **Missed:** 0.56 and 0.90. Only 45% of its turns are good, at 2.7-3.0 times the CPU per token | Two metros |
 | Cohorts or immediate sends | Cohorts: 24-38% less CPU per token | One metro |
@@ -20,6 +20,40 @@ first tokens and gaps are p50/p95/p99 in ms.
 python -m benchmarks.policies VARIANT --load $LOAD --lead-in 40 --duration 45 --drain $DRAIN \
     --verify-fraction 0.05 --seed $SEED
 ```
+
+### The default at twice the load of the EPLB-style policies
+
+Commit `fa4eb5f`, with `DRAIN` 5. There are two EPLB-style variants:
+
+- `eplb` is striped placement with hot replicas, gathered at home. Every other mechanism stays on.
+- `conventional+immediate` also turns off speculation, pacing and parallel prefill, and sends rows at
+  once. That batching was the better one for EPLB-style placement on one metro; cohorts were not rerun.
+  It keeps the same kernels, home selection, handover and hedging.
+
+"Long" is the good share of turns with contexts over 16,000 tokens, for which the SLO requires 80%.
+
+| Seed | Variant | Load | SLO | Good % (turns) | Long % | Not good | First token | Gap | CPU ms | Waits | Frames |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8201 | `default` | 14 | Missed | 97.0 (133) | 62.5 | ttft 3.0 | 132/261/1,280 | 36/116/127 | 6.42 | 9.7 | 26.7 |
+| 8201 | `default` | 28 | Met | 95.8 (288) | 80.0 | ttft 4.2 | 133/268/3,530 | 62/115/127 | 5.48 | 9.4 | 16.9 |
+| 8201 | `conventional+immediate` | 14 | Missed | 90.8 (130) | 62.5 | ttft 9.2 | 152/454/1,340 | 86/112/120 | 6.75 | 18.7 | 51.9 |
+| 8201 | `eplb` | 14 | Missed | 94.0 (133) | 37.5 | ttft 3.0, gaps 3.0 | 155/266/1,283 | 62/132/145 | 7.20 | 10.3 | 48.8 |
+| 8202 | `default` | 28 | Met | 96.5 (260) | 80.0 | ttft 3.5 | 133/266/3,106 | 62/122/129 | 5.98 | 9.4 | 21.3 |
+| 8202 | `conventional+immediate` | 14 | Missed | 89.6 (135) | 73.3 | ttft 10.4 | 158/515/1,194 | 82/112/119 | 7.22 | 19.3 | 54.0 |
+| 8202 | `eplb` | 14 | Missed | 91.2 (136) | 53.3 | ttft 2.9, gaps 5.9 | 163/260/1,032 | 62/136/149 | 7.47 | 9.9 | 47.8 |
+| 8203 | `default` | 28 | Missed | 95.7 (234) | 75.0 | ttft 4.3 | 131/285/1,846 | 62/115/126 | 5.06 | 9.4 | 20.6 |
+| 8203 | `conventional+immediate` | 14 | Missed | 80.7 (114) | 43.8 | ttft 16.7, gaps 2.6 | 189/1,129/3,231 | 89/127/141 | 11.80 | 18.5 | 51.3 |
+| 8203 | `eplb` | 14 | Missed | 87.1 (116) | 43.8 | ttft 6.0, gaps 6.9 | 163/321/2,096 | 36/135/152 | 7.69 | 10.3 | 48.0 |
+
+- With every seed, the default has a larger good share at 28 per core than either variant has at 14.
+- This is not a ratio of capacities. The variants miss on latency while their nodes are about a third
+  busy, and they were not run at other loads. The default itself misses on long contexts in two of four
+  steps; a step has few such turns.
+- The host delayed the machine during the last two rows: its vCPUs waited 210 s in total, against 2-20 s
+  in the other runs. Without them, `eplb` is 91.2-94.0% good and the conventional system 89.6-90.8%.
+- The variants miss for different reasons. The conventional system has three times the late first tokens
+  of `eplb`, and `eplb` has slow gaps that the conventional system does not. A variant between the two
+  may therefore beat both.
 
 ### Turn time at 15 dialogues per core
 
