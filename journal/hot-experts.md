@@ -1,5 +1,16 @@
 # Hot experts, slow sites and lossy links on running clusters
 
+## On two metros
+
+The [Zen 4 machine](capacity.md) and the population of its last run, at 64 dialogues per core, with
+20-30 s lead-ins. No site was sampled over its limits.
+
+- **Topic shifts,** 185 s: 94.9% of 2,396 turns were good, and 80.7% of the long contexts. Every miss was
+  a late first token, as on the standard workload; no gap was slow while 489 experts were loaded.
+- **`edge-b5` slowed tenfold,** 120 s: the other homes' dialogues were 86.2% good, and 91.1% of those that
+  entered elsewhere. All 172 errors went to clients of the slow node itself, which could no longer finish
+  a TLS handshake. Its 503s took 2-52 s, and those clients moved only then. 96.2% of its 110 dialogues recovered in 15 s.
+
 ## With parallel prefill
 
 `one-metro.toml` (1-core nodes) on one 8-vCPU VM, with 40 s lead-ins and 150-180 s windows. A tenth of

@@ -81,3 +81,18 @@ The mean gap's target was first set to 115 ms, and the same commit made the simu
 `test_decode_limiter.py` faster, from 70 to 55 ms. That hid 1.3% of refusals below capacity. A review
 found it. The test has its 70 ms again, and the target is 122 ms, just under the slowest pace of a
 jitter buffer; 118 and 120 ms each failed one case. The margin rose from 22% to 25% with it.
+
+### On one machine
+
+`overload.toml`, whose clients retry for ever, on the [Zen 4 machine](capacity.md) at 64 dialogues per core.
+That is about its SLO capacity, so the surge was 3.75 times capacity.
+
+| Target | Result |
+| --- | --- |
+| `busy` within 100 ms | 45 ms at the median; **missed** at p95 (119 ms) and p99 (342 ms) |
+| Good turns per second at 90% of their peak | **Missed:** 12.1 before, 12.3 over the surge, 9.7 in its second half |
+| Long dialogues are not starved | 28.7% good against 33.3% overall; the p95 wait was 83 s against 56 s |
+| The SLO is back within 30 s | **Missed:** 27% good 30-60 s later. Only 2.5% were refused, but 57% were held up behind the backlog |
+
+Nodes stayed 79-89% busy throughout, so the backlog drained at close to their full speed. A quarter of
+the admitted turns still had slow gaps: the limiter reacts to gaps seconds after it has admitted their cause.

@@ -3,6 +3,21 @@
 A lost site's dialogues need a rebuild each, and its neighbours lose experts. Rebuilds are scattered
 by [home selection](home-selection.md), start on demand, and are rationed by `engine/admission.py`.
 
+## On one machine, with standby copies
+
+`two-metros.toml` on the [Zen 4 machine](capacity.md), where 94.9% of turns were good at 64 dialogues per
+core without any fault. Windows were 210-250 s. The columns are [explained below](#runs); *elsewhere* leaves
+out the clients whose entry site died. The first row was not verified.
+
+| Lost | Per core | Displaced | Others | Elsewhere | Own zone | 15 s | p95 wait | Share | After the return |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| edge-a1 | 80 | 161 | **81.4%** | 91.5% | 77.9% | 99.4% | 8.7 s | 1.4 | 92.7%, 6 rebuilds |
+| edge-a2 | 64 | 136 | 92.5% | 94.6% | 91.6% | 99.3% | 5.2 s | 1.4 | 93.2%, 1 rebuild |
+| cloud-a | 64 | 102 | 94.8% | 94.8% | | 99.0% | 6.8 s | 1.6 | 91.8%, 1 rebuild |
+
+No other node failed, and every displaced dialogue recovered. `edge-a1` was also among the most popular
+entry sites, and its clients' first attempts fail whatever the servers do.
+
 ## Test environment
 
 This section also applies to [memory growth](memory-growth.md) and [overload](overload.md). All runs
