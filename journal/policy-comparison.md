@@ -2,7 +2,7 @@
 
 | Question | Result | Topology |
 | --- | --- | --- |
-| Twice the SLO capacity of the EPLB-style policy | **Indicated on AVX2, not established.** The default is 95.7-96.5% good at 28 per core. At 14, EPLB-style placement is 87.1-94.0% good and the conventional system 80.7-90.8%. No capacity was bracketed | Two metros |
+| Twice the SLO capacity of the EPLB-style policy | **Not shown.** On AVX2 the default is 95.7-96.5% good at 28 per core. At 14, two EPLB-style variants miss the SLO (80.7-94.0% good), but a third meets it (96.3%, one run). No capacity was bracketed | Two metros |
 | Under half the p95 turn time of the naive policy | Met in both pairs: 0.38 and 0.45 | Two metros |
 | Under half that of the non-sticky policy | **Missed:** 0.56 and 0.90. Only 45% of its turns are good, at 2.7-3.0 times the CPU per token | Two metros |
 | Cohorts or immediate sends | Cohorts: 24-38% less CPU per token | One metro |
@@ -23,7 +23,7 @@ python -m benchmarks.policies VARIANT --load $LOAD --lead-in 40 --duration 45 --
 
 ### The default at twice the load of the EPLB-style policies
 
-Commit `fa4eb5f`, with `DRAIN` 5. There are two EPLB-style variants:
+Commit `fa4eb5f`, with `DRAIN` 5. Two EPLB-style variants alternated with the default:
 
 - `eplb` is striped placement with hot replicas, gathered at home. Every other mechanism stays on.
 - `conventional+immediate` also turns off speculation, pacing and parallel prefill, and sends rows at
@@ -53,7 +53,18 @@ Commit `fa4eb5f`, with `DRAIN` 5. There are two EPLB-style variants:
   in the other runs. Without them, `eplb` is 91.2-94.0% good and the conventional system 89.6-90.8%.
 - The variants miss for different reasons. The conventional system has three times the late first tokens
   of `eplb`, and `eplb` has slow gaps that the conventional system does not. A variant between the two
-  may therefore beat both.
+  beats both: see the next table.
+
+`eplb+immediate+no-speculation` keeps pacing and parallel prefill. It ran once, on another machine with
+the same CPU model:
+
+| Seed | Load | SLO | Good % (turns) | Long % | Not good | First token | Gap | CPU ms | Waits | Frames |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8202 | 14 | Met | 96.3 (135) | 80.0 | ttft 3.7 | 161/256/903 | 76/126/127 | 6.83 | 18.7 | 52.9 |
+
+The first table alone would have suggested twice the capacity. That was a wrong guess: `eplb` with every
+mechanism on is not the best use of that placement. This variant is the one to beat, and both sides still
+need a sweep to failure on a machine with VNNI.
 
 ### Turn time at 15 dialogues per core
 
