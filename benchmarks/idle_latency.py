@@ -27,7 +27,7 @@ from stickymoe.schema import TurnRequest
 
 
 async def run_trial(session, cluster, entry_node, topic, generator, arguments):
-    """Return the saved dialogue and (first token ms, median gap ms, floor ms, gap / floor)."""
+    """Return the saved dialogue and (first token ms, mean gap ms, floor ms, gap / floor)."""
     dialogue_id = f"idle-{secrets.token_hex(8)}"
     history = topic.generate_text(arguments.history_tokens, generator)
     await ClusterClient(session, [entry_node.url], cluster.api_key).put_turn(
@@ -50,7 +50,7 @@ async def run_trial(session, cluster, entry_node, topic, generator, arguments):
     home = next(node for node in cluster.nodes if node.site == turn.home)
     status = await NodeClient(session, home.url, cluster.admin_key).get_status()
     floor_ms = 1000 * status["forecast"]["token_gap_s"]
-    gap_ms = np.median(np.diff(token_times_ms))
+    gap_ms = np.mean(np.diff(token_times_ms))  # The median is 0 if most tokens share an event.
     figures = (token_times_ms[0], gap_ms, floor_ms, gap_ms / floor_ms)
     print_row(f"{entry_node.site} -> {turn.home}", figures)
     return await client.get_dialogue(dialogue_id), figures
@@ -64,7 +64,7 @@ async def run_benchmark(arguments):
     cluster = load_cluster_file(arguments.cluster)
     entry_nodes = [node for node in cluster.nodes if node.kind == "edge"] * arguments.rounds
     generator = np.random.default_rng(arguments.seed)
-    headings = ("first token ms", "median gap ms", "floor ms", "gap / floor")
+    headings = ("first token ms", "mean gap ms", "floor ms", "gap / floor")
     print(f"{'entry -> home':20}" + "".join(f"{heading:>16}" for heading in headings))
     trials = []
     async with create_session() as session:
