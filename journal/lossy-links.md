@@ -55,3 +55,16 @@ The last two gain at most 10 ms, about the noise, and were not kept.
 - Datagrams would not help by themselves: a lost fragment still has to be detected and sent again.
   With parity fragments they would cost fewer bytes than duplicates, but more frames, which are the
   larger CPU cost. All of the loss costs about 3 points of good turns here, which bounds their gain.
+
+## Measured again, at full length
+
+Commit 1dfb0a1, `one-metro.toml`, 300 s windows, seed 104857. Each row is one run on its own 8-vCPU
+Zen 5 VM. Every reply was verified (3,007, 3,112 and 4,028 turns), with no violation.
+
+| Loss | Per core | Good | Long contexts | First token p50/p95/p99, ms | Good, messages of 513-2,048 tokens | CPU ms per token |
+| --- | --- | --- | --- | --- | --- | --- |
+| The scenario's | 90 | 98.7% | 94.4% | 122/204/307 | 93.7% | 1.79 |
+| 1% on every link | 90 | 97.0% | 87.3% | 137/248/509 | 76.6% | 1.97 |
+| 1% on every link | 116 | 96.6% | 87.2% | 142/263/1,232 | 75.6% | 1.69 |
+
+The SLO is met with loss. Every miss with loss was a late first token, mostly of a long message.

@@ -100,3 +100,17 @@ Each made 40 turns without an error, and aiperf again reported 76.2% cached prom
 | aiperf | Responses | 114, 106 | 42.8, 42.1 |
 | guidellm | Chat | 131, 121 | 39.7, 39.8 |
 | guidellm | Responses | 121, 113 | 39.4, 39.4 |
+
+## Measured on an idle Zen 5 machine
+
+Commit 1dfb0a1, `benchmarks/api_overhead.py --repeats 5`: 60 streams, 5,600-token histories and
+350-token replies, on `one-metro.toml` with pinned nodes. The APIs alternated and gave identical replies.
+
+| API | CPU us per token, each repeat | Mean | First token, ms | Last token to end, ms |
+| --- | --- | --- | --- | --- |
+| Dialogue | 2,259, 2,320, 2,229, 2,143, 2,198 | 2,230 | 129-135 | 11-12 |
+| Chat | 2,216, 2,293, 2,340, 2,171, 1,840 | -2.6% | 123-138 | 27-32 |
+| Responses | 2,084, 2,210, 2,214, 2,056, 2,087 | -4.5% | 129-132 | 11 |
+
+Both meet the 10% limit; the worst pair is +5.0%. The negative means are noise or an effect of the
+fixed order, since these APIs do more work. Replies of 64 tokens were not measured again.

@@ -49,3 +49,15 @@ Old and new alternated, three runs each with `--paths start restart --rounds 1`,
 these first turns took 185 ms. The cause of the earlier figure is unknown, and the remaining 10-45 ms
 was not analysed. The change stays because a node that cannot connect to its peers' expert ports must
 not report itself healthy.
+
+## Measured again
+
+Commit 1dfb0a1, `--rounds 1`, on an idle 8-vCPU Zen 5 VM. All 25 dialogues equalled the reference.
+Start-up took 3.2 s and a site's restart 2.5-3.9 s. The first five turns took 111-141 ms.
+
+| History | First turn | Replay | GET | Next turn |
+| --- | --- | --- | --- | --- |
+| 300 tokens | 115 | 11 / 15 | 10 / 11 | 97 / 101 |
+| 3,000 tokens | 197 | 11 / 15 | 10 / 11 | 97 / 105 |
+| 30,000 tokens | 15,073 | 12 / 16 | 12 / 11 | 112 / 116 |
+| 400 turns | | 11 / 16 | 17 / 19 | 96 / 100 |

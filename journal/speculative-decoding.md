@@ -90,3 +90,17 @@ accepted: 1.9 tokens per pass and 11.1-11.2 waits per token. **The aim of 10 is 
 Rejected rows are then 30% of all decode rows. That is not a net cost: those passes take 140-180 ms, so
 without drafts a stream would miss the gap SLO, and shorter passes need more cohorts. Capacity with
 speculation off was not measured at this size.
+
+## On an idle Zen 5 machine
+
+Commit 1dfb0a1, `python -m benchmarks.speculation --seed 104857`. Ranges are over three alternating
+runs. All 45 dialogues equalled the reference, and every stream met the gap SLO.
+
+| Streams | Policy | Tokens per pass | Waits per token | ms per token | Slowest tenth, ms | CPU ms per token |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | `off` | 1.00 | 20.6-20.9 | 75-80 | 83-90 | 11.6-16.1 |
+| 5 | `auto` | 2.78-2.90 | 8.2-8.5 | 31-35 | 92-99 | 8.2-10.0 |
+| 40 | `off` | 1.00 | 20.5-20.6 | 78-80 | 120-127 | 5.0-5.3 |
+| 40 | `auto` | 2.35-2.40 | 9.75-9.95 | 38-40 | 102-109 | 3.3-3.4 |
+
+`auto` meets the aim of 10 waits here. [Near capacity](capacity-on-vms.md) it has 10.9.
