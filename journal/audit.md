@@ -170,7 +170,85 @@ One short run on three shared cores, `--rounds 10 --clients 32 --long-clients 2 
 9,525 tokens. A second run, with 64 clients and nine chosen faults (five partial partitions, six in a long
 prefill, one with damaged entries), found none in 2,272 turns. It had only 2 `busy` responses; the first had 42.
 
-Still not checked: that tenants share no KV cache, tenant limits, and `GET /v1/responses/{id}`.
+That left the tenants' KV caches, tenant limits and `GET /v1/responses/{id}` unchecked.
+
+## The third audit
+
+A third auditor, who wrote neither the server nor the checks above, compared them with the contract and
+the documentation. It covers parallel prefill, handover, standby copies, prefill during a reload and the
+log's repair. **Five runs of 1dfb0a1 had 358,176 turns, 656 faults and no violation.**
+
+### Gaps and additions
+
+| Gap | Addition |
+| --- | --- |
+| A shared cache changes no reply, so no check could see one. OpenAI usage was discarded. | A fourth tenant repeats others' requests and histories, and names their dialogue and response ids. A tenant's first request for a dialogue must have no `cached_tokens`. |
+| Status codes and `Retry-After` were not recorded; the client substitutes 1 s for a missing header. | Both are recorded and checked. |
+| A replay could get `busy`, or report another `home` or `usage`. | Checked, with `GET /v1/responses/{id}` as one more replay. |
+| The default topology hardly reaches a standby copy: 10,000 tokens nearly fill its 12 MiB. | `large-caches.toml`, and twelve faults on the home of an 11,000-token context. |
+| Nothing showed whether a mechanism ran. | `coverage` in the report, from the nodes' counters and logs. |
+| Messages or keys in node logs. | Checked. |
+| One load client's retry timeout ended the run before any check. | It is now a violation, and the run continues. |
+
+### Does it catch a wrong record or server?
+
+Fourteen corruptions were each put into a real record at five random positions, and all 70 were reported:
+a lost turn, a changed reply and a digest changed consistently everywhere (each for both APIs), a doubled
+turn, swapped turns, one saved site, a stale GET, `busy` for a replay, no `Retry-After`, a cache hit for
+another tenant, and a GET of another tenant's dialogue. The unchanged record passed.
+
+A server whose cache key omits the tenant got 5 `not_isolated` in 716 turns, and no finding from the
+earlier checks. Only 4 of 13 outsider turns had a hit, since a hit needs the same home.
+
+### Runs
+
+Each is a local cluster on one 8-core AMD EPYC VM. Every run that was started is listed. C, D and E ended
+at their `--time-limit`, before the last rounds.
+
+| Run | Options |
+| --- | --- |
+| A | `--seed 80740` (the default audit) |
+| B | `--seed 80742 --clients 48 --long-clients 2 --think 1`, `large-caches.toml` |
+| C | `--seed 80741 --clients 400 --think 0.5 --time-limit 1320`, `large-caches.toml` |
+| D | `--seed 80758 --clients 256 --think 1 --time-limit 480` |
+| E | `--seed 80759 --clients 128 --long-clients 8 --think 1 --time-limit 480`, `large-caches.toml` |
+
+| | A | B | C | D | E |
+| --- | --- | --- | --- | --- | --- |
+| **Violations** | **0** | **0** | **0** | **0** | **0** |
+| Rounds run, of planned | 81/81 | 93/93 | 70/93 | 52/81 | 60/93 |
+| Faults (in the planned phase) | 159 (153) | 171 (163) | 124 (118) | 99 (96) | 103 (94) |
+| Requests | 75,964 | 44,182 | 526,653 | 160,672 | 99,427 |
+| Turns | 32,820 | 20,012 | 201,144 | 60,299 | 43,901 |
+| of which OpenAI | 10,179 | 5,796 | 61,814 | 18,707 | 13,318 |
+| Longest prompt, tokens | 11,347 | 15,097 | 15,159 | 11,297 | 15,481 |
+| `busy` for KV memory | 1,133 | 0 | 42,907 | 28,668 | 605 |
+| `busy` for compute | 0 | 0 | 31,821 | 0 | 0 |
+| `busy` for queued prefill | 0 | 0 | 84 | 0 | 14 |
+| Slowest turn with its retries, s | 16 | 12 | 113 | 75 | 25 |
+| Handovers | 971 | 20 | 3,300 | 858 | 1,046 |
+| Parallel prefills (failed, so the home computed the prompt) | 1,053 (302) | 851 (197) | 9,169 (2,459) | 2,364 (372) | 1,663 (286) |
+| Cache loads, GB (failed loads) | 7.0 (210) | 0.3 (11) | 31.4 (139) | 14.6 (262) | 6.6 (51) |
+| Standby probes that moved: from a copy, rebuilt | | 7, 0 | 0, 3 | | 2, 5 |
+| Log damage found (repaired by a copy) | 15 (4) | 11 (3) | 8 (1) | 7 (1) | 12 (1) |
+| Outsider turns checked for cache hits | 415 | 248 | 2,501 | 752 | 508 |
+| Other tenants' response ids refused | 170 | 98 | 898 | 262 | 188 |
+| Turns also checked with the `numpy` reference (short dialogues) | 60 | 57 | 99 | 74 | 62 |
+
+Two observations cost time, not correctness, and their causes were not traced:
+
+- Under load, 8 of 10 long contexts were rebuilt after their home's loss. A node takes no copy unless its
+  pressure leaves room for it, and an 11 MiB copy is a third of this topology's KV memory.
+- 24% of parallel prefills failed, with constant faults and nine workers on eight cores.
+
+### Still not checked
+
+- Prefill during a reload has no counter. Every load takes that path, but the overlap itself is not measured.
+- `fsync` (last checked on [separate machines](#separate-machines), before these mechanisms), and any model
+  but `synthetic-small`.
+- Contexts over 16,384 tokens, tenant limits, retention, expert slot limits, and the purge of KV caches on
+  DELETE. Drain and site changes run only in `tests/faults`.
+- Progress during a fault is required only of the probe turn, in rounds with one fault.
 
 ## Separate machines
 
