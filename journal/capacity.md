@@ -7,7 +7,8 @@ position within one minute, against 1.5-2.2 on the Zen 5 machine of [batching.md
 
 ## Runs
 
-Only the last is a contract run. The others had 115-200 s windows, and their replies were not verified.
+Only the last is a contract run. It shared its population with the failure scenarios, and all 25,985
+saved turns equalled the reference. The others had 115-200 s windows, and their replies were not verified.
 
 | Change | Per core | ns | Good | Long contexts | Late first token | Slow gaps | Refused |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -18,7 +19,7 @@ Only the last is a contract run. The others had 115-200 s windows, and their rep
 | [Event loop between tasks](worker-wakeups.md) | 80 | 3.0 | 93.6% | 76.8% | 5.9% | 0.5% | 0 |
 | Segments ordered by their whole prompt, busy peers avoided | 80 | 3.3 | 90.0% | 67.9% | 8.0% | 1.9% | 0.02% |
 
-**No load passed on this machine.** The rows differ in load and in the machine's speed, so they do not
+**No load passed on this machine,** although [190 per core did on Zen 5](capacity-on-vms.md). The rows differ in load and in the machine's speed, so they do not
 isolate their changes; the linked entries do, where a change could be switched on a running cluster.
 In the last run even the smallest prompts were 19 ms later than in the one before, and a pass took
 180 ms instead of 140. The CPU steal since boot had nearly quadrupled in that hour. So the gain of its two

@@ -85,7 +85,7 @@ for a sequence whose buffer is low, the more so the shorter its context.
 
 On an idle `one-metro.toml`, `auto` gave 6.5 waits per token against 20.9 for `off`. On
 `two-metros.toml` at 80 per core (Zen 4, two runs), a token had 0.88-0.94 draft rows, of which 51-52% were
-accepted: 1.9 tokens per pass and 11.1-11.2 waits per token. **The aim of 10 is met only at light load.**
+accepted: 1.9 tokens per pass and 11.1-11.2 waits per token. **That misses the aim of 10.**
 
 Rejected rows are then 30% of all decode rows. That is not a net cost: those passes take 140-180 ms, so
 without drafts a stream would miss the gap SLO, and shorter passes need more cohorts. Capacity with
