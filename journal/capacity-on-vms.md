@@ -35,8 +35,8 @@ not predict the runs, in which 30 s samples showed 0-170%. Each row is one run.
 
 ## Result
 
-**The highest load that met the SLO was 190 per core (4,560 dialogues), and 210 missed it.** The goal
-of 290 is not met. Misses are percentages of the offered turns, and times are in ms.
+**The highest load that met the SLO was 190 per core (4,560 dialogues), in one run.** 200 and 210 missed
+it, so 190 has little margin, and the goal of 290 is not met. Misses are percentages of the offered turns, and times are in ms.
 
 | Per core | Set | Turns | Good | Long contexts | Late first token | Slow gaps | Refused | First token p50/p95/p99 | Gap p50/p99 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -45,6 +45,7 @@ of 290 is not met. Misses are percentages of the offered turns, and times are in
 | 145 | C | 9,094 | 98.0% | 90.5% | 1.9 | 0.1 | 0 | 140/227/377 | 63/129 |
 | 175 | D | 10,929 | 97.0% | 87.6% | 1.8 | 1.2 | 0 | 144/229/361 | 65/131 |
 | **190** | A, after 90 | 11,925 | **98.3%** | 90.5% | 1.5 | 0.2 | 0 | 136/214/348 | 64/134 |
+| 200 | E, seed 731209 | 12,729 | 88.8%: missed | 83.9% | 5.9 | 5.2 | 0.1 | 154/323/675 | 123/132 |
 | 210 | B, after 115 | 13,209 | 90.8%: missed | 84.8% | 4.2 | 4.7 | 0.3 | 147/284/662 | 121/134 |
 
 | Set | Dialogues checked | Turns verified | Violations |
@@ -54,7 +55,8 @@ of 290 is not met. Misses are percentages of the offered turns, and times are in
 | C | 5,468 | 25,064 of 25,064 | 0 |
 | D | 6,861 | 32,776 of 32,776 | 0 |
 
-The machines matter as much as 15 dialogues per core do: 190 on set A was better than 175 on set D.
+The machines matter as much as 15 dialogues per core do: 190 on set A was better than 175 on set D,
+and 210 on set B better than 200 on set E. Sets E and F reused most VMs of C and D, with new data.
 
 ## Where the time goes
 
@@ -68,6 +70,7 @@ elapsed time, so they include steal and preemption. Utilization is that of the e
 | 145 | 1.26 | 0.43 | 0.09 | 0.28 | 0.06 | 0.19 | 57-63% | 154 | 2.18 | 10.1 |
 | 175 | 1.25 | 0.46 | 0.11 | 0.30 | 0.06 | 0.17 | 63-75% | 173 | 2.04 | 10.8 |
 | 190 | 1.11 | 0.42 | 0.11 | 0.23 | 0.05 | 0.15 | 63-72% | 156 | 2.02 | 10.9 |
+| 200 | 1.17 | 0.45 | 0.12 | 0.25 | 0.06 | 0.17 | 64-82% | 191 | 2.02 | 10.5 |
 | 210 | 1.10 | 0.43 | 0.12 | 0.23 | 0.05 | 0.15 | 66-79% | 183 | 1.99 | 10.7 |
 
 - Up to 190, most misses are first tokens of long messages. At 190, messages of up to 128, 512 and
@@ -77,7 +80,7 @@ elapsed time, so they include steal and preemption. Utilization is that of the e
   its VMs lost 60-105% of a CPU to steal at that time, so the two causes are not separated.
 - The aim of 10 waits per token holds up to about 140 per core.
 - `cloud-e` is counted as 2 of the 24 cores, and used 4-10% of them in the runs that met the SLO.
-- The largest resident size was the KV budget plus 727 MiB, against the 732 MiB that
+- The largest resident size was the KV budget plus 730 MiB, against the 732 MiB that
   `docs/kv-cache.md` allows for two cores.
 
 ## Hot experts
@@ -89,13 +92,42 @@ had met the SLO. No sample showed a site over its expert limits.
 | --- | --- | --- | --- | --- | --- |
 | 116 | C, after 145 | 98.2% | 90.6% | 260 ms | 63 ms |
 | 140 | D, after 175 | 93.6%: missed | 86.0% | 348 ms: missed | 66 ms |
+| 152 | F, seed 550321 | 98.3% | 93.0% | 244 ms | 63 ms |
 
 In the second run one VM lost 54-77% of a CPU to steal for two minutes. Its three homes were 81-83%
-good, and the other edge homes 95-99%.
+good, and the other edge homes 95-99%. Set F replaced that VM, and loaded its histories with the hot
+topics; all 11,660 of its turns were verified.
+
+## EPLB-style policies at half the capacity
+
+95 per core, a 120 s window and a 30 s drain, one run each. Every reply was verified.
+
+| Policies | Set | Good | Long contexts | Slow gaps | First token p50 | CPU ms per token | Waits per token |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Default, at 90 (above) | A | 99.0% | 94.5% | 0.0% | 125 ms | 1.61 | 9.1 |
+| `placement = "eplb"`, `gather = "home"` | A | 98.9% | 92.0% | 0.0% | 157 ms | 1.75 | 9.6 |
+| The same, `batching = "immediate"`, `speculation = "off"` | B | 64.3% | 49.4% | 32.0% | 164 ms | 2.50 | 18.1 |
+
+**The default does not have twice the capacity of EPLB-style placement alone**, which meets the SLO at
+half of 190. It has against the variant that also lacks batching and speculation. Neither variant's
+capacity was measured.
+
+## An idle cluster
+
+`python -m benchmarks.idle_latency` on `one-metro.toml` on one VM: medians of 15 verified trials.
+
+| Speculation | First token | Token gap | Gap / network floor |
+| --- | --- | --- | --- |
+| `auto` | 119 ms | 37.7 ms (a trial's mean) | 0.56 |
+| `off` | 110 ms | 79.5 ms (a trial's median) | 1.08 |
+
+With `auto` a trial's median gap is 0, because most tokens share an event.
 
 ## Wrong guesses
 
 - I expected 145 to be the limit, because 8-core nodes on such machines
   [hold 90 per core](scaling.md), and chose 90 to 175 as the first loads. Why a 2-core node holds twice
   as much per core was not isolated: it also sends a quarter of the traffic, part of it over loopback.
+- The last measured turn at 200 ended about six minutes after the window. It was saved, and the cause,
+  perhaps a queue of long replies in one dialogue, was not examined.
 - A run at 240 was abandoned while loading, once 210 was failing.

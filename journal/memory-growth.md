@@ -72,3 +72,36 @@ After an hour of load every node's disk budget was full, so its most recent cach
 memory. A restart of all 12 nodes then caused 420 rebuilds in four minutes, against none before the
 disks filled, and the first minute was 53-69% good. A stopping node now writes those caches in place of
 its idlest files. The gain under load was not measured.
+
+## Measured again, with dedicated cores
+
+Commit 1dfb0a1, `one-metro.toml` with smaller budgets, 300 s windows. Each row is one run on an
+8-vCPU Zen 5 VM, with one pinned CPU per node. Every reply was verified, with no violation.
+
+```sh
+sed 's/kv_memory_mib = 512/kv_memory_mib = 140/' scenarios/one-metro.toml > small-memory.toml
+python -m benchmarks.policies default --topology small-memory.toml --load 90 --seed 104857
+```
+
+| Memory / disk, MiB | Per core | Live KV / memory | Good | Long contexts | `busy` | Late first token | Rebuilds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 512 / 1,536 | 90 | 0.84 | 98.7% | 94.4% | 0 | 1.2% | 0 |
+| 161 / 1,536 | 90 | 2.68 | 98.7% | 92.9% | 0 | 1.3% | 0 |
+| 200 / 1,536 | 116 | 2.77 | 98.5% | 91.3% | 0 | 1.5% | 0 |
+| 140 / 1,536 | 90 | **3.09** | **97.9%** | 85.7% | 0 | 2.1% | 0 |
+| 161 / 161, with a 30 s drain | 90 | 2.62 | 70.8% | 27.0% | 8.9% | 17.1% | 666 |
+
+**The target of 95% at three times memory is met at this load.** A token now takes about 53 ms, so
+less is leased; the peak was still 98% of a budget. It was not measured on two metros at 80% of
+[their capacity](capacity-on-vms.md), where tokens are slower. Past the disk budget the SLO is missed:
+rebuilds saturate the CPUs, but 1,619 of 1,646 turns completed, and the cumulative good share stayed at
+70-72% between 60 and 150 s, so it did not decline as before.
+
+A 30-minute window on the unchanged `one-metro.toml` at 90 per core filled both tiers. Of 9,806 turns,
+97.0% were good and none was refused; 574 were verified. The largest resident size, sampled every five
+minutes, was 1,109, 1,118, 1,120, 1,119, 1,124, 1,132 and 1,127 MiB: at most the budget plus 620 MiB.
+The page cache did not grow.
+
+`benchmarks.kv_cache_drain`, once: prefill 81.8 s, reload 1.4 s, drain 16.9 s, and a p95 gap of 89.5 ms
+before, 89.9 during and 89.6 after. All 32,016 tokens were cached at the new home. That gap is 2.5 times
+the earlier one, presumably because a speculative pass is longer and yields several tokens.
