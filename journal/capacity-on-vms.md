@@ -54,6 +54,7 @@ it, so 190 has little margin, and the goal of 290 is not met. Misses are percent
 | B | 8,292 | 40,446 of 40,446 | 0 |
 | C | 5,468 | 25,064 of 25,064 | 0 |
 | D | 6,861 | 32,776 of 32,776 | 0 |
+| E | 7,472 | 34,681 of 34,681 | 0 |
 
 The machines matter as much as 15 dialogues per core do: 190 on set A was better than 175 on set D,
 and 210 on set B better than 200 on set E. Sets E and F reused most VMs of C and D, with new data.
