@@ -82,7 +82,7 @@ elapsed time, so they include steal and preemption. Utilization is that of the e
 - The aim of 10 waits per token holds up to about 140 per core.
 - `cloud-e` is counted as 2 of the 24 cores, and used 4-10% of them in the runs that met the SLO.
 - The largest resident size was the KV budget plus 730 MiB, against the 732 MiB that
-  `docs/kv-cache.md` allows for two cores.
+  `docs/kv-cache.md` allowed for two cores. It now allows 100 MiB more.
 
 ## Hot experts
 

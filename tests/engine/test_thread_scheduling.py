@@ -14,6 +14,7 @@ SCRIPT = """
 import os, sys, threading
 from stickymoe.engine.thread_scheduling import WORKER_THREAD_NAME, configure_threads
 
+os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
 names = ["log"] + [WORKER_THREAD_NAME] * int(sys.argv[1])
 threads = [threading.Thread(None, threading.Event().wait, name, daemon=True) for name in names]

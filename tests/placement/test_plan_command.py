@@ -16,7 +16,8 @@ def test_json_report_names_homes_and_outage_costs(tmp_path):
     path = write_topology_file(tmp_path / "topology.toml", load_scenario("two-metros"))
     report = json.loads(run_command("plan", "--topology", path, "--json").stdout)
     sites = {site["name"]: site for site in report["sites"]}
-    assert [name for name in sites if not sites[name]["forecast"]["meets_slo"]] == ["cloud-e"]
+    assert all(site["forecast"]["meets_slo"] for site in sites.values())
+    assert [name for name in sites if sites[name]["forecast"]["needs_prefill_peers"]] == ["cloud-e"]
     assert sum(map(len, sites["edge-b3"]["experts"].values())) == 384
     outage = sites["edge-b3"]["outage"]
     before, after = outage["before_repair"]["edge-b1"], outage["after_repair"]["edge-b1"]

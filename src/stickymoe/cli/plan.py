@@ -81,6 +81,8 @@ def _format_forecast(forecast: Forecast | None) -> list[str]:
         return ["unavailable"]
     gaps_s = (forecast.token_gap_s, forecast.tail_token_gap_s, forecast.cohort_token_gap_s)
     durations = [f"{duration_s * 1000:.0f}" for duration_s in (forecast.prefill_s, *gaps_s)]
+    if forecast.needs_prefill_peers:
+        return [*durations, "with peers"]
     return [*durations, "yes" if forecast.meets_slo else "no"]
 
 
