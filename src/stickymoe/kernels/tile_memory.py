@@ -2,13 +2,19 @@
 
 from typing import Any
 
-from llvmlite import ir
+from llvmlite import binding, ir
 from numba import types
-from numba.core import cgutils
+from numba.core import cgutils, config
 
 from stickymoe.kernels.tile import INT32, TileType, emit_broadcast, emit_call, tile_intrinsic
 
 CACHE_LINE_BYTES = 64
+
+# Prefetching into L1 takes a tenth less time on Zen 5, and up to twice as long on Zen 4, the only
+# other CPU that was measured (journal/decode-attention.md). The values are LLVM's localities.
+_L1_LOCALITY, _L2_LOCALITY = 3, 2
+_CPU_NAME = config.CPU_NAME or binding.get_host_cpu_name()
+_PREFETCH_LOCALITY = _L1_LOCALITY if _CPU_NAME == "znver5" else _L2_LOCALITY
 
 
 @tile_intrinsic
@@ -86,18 +92,17 @@ def store_tile(_typing_context: Any, pointer: Any, _row_stride: Any, tile: Any) 
 def prefetch_bytes(_typing_context: Any, pointer: Any, byte_count: Any) -> Any:
     """Prefetch a constant `byte_count` upward from `pointer`, or downward if it is negative.
 
-    The target is the L2 cache, which on Zen 4 nearly doubles the rate of scattered reads
-    (journal/decode-attention.md). An invalid address does not fault.
+    An invalid address does not fault.
     """
     offsets = list(range(0, abs(byte_count.literal_value), CACHE_LINE_BYTES))
     if byte_count.literal_value < 0:
         offsets = [-CACHE_LINE_BYTES - offset for offset in offsets]
 
     def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
-        for_reading, l2_locality, data_cache = INT32(0), INT32(2), INT32(1)
+        for_reading, locality, data_cache = INT32(0), INT32(_PREFETCH_LOCALITY), INT32(1)
         for offset in offsets:
             address = builder.gep(values[0], [INT32(offset)])
-            arguments = address, for_reading, l2_locality, data_cache
+            arguments = address, for_reading, locality, data_cache
             emit_call(builder, "prefetch.p0", ir.VoidType(), *arguments)
 
     return types.none(pointer, byte_count), emit_ir
