@@ -84,6 +84,7 @@ def _run_expert(
     decoder: Decoder,
     workspace: Workspace,
     weights: Pointer[np.uint8],
+    next_weights: Pointer[np.uint8],
     first_call: int,
     expert_inputs: Pointer[np.uint8],
     topk_weights: Pointer[np.float32],
@@ -99,7 +100,8 @@ def _run_expert(
         row_count, call = row_count + 1, workspace.next_calls[call]
 
     down_weights = weights + 2 * width * input_bytes
-    stride, call = apply_linear(workspace, weights, size, 2 * width, rows, row_count), first_call
+    stride = apply_linear(workspace, weights, size, 2 * width, rows, row_count, down_weights)
+    call = first_call
     for index in range(row_count):
         gates, row = workspace.float_rows + index * stride, rows + index * (width + SCALE_BYTES)
         lead_bytes = PREFETCH_BYTES + index * width * _PREFETCH_BYTES_PER_CHANNEL
@@ -108,7 +110,8 @@ def _run_expert(
         cast_pointer(row + width, np.float32)[0] *= topk_weights[call]
         call = workspace.next_calls[call]
 
-    stride, call = apply_linear(workspace, down_weights, width, size, rows, row_count), first_call
+    stride = apply_linear(workspace, down_weights, width, size, rows, row_count, next_weights)
+    call = first_call
     for index in range(row_count):
         sums = expert_sums + call // top_k * size
         _add_fixed_point(workspace.float_rows + index * stride, size, sums)
@@ -132,13 +135,23 @@ def run_experts(
     Negative ids are skipped. The caller ensures that the others are below `num_experts`.
     """
     call_count = row_count * decoder.num_experts_per_tok
-    for index in range(_group_calls(workspace, decoder.num_experts, topk_ids, call_count)):
+    active_count = _group_calls(workspace, decoder.num_experts, topk_ids, call_count)
+    for index in range(active_count):
         expert = workspace.active_experts[index]
+        next_expert = workspace.active_experts[min(index + 1, active_count - 1)]
+        next_weights = cast_pointer(expert_addresses[next_expert], np.uint8)
         weights = cast_pointer(expert_addresses[expert], np.uint8)
         call = workspace.first_calls[expert]
         while call != _END_OF_LIST:
             call = _run_expert(
-                decoder, workspace, weights, call, expert_inputs, topk_weights, expert_sums
+                decoder,
+                workspace,
+                weights,
+                next_weights,
+                call,
+                expert_inputs,
+                topk_weights,
+                expert_sums,
             )
 
 

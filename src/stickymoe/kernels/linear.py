@@ -33,6 +33,9 @@ OUTPUT_PADDING = LANES
 _STEP_BYTES = 4 * GEMM_LANES
 PREFETCH_BYTES = 8192  # See journal/expert-gemm.md.
 
+# A matrix, its size in bytes, and the matrix that is read next.
+_WeightStream = tuple[Pointer[np.uint8], int, Pointer[np.uint8]]
+
 
 def round_up_to_panels(output_size: int) -> int:
     return output_size + -output_size % PANEL_WIDTH
@@ -54,8 +57,15 @@ def pack_matrix(matrix: QuantizedMatrix) -> NDArray[np.uint8]:
 
 
 @inline_kernel
+def _prefetch_weights(stream: _WeightStream, offset: int) -> None:
+    weights, byte_count, next_weights = stream
+    start = weights if offset < byte_count else next_weights + -byte_count
+    prefetch_bytes(start + offset, _STEP_BYTES)
+
+
+@inline_kernel
 def _multiply_tile(
-    columns: tuple[Pointer[np.uint32], Pointer[np.uint8], int, int],
+    columns: tuple[Pointer[np.uint32], _WeightStream, int, int, int],
     rows: Pointer[np.int32],
     row_offsets: Pointer[np.int32],
     outputs: Pointer[np.float32],
@@ -63,14 +73,14 @@ def _multiply_tile(
     tile_rows: int,
 ) -> int:
     """Multiply a constant `tile_rows` by `GEMM_LANES` channels of a panel. Return `tile_rows`."""
-    panel, stream, stream_step, word_count = columns
+    panel, stream, offset, step, word_count = columns
     row_stride = word_count + 1
     sums = fill_tile(load_tile(row_offsets, 1, tile_rows, 1), tile_rows, GEMM_LANES)
     for word in range(word_count):
-        prefetch_bytes(stream + PREFETCH_BYTES, _STEP_BYTES)
-        prefetch_bytes(stream + PREFETCH_BYTES // 2, _STEP_BYTES)  # A CPU may drop the first.
+        _prefetch_weights(stream, offset + PREFETCH_BYTES)
+        _prefetch_weights(stream, offset + PREFETCH_BYTES // 2)  # A CPU may drop the first.
         sums = add_byte_products(sums, rows + word, row_stride, load_vector(panel, GEMM_LANES))
-        panel, stream = panel + PANEL_WIDTH, stream + stream_step
+        panel, offset = panel + PANEL_WIDTH, offset + step
     channel_scales = view_lanes(load_vector(panel, GEMM_LANES), np.float32)
     row_scales = view_lanes(load_tile(rows + word_count, row_stride, tile_rows, 1), np.float32)
     products = (convert_lanes(sums, np.float32) * channel_scales) * row_scales
@@ -86,8 +96,12 @@ def apply_linear(
     output_size: int,
     rows: Pointer[np.uint8],
     row_count: int,
+    next_weights: Pointer[np.uint8],
 ) -> int:
-    """Multiply quantized `rows` by `weights` into `workspace.float_rows`; return its row stride."""
+    """Multiply quantized `rows` by `weights` into `workspace.float_rows`; return its row stride.
+
+    The start of `next_weights` is prefetched. A caller with no next matrix passes `weights`.
+    """
     word_count = input_size // 4
     stride = output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
     compute_row_offsets(rows, input_size, row_count, workspace.row_offsets)
@@ -95,6 +109,7 @@ def apply_linear(
     stream_step = _STEP_BYTES // max((row_count + 3) // 4, 1)
     lead_bytes = word_count * (_STEP_BYTES - stream_step)
     end_offset = output_size * (input_size + SCALE_BYTES)
+    stream = weights, end_offset, next_weights
     for channel in range(0, stride - OUTPUT_PADDING, GEMM_LANES):
         lane = channel % PANEL_WIDTH
         panel = cast_pointer(weights, np.uint32) + ((channel - lane) * (word_count + 1) + lane)
@@ -102,7 +117,7 @@ def apply_linear(
         stream_offset, row = channel * (input_size + SCALE_BYTES) + lead_bytes, 0
         while row < row_count:
             step = stream_step if stream_offset < end_offset else 0
-            columns = panel, weights + min(stream_offset, end_offset), step, word_count
+            columns = panel, stream, min(stream_offset, end_offset), step, word_count
             stream_offset += word_count * step
             inputs = cast_pointer(rows, np.int32) + row * (word_count + 1)
             offsets = workspace.row_offsets + row

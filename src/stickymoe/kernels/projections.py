@@ -112,7 +112,9 @@ def project_qkv(
     for index in range(min(_PREFETCH_ROWS, row_count)):
         _prefetch_row(decoder, rows[index], layer_kv)
     normalize_rows(decoder, hidden_states, row_count, inputs)
-    stride = apply_linear(workspace, weights, decoder.hidden_size, qkv_size, inputs, row_count)
+    stride = apply_linear(
+        workspace, weights, decoder.hidden_size, qkv_size, inputs, row_count, weights
+    )
     for index in range(row_count):
         if index + _PREFETCH_ROWS < row_count:
             _prefetch_row(decoder, rows[index + _PREFETCH_ROWS], layer_kv)

@@ -49,11 +49,15 @@ def route_rows(
     """Add the projected `attention_outputs` to `hidden_states`, and select each row's experts."""
     weights, size, top_k = decoder.layers[layer], decoder.hidden_size, decoder.num_experts_per_tok
     query_size, expert_count = decoder.num_attention_heads * decoder.head_dim, decoder.num_experts
-    stride = apply_linear(workspace, weights.output, query_size, size, attention_outputs, row_count)
+    stride = apply_linear(
+        workspace, weights.output, query_size, size, attention_outputs, row_count, weights.router
+    )
     for row in range(row_count):
         add_vectors(hidden_states + row * size, workspace.float_rows + row * stride, size)
     normalize_rows(decoder, hidden_states, row_count, expert_inputs)
-    stride = apply_linear(workspace, weights.router, size, expert_count, expert_inputs, row_count)
+    stride = apply_linear(
+        workspace, weights.router, size, expert_count, expert_inputs, row_count, weights.router
+    )
     for row in range(row_count):
         logits = workspace.float_rows + row * stride
         add_vectors(logits, weights.router_bias, expert_count)

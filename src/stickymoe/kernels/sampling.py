@@ -133,7 +133,8 @@ def compute_logits(
     """Write logits, without `logit_bias`, to `workspace.float_rows`. Return its row stride."""
     size, inputs = decoder.hidden_size, workspace.quantized_rows
     normalize_rows(decoder, hidden_states, row_count, inputs)
-    return apply_linear(workspace, decoder.lm_head, size, decoder.vocab_size, inputs, row_count)
+    weights = decoder.lm_head
+    return apply_linear(workspace, weights, size, decoder.vocab_size, inputs, row_count, weights)
 
 
 @kernel
