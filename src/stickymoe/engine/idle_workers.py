@@ -20,7 +20,7 @@ from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index
 from stickymoe.native.libc import eventfd_write, get_monotonic_ns, sched_yield
 from stickymoe.native.pointer import cast_pointer, get_address
-from stickymoe.native.poller import wait_for_events
+from stickymoe.native.poller import Poller, collect_events
 
 YIELD_INTERVAL_NS = 100_000
 MAX_WAKEUP_COUNT = 4
@@ -68,15 +68,15 @@ def _continue_spin(scheduler: Scheduler, start_ns: int, max_spin_ns: int) -> boo
 
 
 @kernel
-def spin_on_sockets(scheduler: Scheduler) -> None:
-    """As the poller, spin until a descriptor is readable or the poll's deadline."""
+def spin_on_sockets(scheduler: Scheduler, watched: Poller) -> None:
+    """As the poller, spin until `watched` has input or the poll's deadline."""
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
     spin_ns = min(scheduler.poll_deadline_ns - start_ns, scheduler.max_spin_ns)
     if spin_ns > 0:
         release_lock(exchange.lock)
         while _continue_spin(scheduler, start_ns, spin_ns):
-            if wait_for_events(exchange.poller, 0):
+            if collect_events(watched):
                 break
         lock_exchange(exchange)
         scheduler.statistics.spin_ns += exchange.now_ns - start_ns

@@ -145,7 +145,6 @@ class Scheduler(Struct):
     """Whether the node's other threads wait for a worker to yield, instead of preempting it."""
     is_polling: bool
     poll_deadline_ns: int
-    next_poll_ns: int
     is_stopping: bool
 
 

@@ -24,7 +24,7 @@ from stickymoe.experts.delivery import deliver_frames
 from stickymoe.experts.dispatch import combine_sums, free_request, is_request_stale
 from stickymoe.experts.frames import pack_request
 from stickymoe.experts.kv_streams import send_fragments
-from stickymoe.experts.sockets import flush_channels, lock_exchange, poll_channels
+from stickymoe.experts.sockets import flush_channels, lock_exchange, plan_poll, poll_channels
 from stickymoe.experts.state import NEVER_NS
 from stickymoe.experts.timers import run_timers
 from stickymoe.kernels.experts import run_experts
@@ -32,8 +32,8 @@ from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import remove_index
 from stickymoe.native.libc import eventfd_write, prctl, zero_elements
+from stickymoe.native.poller import Poller
 
-_POLL_INTERVAL_NS = 60_000
 _MAX_SLEEP_NS = 1_000_000_000
 _MIN_WAKEUP_TASK_NS = 25_000
 """Waking another worker takes longer than finishing a task shorter than this."""
@@ -109,18 +109,17 @@ def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
 
 
 @kernel
-def _poll_until(scheduler: Scheduler, deadline_ns: int) -> int:
-    """Read the sockets, waiting for input until `deadline_ns`. Return the idle time."""
+def _poll_until(scheduler: Scheduler, watched: Poller, deadline_ns: int) -> int:
+    """Read the sockets, waiting on `watched` until `deadline_ns`. Return the idle time."""
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
     scheduler.is_polling = True
     scheduler.poll_deadline_ns = deadline_ns
-    spin_on_sockets(scheduler)
+    spin_on_sockets(scheduler, watched)
     idle_ns = exchange.now_ns - start_ns
-    idle_ns += poll_channels(exchange, deadline_ns - exchange.now_ns)
+    idle_ns += poll_channels(exchange, watched, deadline_ns - exchange.now_ns)
     scheduler.is_polling = False
     scheduler.poll_deadline_ns = 0
-    scheduler.next_poll_ns = exchange.now_ns + _POLL_INTERVAL_NS
     scheduler.statistics.receive_ns += exchange.now_ns - start_ns - idle_ns
     return idle_ns
 
@@ -138,7 +137,9 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
         scheduler.notification_ns,
     )
     if not scheduler.is_polling:
-        return _poll_until(scheduler, min(deadline_ns, start_ns + _MAX_SLEEP_NS))
+        watches_all, deadline_ns = plan_poll(exchange, min(deadline_ns, start_ns + _MAX_SLEEP_NS))
+        watched = exchange.poller if watches_all else exchange.urgent_poller
+        return _poll_until(scheduler, watched, deadline_ns)
     park_worker(scheduler, worker, deadline_ns)
     return exchange.now_ns - start_ns
 
@@ -146,8 +147,9 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
 @kernel
 def _process_events(scheduler: Scheduler) -> None:
     exchange = scheduler.exchange
-    if exchange.now_ns >= scheduler.next_poll_ns and not scheduler.is_polling:
-        _poll_until(scheduler, exchange.now_ns)
+    is_poll_due = exchange.now_ns >= exchange.last_poll_ns + exchange.poll_interval_ns
+    if is_poll_due and not scheduler.is_polling:
+        _poll_until(scheduler, exchange.poller, exchange.now_ns)
     if exchange.now_ns >= exchange.next_delivery_ns:
         deliver_frames(exchange)
     if exchange.now_ns >= exchange.next_timer_ns:

@@ -78,6 +78,8 @@ class Channel(Struct):
     session_lock: Pointer[np.int64]
     link: LinkState
     clock_offset_ns: int
+    hold_ns: int
+    """The least time for which the link emulator holds a received frame; 0 if it may be due."""
     last_delivery_ns: int
     last_flush_ns: int
     flush_ns: int

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+import sys
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -16,6 +17,7 @@ from stickymoe.experts.sockets import attach_channel, detach_channel
 from stickymoe.experts.state import PEER_SLOT_COUNT, Exchange
 from stickymoe.native.atomic import create_lock
 from stickymoe.tasks import TaskSet
+from stickymoe.transport.link_emulator import LinkState
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
@@ -26,6 +28,23 @@ _MIN_REDIAL_DELAY_S = 0.05
 _MAX_REDIAL_DELAY_S = 1.0
 _QUEUE_FRAME_COUNT = 32
 """Each direction of a channel buffers this many frames of the largest size."""
+_SEND_DELAY_NS = 150_000
+"""The typical time from the timestamp of a frame to its socket write."""
+_MIN_HOLD_NS = 500_000
+"""More frequent polls would cost more than the wakeups that they replace."""
+_TCP_INFO_MIN_RTT = slice(148, 152)
+"""The bytes of `tcpi_min_rtt`, in microseconds, in Linux's `struct tcp_info`."""
+
+
+def compute_hold_ns(link: LinkState, path_rtt_ns: int) -> int:
+    """Return `Channel.hold_ns` for `link`, which is emulated on a path with `path_rtt_ns`."""
+    hold_ns = link.rtt_ns // 2 - path_rtt_ns - _SEND_DELAY_NS
+    return hold_ns if link.is_emulated and hold_ns >= _MIN_HOLD_NS else 0
+
+
+def _get_path_rtt_ns(session: SSL.Connection) -> int:
+    tcp_info = session.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_MIN_RTT.stop)
+    return 1000 * int.from_bytes(tcp_info[_TCP_INFO_MIN_RTT], sys.byteorder)
 
 
 @dataclass
@@ -134,6 +153,7 @@ class Connector:
             session_address=get_session_address(session),
             session_lock=create_lock(),
             link=link,
+            hold_ns=compute_hold_ns(link, _get_path_rtt_ns(session)),
             input=ByteQueue(data=np.empty(capacity, np.uint8), capacity=capacity),
             output=ByteQueue(data=np.zeros(capacity, np.uint8), capacity=capacity),
         )

@@ -44,6 +44,7 @@ class ExpertDispatcher:
         self._holders = np.zeros(shape, np.int64)
         self._routing_counts = np.zeros(shape, np.int64)
         self._epoll = select.epoll()
+        self._urgent_epoll = select.epoll()
         self.exchange = create_exchange(
             model.decoder, config.topology.policies, config.site.cores_per_node
         )
@@ -51,9 +52,11 @@ class ExpertDispatcher:
             holders=self._holders,
             routing_counts=self._routing_counts,
             poller=create_poller(self._epoll.fileno()),
+            urgent_poller=create_poller(self._urgent_epoll.fileno()),
             wakeup_fd=os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC),
         )
-        register_reader(self.exchange.poller, self.exchange.wakeup_fd, WAKEUP_KEY)
+        for poller in self.exchange.poller, self.exchange.urgent_poller:
+            register_reader(poller, self.exchange.wakeup_fd, WAKEUP_KEY)
         self._connector = Connector(config, fingerprint, self.exchange, transport)
         self._slots: dict[str, _PeerSlot] = {}
         self._slot_sites = {LOCAL_PEER: config.address.site}
@@ -69,6 +72,7 @@ class ExpertDispatcher:
         await self._connector.close()
         os.close(self.exchange.wakeup_fd)
         self._epoll.close()
+        self._urgent_epoll.close()
 
     def set_local_experts(self, mask: ExpertMask) -> None:
         was_held = (self._holders >> LOCAL_PEER & 1).astype(np.bool_)

@@ -1,6 +1,10 @@
 """Opens, closes, reads and writes the channels of an exchange.
 
 Callers hold `exchange.lock`. Reading and writing release it around their system calls.
+
+A frame on an emulated link would wake its receiver twice: when it arrives and when it is due. While
+frames are frequent, such channels are read at the second kind of wakeup only, and at least once
+per `min_hold_ns`, so that each frame is read before it is due (journal/worker-wakeups.md).
 """
 
 from stickymoe.experts.channel import Channel, compact_queue, transfer_bytes
@@ -10,12 +14,15 @@ from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, remove_index
 from stickymoe.native.libc import eventfd_read, eventfd_write, get_monotonic_ns, usleep
 from stickymoe.native.poller import (
+    Poller,
+    collect_events,
     get_event_key,
     register_reader,
     unregister_reader,
-    wait_for_events,
+    wait_until_readable,
 )
 
+_MIN_POLL_INTERVAL_NS = 60_000
 _SEND_RETRY_NS = 500_000
 
 
@@ -26,13 +33,28 @@ def lock_exchange(exchange: Exchange) -> None:
 
 
 @kernel
+def _update_poll_interval(exchange: Exchange) -> None:
+    min_hold_ns, has_urgent_channel = NEVER_NS, False
+    for position in range(exchange.open_channels.count):
+        hold_ns = exchange.channels[exchange.open_channels.values[position]].hold_ns
+        has_urgent_channel |= hold_ns == 0
+        min_hold_ns = min(min_hold_ns, hold_ns or NEVER_NS)
+    exchange.min_hold_ns = 0 if min_hold_ns == NEVER_NS else min_hold_ns
+    interval_ns = 0 if has_urgent_channel else exchange.min_hold_ns
+    exchange.poll_interval_ns = max(interval_ns, _MIN_POLL_INTERVAL_NS)
+
+
+@kernel
 def close_channel(exchange: Exchange, channel: Channel) -> None:
     """Stop using `channel`. The next timer run reroutes its requests; Python closes the socket."""
     if channel.is_open:
         channel.is_open = False
         channel.generation += 1
         unregister_reader(exchange.poller, channel.fd)
+        if channel.hold_ns == 0:
+            unregister_reader(exchange.urgent_poller, channel.fd)
         remove_index(exchange.open_channels, channel.index)
+        _update_poll_interval(exchange)
         exchange.next_timer_ns = 0
         eventfd_write(exchange.wakeup_fd, 1)
 
@@ -47,6 +69,9 @@ def attach_channel(exchange: Exchange, channel: Channel) -> None:
     channel.is_open = True
     append_index(exchange.open_channels, channel.index)
     register_reader(exchange.poller, channel.fd, channel.index)
+    if channel.hold_ns == 0:
+        register_reader(exchange.urgent_poller, channel.fd, channel.index)
+    _update_poll_interval(exchange)
     release_lock(exchange.lock)
 
 
@@ -116,11 +141,25 @@ def _receive_input(exchange: Exchange, channel: Channel) -> None:
 
 
 @kernel
-def poll_channels(exchange: Exchange, timeout_ns: int) -> int:
-    """Read every readable channel, from one thread at a time. Return the time spent asleep."""
+def plan_poll(exchange: Exchange, deadline_ns: int) -> tuple[bool, int]:
+    """Return whether an idle worker watches every channel, and until when, up to `deadline_ns`."""
+    if exchange.next_delivery_ns > exchange.now_ns + 2 * exchange.min_hold_ns:
+        return True, deadline_ns
+    if exchange.now_ns >= exchange.last_poll_ns + _MIN_POLL_INTERVAL_NS:
+        return True, exchange.now_ns
+    return False, min(deadline_ns, exchange.last_poll_ns + exchange.min_hold_ns)
+
+
+@kernel
+def poll_channels(exchange: Exchange, watched: Poller, timeout_ns: int) -> int:
+    """Read every readable channel, unless `watched` has no input for a positive `timeout_ns`.
+
+    One thread at a time may call this. Return the time spent asleep.
+    """
     start_ns = exchange.now_ns
     release_lock(exchange.lock)
-    event_count = wait_for_events(exchange.poller, timeout_ns)
+    should_read = timeout_ns <= 0 or wait_until_readable(watched, timeout_ns)
+    event_count = collect_events(exchange.poller) if should_read else 0
     lock_exchange(exchange)
     sleep_ns = exchange.now_ns - start_ns if timeout_ns > 0 else 0
     for event_index in range(event_count):
@@ -129,4 +168,6 @@ def poll_channels(exchange: Exchange, timeout_ns: int) -> int:
             eventfd_read(exchange.wakeup_fd, exchange.poller.timeout)
         elif exchange.channels[key].is_open:
             _receive_input(exchange, exchange.channels[key])
+    if should_read or watched.epoll_fd == exchange.poller.epoll_fd:
+        exchange.last_poll_ns = exchange.now_ns
     return sleep_ns

@@ -199,6 +199,12 @@ class Exchange(Struct):
     frame_calls: Calls
     frame_sums: Pointer[np.int32]
     poller: Poller
+    urgent_poller: Poller
+    """Watches only `wakeup_fd` and the channels whose `hold_ns` is 0."""
+    min_hold_ns: int
+    """The least positive `hold_ns` of an open channel, or 0."""
+    poll_interval_ns: int
+    last_poll_ns: int
     wakeup_fd: int
     next_flush_ns: int
     has_responses: bool

@@ -49,13 +49,16 @@ def unregister_reader(poller: Poller, fd: int) -> None:
 
 
 @kernel
-def wait_for_events(poller: Poller, timeout_ns: int) -> int:
-    """Return the number of readable descriptors, waiting up to `timeout_ns` for the first."""
-    if timeout_ns > 0:
-        poller.timeout[0] = timeout_ns // 1_000_000_000
-        poller.timeout[1] = timeout_ns % 1_000_000_000
-        if ppoll(poller.poll_fd, 1, poller.timeout, 0) <= 0:
-            return 0
+def wait_until_readable(poller: Poller, timeout_ns: int) -> bool:
+    """Return whether a descriptor became readable within `timeout_ns`."""
+    poller.timeout[0] = timeout_ns // 1_000_000_000
+    poller.timeout[1] = timeout_ns % 1_000_000_000
+    return ppoll(poller.poll_fd, 1, poller.timeout, 0) > 0
+
+
+@kernel
+def collect_events(poller: Poller) -> int:
+    """Return the number of readable descriptors, without waiting."""
     return max(0, epoll_wait(poller.epoll_fd, poller.events, _MAX_EVENT_COUNT, 0))
 
 
