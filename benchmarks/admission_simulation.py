@@ -24,6 +24,7 @@ from stickymoe.bench.workload import load_workload
 from stickymoe.dialogues import selection
 from stickymoe.engine.costs import TurnCosts
 from stickymoe.engine.decode_limiter import TARGET_TOKEN_GAP_S, DecodeLimiter
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
 from stickymoe.engine.overload import OverloadGate
 from stickymoe.model.registry import load_model
@@ -57,8 +58,10 @@ class Node:
         self._running: list[tuple[float, int, Slot]] = []
 
     def get_pressure(self) -> float:
-        memory_pressure = self._leased_tokens / self.memory_tokens / MAX_LEASED_FRACTION
-        return max(self.limiter.get_pressure(), memory_pressure)
+        return max(self.limiter.get_pressure(), self.get_memory_pressure())
+
+    def get_memory_pressure(self) -> float:
+        return self._leased_tokens / self.memory_tokens / MAX_LEASED_FRACTION
 
     def start_turn(self, slot: Slot) -> None:
         self._add_load(slot.turn, 1)
@@ -173,7 +176,8 @@ class Simulation:
             slot.turn.prompt_tokens <= MAX_MOVABLE_CONTEXT_TOKENS
             and slot.turn.shape.message_tokens <= MAX_MOVABLE_MESSAGE_TOKENS
         )
-        if pressure <= (selection.HANDOVER_PRESSURE if is_movable else 1):
+        is_short_of_memory = slot.home.get_memory_pressure() > NEARLY_FULL_PRESSURE
+        if pressure <= 1 and not (is_movable and is_short_of_memory):
             return None
         limit = selection.get_handover_limit(pressure)
         name = selection.select_handover_target(key, limit, self._reports, lambda _node: 0)

@@ -7,6 +7,7 @@ import random
 import pytest
 
 from stickymoe.config.policies import Policies
+from stickymoe.dialogues import handover
 from stickymoe.errors import BusyError, RetryableError, TurnConflictError
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
@@ -45,6 +46,23 @@ async def test_a_long_message_moves_only_from_a_full_home(cluster, pressure, exp
     source, *_ = await start_dialogue(cluster, [pressure, 1.1, 0.1])
     event = await source.put_turn("a", 1, message="x" * 1000)
     assert event.home == cluster.nodes[expected_index].site
+
+
+@pytest.mark.parametrize(("pressure", "expected_index"), [(0.99, 0), (1.1, 2)])
+async def test_a_home_short_of_compute_keeps_turns_until_it_is_full(
+    cluster, pressure, expected_index
+):
+    cluster.configure_engines(is_memory_bound=False)
+    source, *_ = await start_dialogue(cluster, [pressure, 1.1, 0.1])
+    assert (await source.put_turn("a", 1)).home == cluster.nodes[expected_index].site
+
+
+async def test_a_link_carries_one_handover_at_a_time(cluster, monkeypatch):
+    monkeypatch.setattr(handover, "LINK_RESERVATION_FACTOR", math.inf)
+    await cluster.nodes[0].put_turn("b", 0)
+    source, _, target = await start_dialogue(cluster, [0.95, 0.95, 0.1])
+    homes = [(await source.put_turn(dialogue_id, 1)).home for dialogue_id in "ab"]
+    assert homes == [target.site, source.site]
 
 
 async def test_nothing_moves_while_every_node_is_full(cluster):

@@ -168,13 +168,13 @@ async def test_new_dialogue_avoids_an_entry_node_that_misses_the_slo(cluster):
     assert (await entry.put_turn("d", 0)).home != entry.site
 
 
-async def test_far_node_becomes_a_home_only_while_the_others_are_loaded(cluster):
-    far, *near = (node.dialogues.balancer for node in cluster.nodes)
-    cluster.nodes[0].forecast.needs_prefill_peers = True
-    await wait_until(lambda: not far.report.meets_slo)
-    for balancer in near:
-        balancer.committed_load.record("long", 10**8)
-    await wait_until(lambda: far.report.meets_slo)
+async def test_new_dialogue_avoids_an_entry_node_that_needs_prefill_peers(cluster):
+    far, *near = cluster.nodes
+    far.forecast.needs_prefill_peers = True
+    for node in near:
+        node.dialogues.balancer.committed_load.record("long", 10**8)
+    await wait_until(lambda: not far.dialogues.balancer.report.meets_slo)
+    assert (await far.put_turn("d", 0)).home != far.site
 
 
 async def test_per_turn_policy_changes_the_home(tmp_path):

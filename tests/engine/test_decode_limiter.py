@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from stickymoe.dialogues.selection import HANDOVER_PRESSURE
 from stickymoe.engine.decode_limiter import TARGET_TOKEN_GAP_S, DecodeLimiter
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
 
 MEAN_TURN_LOAD_S = 0.0003
@@ -57,7 +57,7 @@ def test_nothing_is_refused_below_capacity_after_an_overload(seed):
 def test_a_lightly_loaded_node_on_a_slow_network_neither_refuses_nor_attracts_turns():
     limiter = DecodeLimiter()
     assert simulate_node(limiter, 0.2, 0, network_gap_s=0.4)[1] == 0
-    assert limiter.get_min_reported_pressure() == HANDOVER_PRESSURE
+    assert limiter.get_min_reported_pressure() == NEARLY_FULL_PRESSURE
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -55,3 +55,13 @@ def test_retries_wait_while_an_overloaded_node_still_refuses_first_attempts():
     assert not gate.try_admit("0", 0.8, 3)
     assert gate.try_admit("1", 0.2, 3)
     assert gate.try_admit("0", 0.8, 8)
+
+
+@pytest.mark.parametrize(("waiting_count", "expected"), [(1, True), (20, False)])
+def test_in_a_surge_a_turn_that_queued_behind_a_retry_yields_like_one(waiting_count, expected):
+    gate = OverloadGate()
+    for index in range(waiting_count):
+        gate.try_admit(str(index), 1.1, 0)
+    assert gate.try_admit("0", 0.8, 7)
+    gate.record_end("0", 8)
+    assert gate.try_admit("0", 0.9, 8.1) == expected

@@ -42,6 +42,7 @@ class FakeEngine:
     def reset(self):
         self.token_limit = math.inf
         self.pressure = 0.0
+        self.is_memory_bound = True
         self.refusal = None
         self.failure = None
         self.forced_reply = None
@@ -62,7 +63,8 @@ class FakeEngine:
         self.caches.pop(cache_key, None)
 
     def get_load(self):
-        return EngineLoad(0.0, self.running_count, 0.0, self.pressure > 1, self.pressure)
+        pressures = self.pressure, self.is_memory_bound * self.pressure
+        return EngineLoad(0.0, self.running_count, 0.0, self.pressure > 1, *pressures)
 
     async def _generate_tokens(self, request, on_tokens, generation):
         context_ids = request.prompt_token_ids.tolist()

@@ -146,14 +146,15 @@ class Coordinator:
                     update_progress(clock.get_time() - start_s, _describe_progress(progress))
 
     async def _wait_for_measured_turns(self, clock: WindowClock) -> None:
-        timeout_s = DRAIN_TIMEOUT_S if self._options.drain_s is None else self._options.drain_s
+        drain_s = self._options.drain_s
         progress = await self._get_progress()
         initial_count = progress.pending_slots
         with show_progress("Finishing measured turns", initial_count) as update_progress:
             while progress.pending_slots:
                 elapsed_s = clock.get_time() - clock.window.duration_s
                 all_failing = progress.failing_slots == progress.pending_slots
-                if elapsed_s >= timeout_s or (all_failing and elapsed_s >= FAILING_DRAIN_TIMEOUT_S):
+                timeout_s = FAILING_DRAIN_TIMEOUT_S if all_failing else DRAIN_TIMEOUT_S
+                if elapsed_s >= (timeout_s if drain_s is None else drain_s):
                     return
                 await asyncio.sleep(POLL_INTERVAL_S)
                 progress = await self._get_progress()

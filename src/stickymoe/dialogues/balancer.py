@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 from collections.abc import Callable, Set
-from statistics import fmean
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues import selection
@@ -22,8 +21,6 @@ _NEAR_COHORT_GAP_S = 0.09
 _LOAD_FACTOR_PER_S = 10.0
 _MAX_LOAD_FACTOR = 1.4
 _MAX_STANDBY_CACHE_FRACTION = 0.55
-_OVERFLOW_HOME_TOKENS_PER_CORE, _OVERFLOW_HOME_UTILIZATION = 1_500_000, 0.7
-"""A home that needs prefill peers has later first tokens, so it fills only beyond this load."""
 
 
 def _get_load_factor(forecast: Forecast | None) -> float:
@@ -162,28 +159,19 @@ class HomeBalancer:
             and (report := self._membership.get_value(LOAD_TOPIC, node)) is not None
         }
 
-    def _needs_overflow_home(self) -> bool:
-        reports = self._collect_reports({self._config.name}).values()
-        loads = [report.committed_tokens_per_core for report in reports if report.meets_slo]
-        return not loads or fmean(loads) > _OVERFLOW_HOME_TOKENS_PER_CORE
-
     def _create_report(self) -> LoadReport:
         site = self._config.site
         forecast, load = self._get_forecast(), self._engine.get_load()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
         committed_tokens = self.committed_load.committed_tokens * _get_load_factor(forecast)
-        utilization, meets_slo = self._utilization, forecast is not None and forecast.meets_slo
-        if forecast is not None and forecast.needs_prefill_peers:
-            meets_slo &= self._needs_overflow_home()
-            utilization = max(utilization, _OVERFLOW_HOME_UTILIZATION)
-            committed_tokens += _OVERFLOW_HOME_TOKENS_PER_CORE * site.cores_per_node
         return LoadReport(
             core_count=site.cores_per_node,
             committed_tokens_per_core=committed_tokens / site.cores_per_node,
-            utilization=utilization,
+            utilization=self._utilization,
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
-            meets_slo=meets_slo,
+            # Prefill peers decline under load, which is when a far home would be of use.
+            meets_slo=bool(forecast and forecast.meets_slo and not forecast.needs_prefill_peers),
             has_expert_coverage=forecast is not None,
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,

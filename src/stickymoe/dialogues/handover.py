@@ -1,15 +1,17 @@
-"""Moves a turn, with its dialogue, from a nearly full home to a node with room.
+"""Moves a turn, with its dialogue, from a home that is full or short of memory to a node with room.
 
     entry -> home:    Redirect(target, handover)
     entry -> target:  quorum read ------+-> prefill, as the KV arrives -> decode
                       snapshot at home -+   takeover ------------------^
 
-A target that declines redirects the turn back, and its home then runs or refuses it. The load of
-one node's running turns varies far more than the cluster's: journal/handover.md.
+A target that declines redirects the turn back, and its home then runs or refuses it. A moved turn
+is often late, so only the prospect of a refusal justifies a move. Memory runs out abruptly, whereas
+a home that is short of compute only slows down: journal/handover.md.
 """
 
 import asyncio
 import contextlib
+import time
 
 from stickymoe.dialogues import selection
 from stickymoe.dialogues.balancer import HomeBalancer
@@ -17,7 +19,7 @@ from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import Handover, Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.dialogues.records import count_context_tokens
-from stickymoe.engine.interface import InferenceEngine
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE, InferenceEngine
 from stickymoe.errors import BusyError
 from stickymoe.kv_cache.snapshots import MAX_SNAPSHOT_BYTES
 
@@ -25,6 +27,8 @@ from stickymoe.kv_cache.snapshots import MAX_SNAPSHOT_BYTES
 HIDDEN_COPY_S = 0.06
 MAX_COPY_S = 1.0
 MAX_MOVABLE_MESSAGE_CHARACTERS = 256
+# Behind another copy, a turn's first token or its refusal would wait for that copy too.
+LINK_RESERVATION_FACTOR = 2.0
 
 
 class HandoverService:
@@ -45,6 +49,7 @@ class HandoverService:
         self._engine = engine
         self._copier = copier
         self._costs = costs
+        self._link_free_times_s: dict[str, float] = {}
 
     async def run_turn(self, call: TurnCall, sink: TextSink | None) -> TurnOutcome:
         if call.handover is not None:
@@ -59,17 +64,20 @@ class HandoverService:
             return redirect
 
     def _offer_turn(self, call: TurnCall, is_refused: bool) -> Redirect | None:
-        pressure = self._engine.get_load().pressure
-        if not call.allows_handover or not (is_refused or pressure > selection.HANDOVER_PRESSURE):
+        if not call.allows_handover:
             return None
-        limit = selection.get_handover_limit(pressure)
-        target = self._select_target(call, limit, may_be_late=is_refused or pressure > 1)
+        load = self._engine.get_load()
+        may_be_late = is_refused or load.is_overloaded
+        if not may_be_late and load.memory_pressure <= NEARLY_FULL_PRESSURE:
+            return None
+        limit = selection.get_handover_limit(load.pressure)
+        target = self._reserve_target(call, limit, may_be_late)
         if target is None:
             return None
         self._home.schedule_release(call.key)
         return Redirect(target, Handover(self._node_name, limit))
 
-    def _select_target(
+    def _reserve_target(
         self, call: TurnCall, pressure_limit: float, may_be_late: bool
     ) -> str | None:
         """`may_be_late`: the alternative is a refusal, so a late first token is no loss."""
@@ -88,9 +96,14 @@ class HandoverService:
         def is_candidate(node: str) -> bool:
             copy_s = self._costs.estimate_copy_s(node, token_count)
             max_copy_s = MAX_COPY_S if may_be_late else HIDDEN_COPY_S
-            return node not in call.excluded_nodes and copy_s <= max_copy_s
+            is_link_free = self._link_free_times_s.get(node, 0.0) <= time.monotonic()
+            return node not in call.excluded_nodes and copy_s <= max_copy_s and is_link_free
 
-        return self._balancer.select_handover_target(call.key, pressure_limit, is_candidate)
+        target = self._balancer.select_handover_target(call.key, pressure_limit, is_candidate)
+        if target is not None:
+            duration_s = LINK_RESERVATION_FACTOR * self._costs.estimate_copy_s(target, token_count)
+            self._link_free_times_s[target] = time.monotonic() + duration_s
+        return target
 
     async def _receive_turn(
         self, call: TurnCall, handover: Handover, sink: TextSink | None

@@ -13,6 +13,7 @@ import msgspec
 import xxhash
 
 from stickymoe.config.topology import Site
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 
 # A node keeps its own clients' dialogues up to this relative load, but receives other nodes' only
 # below 1. Without the gap, overflow would fill a neighbour and force it to relay its own clients.
@@ -31,8 +32,7 @@ LIGHT_UTILIZATION = 0.5
 LIGHT_MEMORY_FRACTION = 0.5
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.
 MIN_SCATTER_WEIGHT, MAX_SCATTER_WEIGHT = 0.75, 1.25
-# Turns move from homes above this pressure to nodes below it (journal/handover.md).
-HANDOVER_PRESSURE = 0.9
+# A full home hands turns to nodes up to this pressure (journal/handover.md).
 FULL_HOME_HANDOVER_LIMIT = 0.93
 HANDOVER_MARGIN = 0.04
 MIN_REPORTED_PRESSURE = 0.5
@@ -64,7 +64,7 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_nearly_full(self) -> bool:
-        return self.is_overloaded or self.pressure > HANDOVER_PRESSURE - HANDOVER_MARGIN
+        return self.is_overloaded or self.pressure > NEARLY_FULL_PRESSURE - HANDOVER_MARGIN
 
     def differs_from(self, previous: "LoadReport") -> bool:
         """Return whether the change is large enough to be sent to every node."""
@@ -127,7 +127,7 @@ def select_replacement_home(key: str, reports: Reports) -> str:
 
 def get_handover_limit(pressure: float) -> float:
     """Return the pressure up to which a node takes a turn from a home at `pressure`."""
-    return FULL_HOME_HANDOVER_LIMIT if pressure > 1 else HANDOVER_PRESSURE
+    return FULL_HOME_HANDOVER_LIMIT if pressure > 1 else NEARLY_FULL_PRESSURE
 
 
 def select_handover_target(

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from stickymoe.engine.allocation import MAX_NUM_SEQS
 from stickymoe.engine.costs import TurnCosts
-from stickymoe.engine.decode_limiter import NEUTRAL_PRESSURE, DecodeLimiter
+from stickymoe.engine.decode_limiter import DecodeLimiter
 from stickymoe.engine.interface import EngineLoad, GenerationRequest
 from stickymoe.engine.load_monitor import LoadMonitor
 from stickymoe.engine.overload import OverloadGate
@@ -23,8 +23,6 @@ _MAX_BACKGROUND_BACKLOG_S = 4.0
 _TOKEN_OVERHEAD_S = 0.0005
 """Frames, cold weights and streaming. Without it, many short contexts would count as no load."""
 _MIN_REFERENCE_TURN_COUNT = 32
-_MIN_HANDOVER_UTILIZATION = 0.6
-"""Below it slow gaps come from the network, where a cache copy is slow too (journal/scaling.md)."""
 _MAX_LEASED_FRACTION = 0.95
 _MAX_LEASED_FRACTION_FOR_REBUILD = 0.75
 """A rebuild holds its lease for seconds before it decodes, and is late in any case."""
@@ -100,10 +98,7 @@ class AdmissionController:
         self._limiter.record_sample(self._monitor, waiting_ratio)
 
     def get_load(self) -> EngineLoad:
-        pressure, resource = self._find_scarcest_resource(is_rebuild=False)
-        has_idle_cores = self._monitor.utilization < _MIN_HANDOVER_UTILIZATION
-        if resource == "compute" and has_idle_cores and pressure <= 1:
-            pressure = min(pressure, NEUTRAL_PRESSURE)
+        pressure, _ = self._find_scarcest_resource(is_rebuild=False)
         return EngineLoad(
             utilization=self._monitor.utilization,
             decode_utilization=self._monitor.decode_utilization,
@@ -111,6 +106,7 @@ class AdmissionController:
             prefill_backlog_s=self._planner.get_backlog_s(*PrefillClass),
             is_overloaded=pressure > 1,
             pressure=max(pressure, self._limiter.get_min_reported_pressure()),
+            memory_pressure=self._get_leased_fraction() / _MAX_LEASED_FRACTION,
         )
 
     def _check_capacity(self, key: str, is_rebuild: bool) -> None:

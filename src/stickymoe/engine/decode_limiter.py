@@ -12,6 +12,7 @@ import math
 
 import numpy as np
 
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 
 TARGET_TOKEN_GAP_S = 0.122
@@ -27,14 +28,12 @@ _MAX_SAMPLED_GAP_S = 1.25 * TARGET_TOKEN_GAP_S
 _MAX_SAMPLED_SLOW_GAP_FRACTION = 2.5 * TARGET_SLOW_GAP_FRACTION
 # Refusals do not shorten the wait for experts, so a pass may always compute for this long.
 _MIN_COMPUTE_S = 0.035
-NEUTRAL_PRESSURE = 0.9
-"""At this pressure a node neither hands turns over nor attracts any."""
 _MIN_LIMIT_S, _MAX_LIMIT_S = 0.025, 0.15
 # A refused turn is as bad as a slow one, so the first refusals start near the SLO. Once many
-# clients wait anyway, the admitted turns get a margin, which outlasts the surge's backlog.
+# clients wait anyway, the admitted turns get a margin.
 _MAX_OVERLOAD_MARGIN = 0.25
 _OVERLOAD_WAITING_RATIOS = (0.15, 0.3)
-_MARGIN_DURATION_S = 60.0
+_MARGIN_DURATION_S = 15.0
 
 
 class DecodeLimiter:
@@ -69,7 +68,7 @@ class DecodeLimiter:
 
     def get_min_reported_pressure(self) -> float:
         """A node that is slow because of the network, or was just overloaded, has no room."""
-        return NEUTRAL_PRESSURE if self._margin else min(self._get_gap_ratio(), NEUTRAL_PRESSURE)
+        return min(math.inf if self._margin else self._get_gap_ratio(), NEARLY_FULL_PRESSURE)
 
     def _get_gap_ratio(self) -> float:
         return max(

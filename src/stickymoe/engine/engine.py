@@ -10,10 +10,10 @@ from stickymoe.engine.admission import AdmissionController
 from stickymoe.engine.allocation import create_scheduler, create_workers
 from stickymoe.engine.batching_policy import choose_batching
 from stickymoe.engine.costs import estimate_costs
-from stickymoe.engine.decode_limiter import NEUTRAL_PRESSURE
 from stickymoe.engine.executor import Executor
 from stickymoe.engine.generation import EngineGeneration
 from stickymoe.engine.interface import (
+    NEARLY_FULL_PRESSURE,
     EngineLoad,
     Generation,
     GenerationRequest,
@@ -145,7 +145,8 @@ class Engine:
 
     def _can_serve_segments(self) -> bool:
         """A segment pauses this node's own streams, so it needs room beyond that for a turn."""
-        return self.dispatcher.has_full_coverage and self.get_load().pressure <= NEUTRAL_PRESSURE
+        has_room = self.get_load().pressure <= NEARLY_FULL_PRESSURE
+        return has_room and self.dispatcher.has_full_coverage
 
     def _remove_task(self, cache_key: str, task: asyncio.Task[GenerationResult]) -> None:
         if self._last_tasks.get(cache_key) is task:

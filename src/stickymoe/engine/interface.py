@@ -11,6 +11,9 @@ from stickymoe.model.sampling import SamplingParams
 
 TokenCallback = Callable[[list[int]], None]
 
+NEARLY_FULL_PRESSURE = 0.9
+"""From this pressure on, a node takes no turns or prompt segments from other homes."""
+
 
 @dataclass(frozen=True)
 class GenerationRequest:
@@ -46,6 +49,8 @@ class EngineLoad:
     """Whether admission now refuses even a short turn."""
     pressure: float = 0.0
     """The used fraction of the scarcer resource, decode time or KV memory. Over 1 is overload."""
+    memory_pressure: float = 0.0
+    """The same for KV memory alone."""
     decode_utilization: float = 0.0
     """`utilization` without prefill attention, which fills all idle time during rebuilds."""
 

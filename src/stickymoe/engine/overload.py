@@ -11,7 +11,7 @@ from collections import OrderedDict
 _BACK_TO_BACK_PRESSURE_LIMIT = 0.96
 """For a turn that queued at its client. Such queues would outlast a surge by minutes."""
 _RETRY_PRESSURE_LIMIT = 0.86
-"""For a turn that was refused, and so has already missed the SLO."""
+"""For a turn that has already missed the SLO: it was refused, or queued behind one that was."""
 # Pressure fluctuates by more than these limits differ. So while many clients wait, each refusal of
 # a first attempt also closes the node to retries for a while, unless it becomes idle.
 _RETRY_HOLDOFF_S = 6.0
@@ -23,6 +23,7 @@ _BACK_TO_BACK_INTERVAL_S = 0.5
 _RETRIES_PER_S = 10.0
 _MAX_RETRY_AFTER_S = 6.0
 _REFUSAL_TTL_S = 10.0
+_MAX_TURN_DURATION_S = 300.0
 
 
 class _ExpiringKeys:
@@ -51,6 +52,8 @@ class OverloadGate:
     def __init__(self) -> None:
         self._refused_keys = _ExpiringKeys(_REFUSAL_TTL_S)
         self._ended_keys = _ExpiringKeys(_BACK_TO_BACK_INTERVAL_S)
+        self._late_keys = _ExpiringKeys(_MAX_TURN_DURATION_S)
+        self._late_ended_keys = _ExpiringKeys(_BACK_TO_BACK_INTERVAL_S)
         self._first_attempt_count = 0
         self._retry_start_s = -math.inf
 
@@ -62,19 +65,27 @@ class OverloadGate:
         """Return whether the dialogue `key` may start a turn. A `pressure` of 1 is a full node."""
         limit = _BACK_TO_BACK_PRESSURE_LIMIT if self._ended_keys.discard(key, now_s) else 1
         is_retry = self._refused_keys.discard(key, now_s)
+        is_retry |= self._late_ended_keys.discard(key, now_s)
         if is_retry and self._first_attempt_count < _MAX_CONSECUTIVE_FIRST_ATTEMPTS:
             limit = _RETRY_PRESSURE_LIMIT if now_s >= self._retry_start_s else _IDLE_PRESSURE
         if pressure > limit:
             self._refused_keys.add(key, now_s)
-            if not is_retry and len(self._refused_keys) >= _MIN_HOLDOFF_WAITING_COUNT:
+            if not is_retry and self._has_many_waiting_clients(now_s):
                 self._retry_start_s = now_s + _RETRY_HOLDOFF_S
             return False
         self._first_attempt_count = 0 if is_retry else self._first_attempt_count + 1
+        if is_retry:
+            self._late_keys.add(key, now_s)
         return True
 
     def record_end(self, key: str, now_s: float) -> None:
         self._ended_keys.add(key, now_s)
+        if self._late_keys.discard(key, now_s) and self._has_many_waiting_clients(now_s):
+            self._late_ended_keys.add(key, now_s)
 
     def get_retry_after_s(self) -> float:
         """Return the delay that keeps the waiting clients' retries near `_RETRIES_PER_S`."""
         return min(max(len(self._refused_keys) / _RETRIES_PER_S, 1), _MAX_RETRY_AFTER_S)
+
+    def _has_many_waiting_clients(self, now_s: float) -> bool:
+        return self.count_waiting_clients(now_s) >= _MIN_HOLDOFF_WAITING_COUNT
