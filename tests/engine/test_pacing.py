@@ -3,7 +3,13 @@ import time
 import numpy as np
 import pytest
 
-from stickymoe.engine.pacing import TICK_NS, choose_buffer_ns, collect_updates, mark_updated
+from stickymoe.engine.pacing import (
+    TICK_NS,
+    choose_buffer_ns,
+    collect_updates,
+    is_reply_starting,
+    mark_updated,
+)
 from stickymoe.engine.state import FINISHED_LENGTH, RUNNING, EngineStatistics, Scheduler, Sequence
 from stickymoe.experts.state import NEVER_NS, Exchange
 from stickymoe.native.atomic import create_lock
@@ -56,3 +62,13 @@ def test_release_rate_follows_the_buffer_level(held_count, tick, released_count,
 def test_only_a_busy_home_holds_tokens(running_count, released_count):
     scheduler = create_scheduler(choose_buffer_ns(running_count, is_far=False))
     assert collect_after_update(scheduler, length=5) == (released_count, RUNNING)
+
+
+@pytest.mark.parametrize(
+    ("length", "released_length", "expected"), [(3, 1, True), (4, 1, False), (12, 12, False)]
+)
+def test_a_new_reply_joins_a_cohort_once_it_holds_three_tokens(length, released_length, expected):
+    scheduler = create_scheduler(choose_buffer_ns(99, is_far=False))
+    scheduler.max_cohort_count = 4
+    sequence = Sequence(released_length=released_length)
+    assert is_reply_starting(scheduler, sequence, length) == expected
