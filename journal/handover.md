@@ -43,3 +43,32 @@ and the trials behind the thresholds were not recorded.
 
 The cost is a cache per moved turn between sites, about 5 MB at the mean context. `handover = false`
 avoids it.
+
+## Moves under load
+
+The choice above was wrong for compute. `two-metros.toml` on [Zen 5 machines](capacity-on-vms.md), at
+3021b91 and 215 dialogues per core, was 60.4% good, and 1,589 of its 13,515 turns had moved:
+
+| Turns | Count | Good | Median first token, ms |
+| --- | --- | --- | --- |
+| Stayed at an edge site or `cloud-a` | 12,129 | 70% | 172 |
+| Moved, context under 2,000 | 303 | 32% | 224 |
+| Moved, 2,000-5,000 | 325 | 28% | 262 |
+| Moved, 5,000-9,000 | 216 | 14% | 318 |
+| Moved to `cloud-e` | 568 | 6% | 464 |
+
+The groups include turns of the drain, and a third of the moved ones had first been refused. A move adds
+two hops, a read from disk and a copy to a first token that has little margin, and it relieves the home
+by under 1%. Near capacity every home is at 0.85-0.95, so turns moved between nearly equal nodes.
+
+| Change | Result |
+| --- | --- |
+| No move before a refusal, alone (the same machines, 200 per core) | 86.7% good, 1.3% moved, no refusals. Pressures still lay within 0.82-0.92, because new dialogues avoid full homes |
+| Early moves only for memory, no [far home](parallel-prefill.md#a-distant-cloud-as-a-home) | 90.2% at 200 and 95.9% at 215, but with faster kernels, other CPU pinning and less steal |
+| One copy per link at a time | The p95 of `busy` in a surge's first 20 s fell from 300 and 696 ms to 94 and 76. Measured with the other changes |
+
+A refusal had waited up to 0.9 s when its target's request for a snapshot queued behind other copies on
+the bulk connection. That cause is inferred: slow refusals occurred only while large caches moved.
+
+Moving idle dialogues in the background, as `drain` does, was designed next and not built. The first row
+shows that it would have had little imbalance to correct.

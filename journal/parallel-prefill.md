@@ -77,6 +77,14 @@ becomes a home only once the others have about 130 dialogues per core. Before th
 dialogues that a site loss or a handover sent there were 24-27% good, mostly because a home with so few
 streams did not pace them. It now always does.
 
+**That rule was removed.** On Zen 5 machines `cloud-e` got 4-10% of the turns exactly when the others
+were busy, and busy peers decline segments. Its turns were 12.5% good at 215 per core, 66% at 200, 21% with
+1% loss and 33% with live KV at three times memory. Even messages under 100 tokens had a median first token
+of 353 ms at 215. Its low pressure also attracted a third of all [handovers](handover.md#moves-under-load),
+and a dialogue that had moved there stayed. So it is a home only if no site meets the SLO, and 2 of the 24
+cores serve only the log and standby copies. Moving a turn's decode there after its first token would avoid
+the late prefill, for at most 9% more capacity; that was not built.
+
 ## Wrong guesses
 
 - *A home that is late should always ask peers.* On 8-core machines the wait for experts dominated,
