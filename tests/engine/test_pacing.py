@@ -65,7 +65,7 @@ def test_only_a_busy_home_holds_tokens(running_count, released_count):
 
 
 @pytest.mark.parametrize(
-    ("length", "released_length", "expected"), [(3, 1, True), (4, 1, False), (12, 12, False)]
+    ("length", "released_length", "expected"), [(3, 1, True), (4, 1, False), (6, 6, False)]
 )
 def test_a_new_reply_joins_a_cohort_once_it_holds_three_tokens(length, released_length, expected):
     scheduler = create_scheduler(choose_buffer_ns(99, is_far=False))
