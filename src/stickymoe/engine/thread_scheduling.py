@@ -6,8 +6,6 @@ import threading
 from collections.abc import Sequence
 
 WORKER_THREAD_NAME = "worker"
-_MIN_PINNED_WORKERS = 3
-"""Two pinned workers often wait behind the event loop."""
 
 
 def configure_threads(workers: Sequence[threading.Thread]) -> bool:
@@ -19,10 +17,9 @@ def configure_threads(workers: Sequence[threading.Thread]) -> bool:
     cpu_ids = os.sched_getaffinity(0)
     if len(cpu_ids) != len(workers):
         return False
-    if len(workers) >= _MIN_PINNED_WORKERS:
-        for thread, cpu_id in zip(workers, cpu_ids, strict=True):
-            assert thread.native_id is not None
-            os.sched_setaffinity(thread.native_id, {cpu_id})
+    for thread, cpu_id in zip(workers, cpu_ids, strict=True):
+        assert thread.native_id is not None
+        os.sched_setaffinity(thread.native_id, {cpu_id})
     for thread in threading.enumerate():
         if thread.name != WORKER_THREAD_NAME and thread.native_id is not None:
             # The thread may have ended, and some sandboxes allow only the default policy.
