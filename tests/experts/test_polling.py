@@ -13,7 +13,7 @@ ALL_CHANNELS, URGENT_CHANNELS = True, False
 
 @pytest.mark.parametrize(
     ("is_emulated", "path_rtt_ns", "expected_ns"),
-    [(True, 50_000, 1_800_000), (True, 1_500_000, 0), (False, 50_000, 0)],
+    [(True, 50_000, 1_000_000), (True, 1_000_000, 850_000), (True, 1_500_000, 0), (False, 50_000, 0)],
 )
 def test_hold_time_excludes_the_real_path(is_emulated, path_rtt_ns, expected_ns):
     link = LinkState(is_emulated=is_emulated, rtt_ns=4_000_000)
@@ -46,4 +46,4 @@ def test_emulated_channels_are_unwatched_for_at_most_their_hold_time(
 async def test_open_channels_determine_the_poll_interval(tmp_path):
     async with start_engines(tmp_path, create_topology(link_fields={"rtt_ms": 20})) as (home, *_):
         exchange = home.engine.dispatcher.exchange
-        assert 5_000_000 < exchange.poll_interval_ns == exchange.min_hold_ns < 10_000_000
+        assert exchange.poll_interval_ns == exchange.min_hold_ns == 1_000_000

@@ -32,13 +32,15 @@ _SEND_DELAY_NS = 150_000
 """The typical time from the timestamp of a frame to its socket write."""
 _MIN_HOLD_NS = 500_000
 """More frequent polls would cost more than the wakeups that they replace."""
+_MAX_HOLD_NS = 1_000_000
+"""Bounds the extra delay of a frame that was written late or delayed on the real path."""
 _TCP_INFO_MIN_RTT = slice(148, 152)
 """The bytes of `tcpi_min_rtt`, in microseconds, in Linux's `struct tcp_info`."""
 
 
 def compute_hold_ns(link: LinkState, path_rtt_ns: int) -> int:
     """Return `Channel.hold_ns` for `link`, which is emulated on a path with `path_rtt_ns`."""
-    hold_ns = link.rtt_ns // 2 - path_rtt_ns - _SEND_DELAY_NS
+    hold_ns = min(link.rtt_ns // 2 - path_rtt_ns - _SEND_DELAY_NS, _MAX_HOLD_NS)
     return hold_ns if link.is_emulated and hold_ns >= _MIN_HOLD_NS else 0
 
 
