@@ -13,7 +13,12 @@ ALL_CHANNELS, URGENT_CHANNELS = True, False
 
 @pytest.mark.parametrize(
     ("is_emulated", "path_rtt_ns", "expected_ns"),
-    [(True, 50_000, 1_000_000), (True, 1_000_000, 850_000), (True, 1_500_000, 0), (False, 50_000, 0)],
+    [
+        (True, 50_000, 1_000_000),
+        (True, 1_000_000, 850_000),
+        (True, 1_500_000, 0),
+        (False, 50_000, 0),
+    ],
 )
 def test_hold_time_excludes_the_real_path(is_emulated, path_rtt_ns, expected_ns):
     link = LinkState(is_emulated=is_emulated, rtt_ns=4_000_000)
