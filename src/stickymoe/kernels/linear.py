@@ -15,6 +15,7 @@ from stickymoe.kernels.structs import Workspace
 from stickymoe.kernels.tile import LANES
 from stickymoe.kernels.tile_math import convert_lanes, view_lanes
 from stickymoe.kernels.tile_memory import (
+    CACHE_LINE_BYTES,
     fill_tile,
     load_tile,
     load_vector,
@@ -57,10 +58,10 @@ def pack_matrix(matrix: QuantizedMatrix) -> NDArray[np.uint8]:
 
 
 @inline_kernel
-def _prefetch_weights(stream: _WeightStream, offset: int) -> None:
+def _locate_offset(stream: _WeightStream, offset: int) -> Pointer[np.uint8]:
     weights, byte_count, next_weights = stream
     start = weights if offset < byte_count else next_weights + -byte_count
-    prefetch_bytes(start + offset, _STEP_BYTES)
+    return start + offset
 
 
 @inline_kernel
@@ -71,14 +72,19 @@ def _multiply_tile(
     outputs: Pointer[np.float32],
     output_stride: int,
     tile_rows: int,
+    max_step: int,
 ) -> int:
-    """Multiply a constant `tile_rows` by `GEMM_LANES` channels of a panel. Return `tile_rows`."""
+    """Multiply a constant `tile_rows` by `GEMM_LANES` channels of a panel. Return `tile_rows`.
+
+    Each word prefetches the constant `max_step` bytes, and advances the stream by at most that.
+    """
     panel, stream, offset, step, word_count = columns
     row_stride = word_count + 1
     sums = fill_tile(load_tile(row_offsets, 1, tile_rows, 1), tile_rows, GEMM_LANES)
     for word in range(word_count):
-        _prefetch_weights(stream, offset + PREFETCH_BYTES)
-        _prefetch_weights(stream, offset + PREFETCH_BYTES // 2)  # A CPU may drop the first.
+        prefetch_bytes(_locate_offset(stream, offset + PREFETCH_BYTES), max_step)
+        # A CPU may drop the first prefetch.
+        prefetch_bytes(_locate_offset(stream, offset + PREFETCH_BYTES // 2), max_step)
         sums = add_byte_products(sums, rows + word, row_stride, load_vector(panel, GEMM_LANES))
         panel, offset = panel + PANEL_WIDTH, offset + step
     channel_scales = view_lanes(load_vector(panel, GEMM_LANES), np.float32)
@@ -122,12 +128,16 @@ def apply_linear(
             inputs = cast_pointer(rows, np.int32) + row * (word_count + 1)
             offsets = workspace.row_offsets + row
             outputs = workspace.float_rows + (row * stride + channel)
-            if row + 4 <= row_count:
-                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 4)
+            if row + 4 <= row_count and step <= CACHE_LINE_BYTES:
+                row += _multiply_tile(
+                    columns, inputs, offsets, outputs, stride, 4, CACHE_LINE_BYTES
+                )
+            elif row + 4 <= row_count:
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 4, _STEP_BYTES)
             elif row + 3 <= row_count:
-                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 3)
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 3, _STEP_BYTES)
             elif row + 2 <= row_count:
-                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 2)
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 2, _STEP_BYTES)
             else:
-                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 1)
+                row += _multiply_tile(columns, inputs, offsets, outputs, stride, 1, _STEP_BYTES)
     return stride
