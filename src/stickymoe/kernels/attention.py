@@ -25,8 +25,8 @@ from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer, cast_pointer, get_address
 
-# A KV head of up to this size stays in the L2 cache after its first read.
-_MAX_CACHED_BYTES = 896 << 10
+# A KV head of up to this size stays in the L2 cache, beside a tile's scores, after its first read.
+_MAX_CACHED_BYTES = 640 << 10
 
 
 @inline_kernel
@@ -81,7 +81,7 @@ def _restore_branch(decoder: Decoder, head: KvHead, tile: AttentionTile, end_gro
 @inline_kernel
 def _get_chunk_groups(tile_count: int) -> int:
     """Return on how many groups, in whole blocks, `tile_count` tiles take turns."""
-    return MAX_SUM_GROUPS // BLOCK_GROUPS // tile_count * BLOCK_GROUPS
+    return MAX_SUM_GROUPS if tile_count == 1 else 2 * BLOCK_GROUPS
 
 
 @inline_kernel

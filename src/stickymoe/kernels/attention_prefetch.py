@@ -18,7 +18,6 @@ from stickymoe.kernels.kv_layout import (
 )
 from stickymoe.kernels.structs import KvHead, Prefetcher, Row
 from stickymoe.kernels.tile_memory import (
-    CACHE_LINE_BYTES,
     fill_tile,
     get_lane_indices,
     prefetch_bytes,
@@ -30,21 +29,13 @@ from stickymoe.native.pointer import Pointer, cast_pointer, get_address
 SEGMENT_BYTES = VALUE_GROUP_BYTES
 
 # The stream is this far ahead of the loads: part of a chunk, plus the memory latency.
-LEAD_SEGMENTS = 40
+LEAD_SEGMENTS = 32
 # A CPU may drop prefetches, so each is repeated this many segments later.
-_REPEAT_SEGMENTS = 16
+_REPEAT_SEGMENTS = 12
 _LEAD_SCORES = 12 * GROUP_SCORES
 _GROUP_SCORE_BYTES = 2 * GROUP_SCORES
 
 _FRACTION_BITS = 16
-_DESCENDING_FLAG = 1
-
-
-@inline_kernel
-def _prefetch_segment(address: int) -> None:
-    stride = -CACHE_LINE_BYTES if address & _DESCENDING_FLAG else CACHE_LINE_BYTES
-    for line in range(SEGMENT_BYTES // CACHE_LINE_BYTES):
-        prefetch_bytes(cast_pointer(address + line * stride, np.uint8), CACHE_LINE_BYTES)
 
 
 @inline_kernel
@@ -53,8 +44,9 @@ def _prefetch_segments(segments: Pointer[np.int64], cursor: int, step: int) -> i
     index = cursor >> _FRACTION_BITS
     cursor += step
     while index < cursor >> _FRACTION_BITS:
-        _prefetch_segment(segments[index])
-        _prefetch_segment(segments[max(index - _REPEAT_SEGMENTS, 0)])
+        prefetch_bytes(cast_pointer(segments[index], np.uint8), SEGMENT_BYTES)
+        repeated_address = segments[max(index - _REPEAT_SEGMENTS, 0)]
+        prefetch_bytes(cast_pointer(repeated_address, np.uint8), SEGMENT_BYTES)
         index += 1
     return cursor
 
@@ -64,10 +56,11 @@ def advance_stream(
     segments: Pointer[np.int64], cursor: int, step: int, scores: Pointer[np.int16]
 ) -> int:
     """Prefetch for a tile's group at `scores`, and return the new cursor."""
-    if step:  # The stream may have evicted the scores.
+    if step == 0:
+        return cursor
+    if step >> _FRACTION_BITS:  # A stream of a segment or more per group may evict the scores.
         prefetch_bytes(scores + _LEAD_SCORES, _GROUP_SCORE_BYTES)
-        return _prefetch_segments(segments, cursor, step)
-    return cursor
+    return _prefetch_segments(segments, cursor, step)
 
 
 @inline_kernel
@@ -89,12 +82,12 @@ def _list_head_segments(
 ) -> None:
     """Append one KV head of a sequence. `pool` is that head in block 0."""
     prefetcher, head_bytes = head.prefetcher, get_head_bytes(head_dim)
-    address, stride = get_address(pool) & ~_DESCENDING_FLAG, SEGMENT_BYTES
+    address, stride = get_address(pool), SEGMENT_BYTES
     group_bytes = get_key_group_bytes(head_dim)
     for value_pass in range(-1, head_dim // VALUE_LANES):
         if value_pass >= 0:
             values_end = get_address(pool) + head_bytes - value_pass * BLOCK_SIZE * VALUE_LANES
-            address = (values_end - CACHE_LINE_BYTES) | _DESCENDING_FLAG
+            address = values_end - SEGMENT_BYTES
             stride, group_bytes = -SEGMENT_BYTES, VALUE_GROUP_BYTES
         for start in range(0, group_count, BLOCK_GROUPS):
             count = -(-min(BLOCK_GROUPS, group_count - start) * group_bytes // SEGMENT_BYTES)

@@ -90,13 +90,8 @@ def store_tile(_typing_context: Any, pointer: Any, _row_stride: Any, tile: Any) 
 
 @tile_intrinsic
 def prefetch_bytes(_typing_context: Any, pointer: Any, byte_count: Any) -> Any:
-    """Prefetch a constant `byte_count` upward from `pointer`, or downward if it is negative.
-
-    An invalid address does not fault.
-    """
-    offsets = list(range(0, abs(byte_count.literal_value), CACHE_LINE_BYTES))
-    if byte_count.literal_value < 0:
-        offsets = [-CACHE_LINE_BYTES - offset for offset in offsets]
+    """Prefetch a constant `byte_count` from `pointer`. An invalid address does not fault."""
+    offsets = range(0, byte_count.literal_value, CACHE_LINE_BYTES)
 
     def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
         for_reading, locality, data_cache = INT32(0), INT32(_PREFETCH_LOCALITY), INT32(1)
