@@ -47,15 +47,16 @@ def test_buffer_delays_neither_the_first_token_nor_the_end():
 
 
 @pytest.mark.parametrize(
-    ("held_count", "tick", "released_count", "next_tick"),
-    [(1, 0, 1, 2), (6, 1, 1, 3), (10, 0, 2, 2), (10, 1, 1, 2), (30, 0, 6, 2), (30, 1, 3, 2)],
+    ("held_count", "released_count", "tick_count"), [(1, 1, 2), (6, 1, 2), (10, 1, 1), (30, 3, 1)]
 )
-def test_release_rate_follows_the_buffer_level(held_count, tick, released_count, next_tick):
-    scheduler = create_scheduler()
-    collect_after_update(scheduler)  # Loads the kernels, which takes longer than a tick.
-    scheduler.tick_phase_ns = time.monotonic_ns() - tick * TICK_NS
+def test_release_rate_follows_the_buffer_level(held_count, released_count, tick_count):
+    scheduler, start_ns = create_scheduler(), time.monotonic_ns()
     assert collect_after_update(scheduler, length=held_count) == (released_count, RUNNING)
-    assert scheduler.sequences[0].release_ns == scheduler.tick_phase_ns + next_tick * TICK_NS
+    release_tick, remainder_ns = divmod(scheduler.sequences[0].release_ns, TICK_NS)
+    assert remainder_ns == 0
+    assert (
+        start_ns // TICK_NS <= release_tick - tick_count <= (time.monotonic_ns() + 10**6) // TICK_NS
+    )
 
 
 @pytest.mark.parametrize(("running_count", "released_count"), [(1, 5), (99, 1)])

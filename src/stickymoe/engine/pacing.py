@@ -2,9 +2,7 @@
 
 A pass yields a varying number of tokens, and a long prefill pauses every stream of a busy home. So
 a sequence releases its tokens at the rate that would empty its buffer in `buffer_ns`, but at least
-one in two ticks. Sequences with a filled buffer all release on even ticks, so that their tokens
-share socket writes, relay frames and wakeups. The first token and the end of a reply are never
-delayed.
+one in two ticks. The first token and the end of a reply are never delayed.
 """
 
 import numpy as np
@@ -69,13 +67,10 @@ def _release_tokens(scheduler: Scheduler, sequence: Sequence) -> bool:
         return held_count > 0
     if sequence.release_ns > now_ns:
         return False
-    tick = (now_ns + _PHASE_TOLERANCE_NS - scheduler.tick_phase_ns) // TICK_NS
     tokens_per_tick = held_count * TICK_NS / scheduler.buffer_ns
-    token_count, tick_count = 1, _RELEASE_TICKS
-    if tokens_per_tick > _MIN_TOKENS_PER_TICK:
-        tick_count -= tick % _RELEASE_TICKS
-        token_count = tick_count * round(tokens_per_tick)
-    sequence.released_length += token_count
+    sequence.released_length += max(1, round(tokens_per_tick))
+    tick_count = 1 if tokens_per_tick > _MIN_TOKENS_PER_TICK else 2
+    tick = (now_ns + _PHASE_TOLERANCE_NS - scheduler.tick_phase_ns) // TICK_NS
     sequence.release_ns = (tick + tick_count) * TICK_NS + scheduler.tick_phase_ns
     return True
 
