@@ -133,3 +133,28 @@ they share expert reads (12% of the CPU time), and a 125 ms tick (3-4%).
 
 **The cost to a user.** With eight or more streams on a home, text in mid-reply is about ten tokens
 behind the model. The first token and the end of the reply are not delayed.
+
+## How long a new reply travels alone
+
+Socket cost is per frame, and I assumed that the four cohorts sent most frames. But at 1,400 tokens/s a
+home ran 47 decode passes a second, and 20 of them were single new replies, which travelled alone until
+they held five tokens. Their number grows with the load, unlike that of cohorts.
+
+Options [rotated](worker-wakeups.md#method) every 3 s on nine 2-core nodes. Each row has about 600
+turns. *Slow* is the percentage of turns whose slowest tenth of gaps exceeded 150 ms: as observed, and
+as expected from each turn's first 30 gaps and the standard distribution of reply lengths.
+
+| Run | Alone until it holds | At most, tokens | Passes per s | Writes per s | CPU per token, µs | Slow: observed, expected |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5 | 12 | 46.7 | 3,775 | 989 | 0.5, 0.2 |
+| 1 | 3 | 12 | 39.7 | 3,286 | 930 | 0.2, 0.1 |
+| 1 | 2 | 12 | 34.6 | 2,963 | 925 | 1.1, 0.6 |
+| 1 | Never alone | | 26.5 | 2,401 | 911 | 6.9, 6.0 |
+| 2 | 5 | 12 | 45.2 | 3,617 | 935 | 0.0, 0.0 |
+| 2 | 3 | 12 | 38.1 | 3,191 | 912 | 0.5, 0.2 |
+| 2 | **3** | **6** | 35.6 | 2,991 | 894 | 0.3, 0.2 |
+
+The chosen row saves a sixth of the writes and about 4% of the CPU time, for 0.2-0.3 points of slow
+turns. Passes took 165-172 ms; longer ones were not tried. The "never" row is also the first evidence
+that these passes are needed at all. The experiment kept the draft threshold's own limits at five and
+twelve tokens, whereas the code uses one pair of limits for both.

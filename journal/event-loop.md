@@ -59,6 +59,38 @@ that travel in expert frames and are written to client sockets by kernels.
 First tokens of 1-2 s in early runs looked like fsync stalls. A trace showed the benchmark's own 609
 simultaneous first requests; its lead-in is now 5 s.
 
+## Tokens in pairs (reverted)
+
+A stream with a filled buffer releases one token at each tick. The trial released two at each even tick:
+the same rate and the same longest gap, with about half the socket writes and relay frames.
+
+Two clusters of four 2-core nodes [ran side by side](worker-wakeups.md#method) with 380 dialogues and
+about 30% of the turns relayed. One run, three 10 s windows:
+
+| Release | Event loop, µs per token | Token gap p50/p95/p99, ms | Good |
+| --- | --- | --- | --- |
+| Each tick | 146, 150, 142 | 63/126/130 | 99.7% |
+| Even ticks | 116, 132, 124 | 120/129/133 | 99.7% |
+
+That saves under 2% of a node's CPU time. I had checked only the slow gaps, but it also doubles the median
+gap, whose target is 1.25 times the network floor. On Zen 5 machines the median went from 63 to 124 ms.
+
+The rest of the profile is flat. With pairs, on nine nodes with 1,160 tokens/s each and 60% of the turns relayed, the loop
+used 137 ms/s. Thread CPU time by callback, on two of them:
+
+| Callback | Calls per s | ms/s |
+| --- | --- | --- |
+| Decoding and sending the engine's tokens | 26, 31 | 20, 19 |
+| Writing relayed tokens to clients | 79, 65 frames | 14, 11 |
+| Other delivery of frames, and its timer | 147, 134 | 14, 14 |
+| Parsing frames, without TLS | 157, 137 | 15, 12 |
+| Writing frames, half of them with tokens | about 135 | 12, 11 |
+
+The other 60-70 ms/s are uvloop, TLS, the start and end of turns, and periodic tasks. No single change
+to these was estimated at over 1% of a node's CPU time, so none was built: holding frames at the sender
+in groups (0.5%), not disarming the `timerfd` (0.3%), and fewer calls per token (0.7%). The spill and
+turn log threads together take 2-3%.
+
 ## Time to first token outside the engine
 
 One traced run of 20 s, before the change below:

@@ -49,7 +49,8 @@ gave, in decode tokens/s for 32 streams and for one:
 - A worker wakes one parked worker per waiting task, up to four, most recently parked first.
 - Idle workers spin only while another worker is busy, and for about one task: 60 us for
   `synthetic-small` and 1 ms for Granite. A node that waits for the network, or is idle, never spins.
-- Workers are pinned on nodes of three or more cores that are confined to exactly that many CPUs.
+- Workers are pinned on nodes that are confined to one CPU per worker. Nodes of two cores
+  [followed later](#pinning-two-workers).
 - The lock spins for 40 us instead of 300 attempts, and the poller is woken outside it. These two
   were not measured alone.
 
@@ -88,3 +89,68 @@ Median prefill time in ms, by the cost model's core-ms; not verified:
 The last prefill column has only 24-27 prompts per row. A yield gives up a time slice to any busy
 thread, so it applies only to a node that is confined to as many CPUs as it has workers, and a worker
 that has waited runs for as long before it yields again. That back-off was added after these runs.
+
+## Method
+
+The sections below used a shared 32-vCPU Zen 4 virtual machine and short contexts (4 turns per dialogue,
+15 s of think time), so a node streamed 800-1,500 tokens/s. CPU time is each thread's `schedstat`. Either
+two clusters of four 2-core nodes of `two-metros.toml` ran side by side with the same seed, or the
+options rotated every 1-3 s on one cluster of nine. A rotation resolves about 3% of the CPU time. Except
+in the first profile and the last section, both sides sent [tokens in pairs](event-loop.md#tokens-in-pairs-reverted).
+
+## Two wakeups per emulated frame
+
+`perf` of four nodes, in percent of their CPU time:
+
+| Compiled code | Workers in the kernel | OpenSSL | libc | Event loop | Other threads |
+| --- | --- | --- | --- | --- | --- |
+| 55 | 21 | 4 | 3 | 14 | 2 |
+
+Of the 21 points, 8 were TCP writes, and half of those woke the receiver's vCPU. The receiver then
+spun on the socket lock that the sender still held (1.2), read a frame that was not due for another
+1-2 ms, and slept again. A real link would wake it once.
+
+An emulated frame cannot be due before half of `rtt_ms`, less the real path's `tcpi_min_rtt`. While
+another frame is due soon, the poller now waits on its timer alone, and reads the sockets at least once
+per that *hold time*, or per millisecond. Busy workers poll at that interval too, instead of every
+60 us. A channel without emulation, or with a hold time under 0.5 ms, wakes the poller as before, so
+this gains nothing on real links. One run side by side, four 10 s windows, in us:
+
+| | Workers' CPU per token | Send timer | Receive timer | Frame handled late |
+| --- | --- | --- | --- | --- |
+| Wake on arrival | 1,104, 954, 976, 997 | 156, 130, 135, 135 | 101, 83, 88, 90 | 158, 153, 169, 159 |
+| Read on the timer | 1,040, 909, 920, 932 | 128, 107, 111, 112 | 74, 62, 65, 64 | 141, 142, 149, 136 |
+
+Rejected: the sender could also use the hold time, to merge the writes of several frames. A real link
+would not allow that, so the benchmark would understate the cost of a deployment.
+
+## Pinning two workers
+
+A scheduler trace of a node with a third of its CPU time idle showed a runnable worker queued behind the
+other worker for 70 ms per second, while the second CPU was idle. They had been placed together during a
+burst of the event loop, and then yielded to each other. Four rotations:
+
+| | Decode pass, ms | Run queue wait, us per token |
+| --- | --- | --- |
+| Unpinned | 160.0, 162.0, 165.0, 175.0 | 166, 169, 158, 166 |
+| Pinned | 156.5, 160.6, 160.7, 171.1 | 120, 124, 126, 125 |
+
+Each difference in the pass is under two standard errors, but all have the same sign. CPU time did not change.
+
+## No measurable gain
+
+One rotation of twelve rounds at 1,270 tokens/s per node. The standard error of a pass is about 2 ms.
+
+| Option | CPU per token, us | Pass, ms | Frame handled late, us |
+| --- | --- | --- | --- |
+| None | 946 | 165 | 107 |
+| Yield every 500 us instead of 100 | 987 | 167 | 115 |
+| No spinning | 959 | 166 | 108 |
+| Wake a worker only for 100 us of tasks, instead of 25 | 961 | 164 | 108 |
+| No poll before a sleep that is shorter than the hold time | 987 | 167 | 112 |
+| Timer-only sleep if a frame is due in four hold times, instead of two | 965 | 165 | 106 |
+| Omit the last `SSL_read`, which finds nothing | 989 | 166 | 176 |
+
+In other rotations, a 100 us scheduler slice for pinned workers doubled the event loop's run queue wait
+for 1-2 ms of pass, and a 300 us slice for the event loop gained nothing. Memory BIOs, for one `read`
+per frame instead of three, were estimated at 1% and not built.
