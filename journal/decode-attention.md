@@ -6,6 +6,64 @@ A decode row of `synthetic-small` at context 5,600 reads 202 KB of cold KV per l
 at arbitrary addresses. The target is 70% of the measured memory bandwidth. The method and its noise
 are in [register-tiles.md](register-tiles.md).
 
+## Second round on Zen 5
+
+`python benchmarks/kernels.py --threads N --repeats 15 --duration-s 0.05`, 16 rows, three runs:
+
+| Threads | Blocks | Sequential read, GB/s per thread | Decode attention | Fraction |
+| --- | --- | --- | --- | --- |
+| 4 | Scattered | 11.7, 12.3, 12.3 | 10.0, 10.0, 10.0 | 85%, 81%, 82% |
+| 4 | `--contiguous` | 11.6, 12.2, 17.4 | 10.1, 10.6, 14.1 | 87%, 87%, 81% |
+| 1 | Scattered | 32.0, 30.1, 36.4 | 17.7, 17.1, 20.6 | **55%, 57%, 57%** |
+| 1 | `--contiguous` | 29.4, 30.2, 31.1 | 20.0, 19.1, 19.8 | **68%, 63%, 64%** |
+
+**The target is met with every vCPU busy, and missed on one thread.** There, a probe that only read
+scattered 9 KB blocks reached 19-22 GB/s against 32-34 for a sequential read, so the pattern alone
+misses it.
+
+On [mixed workloads](register-tiles.md#mixed-workloads-on-zen-5), three runs took 0.82-0.87 of the
+time of commit 3021b91. Granite's shape and `synthetic-large` took 0.94-1.00 on Zen 5. On Zen 4 all
+three models took 0.99-1.02. Ratios of time for each change:
+
+| Change | Mixed | 1 row | 3 rows |
+| --- | --- | --- | --- |
+| **Prefetching into L1 on Zen 5 only** | 0.82-0.89 | 0.82-0.92 | 0.89-0.92 |
+| **All of the next four together** | 0.97-1.01 | 1.00-1.09 | 0.94-0.96 |
+| **Prefetching scores only if a group takes a whole segment** | 0.99-1.00 | 1.00 | 0.96 |
+| **Ascending lines within a segment,** which need no stride | 0.99 | 1.00-1.02 | 1.00 |
+| **A lead of 32 segments instead of 40** | 0.99 | | 1.00 |
+| **Chunks of 16 groups for two tiles too** (0.96-0.97 for 2 rows) | 1.00 | | |
+
+The hint is the only large gain, and on Zen 4 the same change takes 1.36 of the time on the mix and
+1.98 for one row. It is therefore chosen by the CPU's name. The ascending lines stay because they are
+less code. A lead of 24 would gain another 1-2%, but cost `synthetic-large` 3-5% on Zen 4.
+
+In a profile of the mix, the two inner loops take 80% of the time and the prefetch loops 7%. A row costs
+[1.1-1.3 ns per position](prefill-attention.md#second-round-on-zen-5) in arithmetic alone. Sequences
+of 1, 2, 3, 4 and 6 rows took about 2.9, 3.5, 4.4, 5.6 and 8.3 ns per position.
+
+### What failed
+
+| Trial | Ratio of time |
+| --- | --- |
+| Running up to 256 KB ahead during large drafts, so that the next single row need not wait | 1.03-1.10 |
+| The same with the largest drafts first | 1.06-1.10 |
+| Prefetching the next request's experts during attention; time of both together | 0.98-1.05 |
+| `prefetchnta` for KV, to keep experts in L3; time of both together | 1.00 |
+| The first prefetch into L2 and its repeat into L1 | 1.03-1.06 |
+| One earlier prefetch per segment or page, for the TLB | 1.00-1.02 |
+| No repeats | 1.00-1.03, and 1.04-1.09 for one row |
+| Prefetching every other line, or nothing | 1.67, 1.90 |
+| Reducing partial sums every 64 groups instead of after each chunk | 1.00-1.01 |
+| Inlining the chunk functions | 0.99-1.00 |
+| Chunks of 8 or 32 groups; eight tiles per read | 1.05, 1.02; 1.00 |
+| Prefetching the KV lines that branches rewrite | 1.00; not rewriting them at all gives 0.99 |
+
+The wrong guess was that drafts leave memory idle, and that filling this time would be free. I
+expected 10% from the first row and 20% from the third. Lines that are fetched far ahead seem to cost
+the core as much as they later save; the VM has no performance counters to confirm it. The TLB
+prefetch gained 13-18% in the standalone probe, and nothing beside the kernel's repeats.
+
 ## Result on Zen 4
 
 `python benchmarks/kernels.py --repeats 15 --duration-s 0.1`, one core of a 32-vCPU Zen 4 VM while a
@@ -53,7 +111,8 @@ prefetch of scores, and chunks of one block took 0.99-1.03 of the time in the th
 without repeats they took 1.02-1.10. A 3-row draft now runs at 81% of the speed of cached rows.
 
 **The trade-off is Zen 5,** where three alternating runs with 15% noise gave 1.04-1.10 of the time for
-attention. One hint for both CPUs was kept for simplicity. No Intel CPU was measured.
+attention. One hint for both CPUs was kept for simplicity, until the
+[second round](#second-round-on-zen-5). No Intel CPU was measured.
 
 ## Drafts
 

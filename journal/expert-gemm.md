@@ -6,6 +6,43 @@ In decode an expert sees one to three rows, and its 103 KB of weights are cold. 
 dozens. One GEMM must approach memory bandwidth in the first case and the VNNI peak in the second.
 The method and its noise are in [register-tiles.md](register-tiles.md).
 
+## Second round on Zen 5
+
+`python benchmarks/kernels.py --threads N --repeats 15 --duration-s 0.05`, cold experts, three runs.
+Fractions above 100% are possible because some experts are still in L3.
+
+| Threads | Rows | µs per expert | Fraction of the lower roofline |
+| --- | --- | --- | --- |
+| 4 | 1 | 8.1, 8.1, 7.4 | 104%, 99%, 109% |
+| 4 | 8 | 8.5, 8.4, 8.1 | 99%, 95%, 99% |
+| 4 | 32 | 19.4, 17.8, 17.1 | **43%, 46%, 47%** |
+| 1 | 1 | 4.1, 4.3, 3.6 | 75%, 76%, 76% |
+| 1 | 32 | 18.4, 17.8, 15.3 | 53%, **48%**, 51% |
+
+With every vCPU busy, up to 8 rows cost the same as one, so only more rows per read can lower the cost
+of a call. With 32 rows the target is missed; SwiGLU and quantization, which the roofline omits, are
+17% of that time.
+
+On [mixed workloads](register-tiles.md#mixed-workloads-on-zen-5), three runs took 0.83-0.90 of the
+time of commit 3021b91, and Zen 4 took 0.95. Granite's shape and `synthetic-large` took 0.94-0.97 on
+Zen 5 and 0.99-1.02 on Zen 4. Ratios of time for each change:
+
+| Change | Mixed | 1 row | 8 rows | 32 rows |
+| --- | --- | --- | --- | --- |
+| **Prefetching into L1 on Zen 5 only** | 0.91-0.95 | 0.92-0.98 | 0.95-0.98 | 0.98-1.00 |
+| **The stream continues into the next expert** | 0.93-0.94 | 0.94-0.97 | 0.88-0.92 | 1.01-1.03 |
+| **One line per prefetch if a tile's step is at most a line** | 1.00 | | 1.00 | 0.95 |
+| No repeats | 1.03 | 1.02 | 1.01 | 0.96 |
+| Distances of 6, 16 and 32 KB | 1.02, 1.01, 1.10 | 1.01, 1.00, 1.02 | 1.01, 1.01, 1.09 | 1.00, 1.03, 1.07 |
+| No SwiGLU, rotation or quantization: an inexact upper bound | 0.95-0.98 | 0.98-1.00 | 0.90-0.97 | 0.83 |
+
+The stream used to run 8 KB past each expert, and then entered the next one cold. The first trial,
+below, had prefetched the next expert without removing that waste.
+
+Selecting the matrix in the inner loop cost `synthetic-large` 5-8% at 32 rows. A branch instead of the
+selection (7%) and one selection per 16 words (3%) did not remove that; the one-line prefetch did. It
+needs its own copy of the tile, because LLVM does not unswitch the loop.
+
 ## Result on Zen 4
 
 `synthetic-small` in the [three runs](decode-attention.md#result-on-zen-4), with SwiGLU, the rotation

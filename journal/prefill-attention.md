@@ -6,6 +6,45 @@ Prefill attention bounds long first turns, rebuilds and verification. The design
 roofline is 4 Gscore/s per core, and the target is half of that. The method and its noise are in
 [register-tiles.md](register-tiles.md).
 
+## Second round on Zen 5
+
+`python benchmarks/kernels.py --threads N --repeats 15 --duration-s 0.05`, three runs:
+
+| Threads | Gscore/s per thread | Fraction of the `vpdpbusd` roofline |
+| --- | --- | --- |
+| 4 | 4.15, 4.29, 4.72 | 62%, 64%, 70% |
+| 1 | 4.07, 3.70, 5.57 | 74%, 58%, 80% |
+
+Four queries over 32 positions take 84 vector operations in the score pass and 116 in the value pass.
+116 of them need one of the two multiplier pipes, which is 58 cycles, or 19 ns at 3.05 GHz. The
+generated loops, copied into an assembly benchmark, took in ns per group:
+
+| Condition | Score pass | Value pass |
+| --- | --- | --- |
+| Zeros | 10.5 | 12 |
+| Random data | 11.3 | 14.6 |
+| A slow vCPU, presumably beside a busy SMT sibling | 20 | 25 |
+
+Operands in L1 instead of L2 changed nothing. **The loops are near the limit of the vector pipes, and
+the specification leaves few operations to remove.** On
+[mixed workloads](register-tiles.md#mixed-workloads-on-zen-5):
+
+| Variant | Time |
+| --- | --- |
+| **Streaming heads above 640 KB instead of 896 KB** | 0.95 at 24,000 positions |
+| Streaming every head | 1.03-1.06, and 0.94-0.96 at 24,000 |
+| Never assuming that the previous slice left the head cached | 1.02-1.04, and 0.99-1.02 with experts between slices |
+| Accumulators biased by 1.5 * 2**23, so that one exact FMA converts and scales them (6 fewer operations) | 1.00 |
+| The same, widening key scales with one permutation (8 fewer) | 1.00 |
+| No minimum of the scaled scores, an inexact upper bound for finding it per block | 0.98 |
+
+Skipping zeros cannot help. On a 4,096-token prompt of English and random ASCII, 5% of the weights
+were 0 and 21% had a nonzero high byte. Of the runs of 8 positions, 99.96% had a nonzero weight for a
+query, and 99% a nonzero high byte for one of a tile's queries.
+
+A tile also has about 230 ns of fixed cost, which is 4% at context 5,600. Its profile is flat: the
+largest part, the reduction of minima, is a sixth.
+
 ## Result on Zen 4
 
 The [three runs](decode-attention.md#result-on-zen-4) gave 1.66, 2.12 and 2.33 Gscore/s. The two

@@ -28,6 +28,21 @@ within a table.
 was 114-118 GMAC/s in the minute in which a loop in assembly gave 116-127. Its best medians, about
 160, are that core's peak of one 512-bit instruction per cycle.
 
+## Mixed workloads on Zen 5
+
+The sections named "Second round on Zen 5" used a 4-vCPU Zen 5 VM on a shared host, with all four
+busy unless stated. A throwaway harness imported every variant into one process under its own package
+name, ran them in random order on the same cold memory, and compared checksums of their outputs. A
+ratio is the median of 60 to 400 paired thread CPU times. Variants that ran the same code for a case
+agreed within about 2%, while absolute times moved by 30% between minutes.
+
+| Workload | Contents |
+| --- | --- |
+| Mixed decode | Log-normal contexts with a mean of 5,500, blocks in runs of 3, and draft trees of about 2.9 rows. One mix has 4 sequences per call, nearly all of 2 to 8 rows; the other has 7, a third of them with one row |
+| 1, 2 or 3 rows | Context 5,600, 4 sequences per call |
+| Mixed experts | 15 random experts per call, with a geometric row count of mean 3.3 |
+| Granite's shape | Synthetic weights with Granite's dimensions and 5 layers. The real weights were not run |
+
 ## Portable lowering
 
 Compiled for AVX2 (`NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2,+fma python
