@@ -65,3 +65,9 @@ def test_queue_delay_of_a_slow_site_decays_slowly(telemetry, dispatcher):
     assert telemetry.queue_delays_s.keys() == {"edge-2"}
     record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=60)
     assert telemetry.queue_delays_s == {}
+
+
+def test_a_node_that_delays_every_ping_but_not_every_call_has_a_queue_delay(telemetry, dispatcher):
+    dispatcher.peer_min_latencies_s = {"edge-4-0": 0.0035}
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.012], sample_count=4)
+    assert telemetry.rtts_s == {} and telemetry.queue_delays_s.keys() == {"edge-4"}

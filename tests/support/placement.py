@@ -79,6 +79,7 @@ class RecordingDispatcher:
         self.local_experts = np.zeros(MASK_SHAPE, bool)
         self.routing_counts = np.zeros(MASK_SHAPE, np.int64)
         self.peer_experts, self.relays, self.peer_latencies_s = {}, {}, {}
+        self.peer_min_latencies_s = {}
         self._on_local_change = on_local_change
         self._sample_count = 0
 
@@ -103,6 +104,9 @@ class RecordingDispatcher:
 
     def get_routing_counts(self):
         return self.routing_counts
+
+    def pop_peer_min_latency_s(self, node_name):
+        return (self.peer_latencies_s | self.peer_min_latencies_s).get(node_name)
 
     def get_peer_latency_s(self, node_name):
         self._sample_count += 1

@@ -127,6 +127,13 @@ class ExpertDispatcher:
         peer: Peer = self.exchange.peers[self._slots[node_name].index]
         return peer.latency_ns / 1e9 if peer.last_response_ns else None
 
+    def pop_peer_min_latency_s(self, node_name: str) -> float | None:
+        if node_name not in self._slots:
+            return None
+        peer: Peer = self.exchange.peers[self._slots[node_name].index]
+        latency_ns, peer.min_latency_ns = peer.min_latency_ns, 0
+        return latency_ns / 1e9 or None
+
     def get_peer_index(self, node_name: str) -> int:
         return self._slots[node_name].index if node_name in self._slots else NO_PEER
 
@@ -172,7 +179,8 @@ class ExpertDispatcher:
     def _add_peer(self, node_name: str) -> _PeerSlot:
         index = self._allocate_slot(self._config.get_node(node_name).site)
         peer: Peer = self.exchange.peers[index]
-        peer.set_fields(deviation_ns=0, overdue_ns=0, last_response_ns=0, relay_index=LOCAL_PEER)
+        peer.set_fields(deviation_ns=0, min_latency_ns=0, overdue_ns=0, last_response_ns=0)
+        peer.relay_index = LOCAL_PEER
         # A slow node is often declared dead for a moment, and must not return as a fast one.
         estimate_ns = self._estimate_latency_ns(self._config.name, node_name)
         peer.latency_ns = max(estimate_ns, self._removed_latencies_ns.pop(node_name, 0))

@@ -90,6 +90,8 @@ class Peer(Struct):
     """The channel of the latest request."""
     latency_ns: int
     deviation_ns: int
+    min_latency_ns: int
+    """The fastest response since Python last set this to 0."""
     overdue_ns: int
     """The age of the last late request, until the peer next responds."""
     last_response_ns: int

@@ -27,6 +27,8 @@ def record_latency(exchange: Exchange, peer: Peer, sample_ns: int, smoothing: in
     error_ns = min(sample_ns - peer.latency_ns, peer.latency_ns + _TIMER_RESOLUTION_NS)
     peer.latency_ns += error_ns // smoothing
     peer.deviation_ns += (abs(error_ns) - peer.deviation_ns) // smoothing
+    if peer.min_latency_ns == 0 or sample_ns < peer.min_latency_ns:
+        peer.min_latency_ns = sample_ns
     peer.overdue_ns = 0
     peer.last_response_ns = exchange.now_ns
 

@@ -72,6 +72,7 @@ class Coordinator:
         self._is_converged = self._had_slow_links = False
         self._encoded_popularity = b""
         self._slow_sites: frozenset[str] = frozenset()
+        self._delayed_sites: frozenset[str] = frozenset()
 
     async def run_round(self) -> bool:
         """Repair or improve the placement. Return False if the round should be retried soon."""
@@ -87,7 +88,10 @@ class Coordinator:
         if sites != self._neighborhood.group and self._is_starting(node_reports):
             return False
         announced_slow_sites = self._slow_sites
-        self._slow_sites = excluded_sites | _find_slow_sites(node_reports)
+        self._delayed_sites = _find_delayed_sites(node_reports)
+        self._slow_sites = excluded_sites | self._delayed_sites
+        if self._choose_excluded_sites() > excluded_sites:
+            return False
         if not count_model_copies(sites, self._model_config):
             return True
         self._update_popularity(node_reports)
@@ -107,12 +111,17 @@ class Coordinator:
         return self._neighborhood.is_coordinator(self._flap_detector.find_flapping_sites())
 
     def _choose_excluded_sites(self) -> frozenset[str]:
-        """Return the flapping sites, unless the group needs their slots."""
-        flapping_sites = self._flap_detector.find_flapping_sites()
+        """Return the flapping sites or a lone delayed one, unless the group needs their slots.
+
+        Replacing a site restores speed far sooner than a search around it (journal/hot-experts.md).
+        Several delayed sites indicate overload, which fewer sites would make worse.
+        """
+        names = self._flap_detector.find_flapping_sites()
+        if not names and len(self._delayed_sites) == 1:
+            names = self._delayed_sites
         live_sites = self._neighborhood.get_live_sites(self._neighborhood.group)
-        stable_sites = tuple(site for site in live_sites if site.name not in flapping_sites)
-        has_enough_slots = count_model_copies(stable_sites, self._model_config) > 0
-        return flapping_sites if has_enough_slots else frozenset()
+        stable_sites = tuple(site for site in live_sites if site.name not in names)
+        return names if count_model_copies(stable_sites, self._model_config) else frozenset()
 
     async def _collect_reports(
         self, excluded_sites: frozenset[str]
@@ -232,7 +241,7 @@ class Coordinator:
         return True
 
 
-def _find_slow_sites(reports: list[NodeReport]) -> frozenset[str]:
+def _find_delayed_sites(reports: list[NodeReport]) -> frozenset[str]:
     """Return the sites at which a majority of the nodes measure a queue delay."""
     counts = Counter(site for report in reports for site in report.queue_delays_s)
     return frozenset(site for site, count in counts.items() if 2 * count > len(reports))

@@ -34,3 +34,6 @@ class Dispatcher(Protocol):
 
     def get_peer_latency_s(self, node_name: str) -> float | None:
         """Return the measured call latency, queueing included, or None before the first call."""
+
+    def pop_peer_min_latency_s(self, node_name: str) -> float | None:
+        """Return the latency of the fastest call since this method's last use, if there was one."""

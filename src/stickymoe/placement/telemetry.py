@@ -13,7 +13,7 @@ _COUNT_HALF_LIFE_S = 20.0
 # Queueing only adds to a round trip, so a link's own is the minimum of this many samples.
 _RTT_SAMPLE_COUNT = 8
 # A slow site stops receiving calls and then looks fast, so its delay decays slowly.
-_QUEUE_RISE_HALF_LIFE_S, _QUEUE_DECAY_HALF_LIFE_S = 10.0, 60.0
+_QUEUE_RISE_HALF_LIFE_S, _QUEUE_DECAY_HALF_LIFE_S = 5.0, 60.0
 # Deadbands, within which scheduling noise leaves the placement and the forecast unchanged.
 _MIN_RTT_DEVIATION_S = 0.002
 _MIN_QUEUE_DELAY_S = 0.004
@@ -48,8 +48,8 @@ class Telemetry:
         for site, node in peers.items():
             link = self._neighborhood.topology.get_link(self._neighborhood.site.name, site)
             samples_s = self._rtt_samples_s.setdefault(site, deque(maxlen=_RTT_SAMPLE_COUNT))
-            # Both are upper bounds, and a busy event loop delays only pings.
-            latency_s = self._dispatcher.get_peer_latency_s(node) or np.inf
+            # Both are upper bounds. A slow node delays every ping, but answers some calls at once.
+            latency_s = self._dispatcher.pop_peer_min_latency_s(node) or np.inf
             samples_s.append(min(self._get_rtt_s(node), latency_s))
             rtt_s = min(samples_s)
             if abs(rtt_s - link.rtt_ms / 1000) > _MIN_RTT_DEVIATION_S + link.jitter_ms / 1000:
@@ -64,7 +64,7 @@ class Telemetry:
             # An unchanged value means that no call has completed since the last sample.
             if latency_s is not None and latency_s != self._last_latencies_s.get(site):
                 self._last_latencies_s[site] = latency_s
-                delays_s[site] = latency_s - self._get_rtt_s(node)
+                delays_s[site] = latency_s - min(self._rtt_samples_s[site])
         median_s = statistics.median_low(delays_s.values() or [0.0])
         return {site: max(0.0, delays_s.get(site, median_s) - median_s) for site in peers}
 
