@@ -78,6 +78,7 @@ class Coordinator:
         """Repair or improve the placement. Return False if the round should be retried soon."""
         if not self._is_coordinator():
             self._live_since.clear()
+            self._delayed_sites = frozenset()
             return True
         excluded_sites = self._choose_excluded_sites()
         reports = await self._collect_reports(excluded_sites)
@@ -88,7 +89,7 @@ class Coordinator:
         if sites != self._neighborhood.group and self._is_starting(node_reports):
             return False
         announced_slow_sites = self._slow_sites
-        self._delayed_sites = _find_delayed_sites(node_reports)
+        self._delayed_sites = self._find_delayed_sites(node_reports)
         self._slow_sites = excluded_sites | self._delayed_sites
         if self._choose_excluded_sites() > excluded_sites:
             return False
@@ -144,6 +145,16 @@ class Coordinator:
             for site, nodes in site_nodes.items()
             if is_confirmed and not reports.keys().isdisjoint(nodes)
         }
+
+    def _find_delayed_sites(self, reports: list[NodeReport]) -> frozenset[str]:
+        """Return the group's sites at which a majority of its live nodes measure a queue delay.
+
+        The majority includes the nodes of an excluded site, so that excluding one adds no other.
+        """
+        group = self._neighborhood.group
+        node_count = sum(len(self._neighborhood.get_live_nodes(site)) for site in group)
+        counts = Counter(site for report in reports for site in report.queue_delays_s)
+        return frozenset(site.name for site in group if 2 * counts[site.name] > node_count)
 
     def _is_starting(self, reports: list[NodeReport]) -> bool:
         """Return whether a missing site may be starting, or unknown to a new coordinator."""
@@ -239,9 +250,3 @@ class Coordinator:
                 return False
             encoded_masks |= assignments
         return True
-
-
-def _find_delayed_sites(reports: list[NodeReport]) -> frozenset[str]:
-    """Return the sites at which a majority of the nodes measure a queue delay."""
-    counts = Counter(site for report in reports for site in report.queue_delays_s)
-    return frozenset(site for site, count in counts.items() if 2 * count > len(reports))
