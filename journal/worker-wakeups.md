@@ -154,3 +154,18 @@ One rotation of twelve rounds at 1,270 tokens/s per node. The standard error of 
 In other rotations, a 100 us scheduler slice for pinned workers doubled the event loop's run queue wait
 for 1-2 ms of pass, and a 300 us slice for the event loop gained nothing. Memory BIOs, for one `read`
 per frame instead of three, were estimated at 1% and not built.
+
+## Together
+
+Reading on the timer, pinning and [fewer passes of single new replies](batching.md#how-long-a-new-reply-travels-alone),
+against the same commit without them. Three runs side by side, with the CPUs swapped in the second: 620
+dialogues, about 1,400 tokens/s per node, 62 s each. Every run was 100% good with a median gap of 63 ms,
+and a 5% sample of replies had no violation.
+
+| | CPU per token, ms | Send and receive timers, us per token | Writes per s | First token p99, ms |
+| --- | --- | --- | --- | --- |
+| Before | 0.889, 0.940, 0.913 | 140, 153, 142 | 3,648, 3,576, 3,646 | 181, 190, 182 |
+| After | 0.806, 0.868, 0.846 | 105, 118, 110 | 3,223, 3,127, 3,185 | 172, 180, 177 |
+
+That is 0.07-0.08 ms per token. **The aim of 0.15 ms is not met**: the event loop is unchanged at
+90-99 us, and each frame still costs a TCP write, a read and OpenSSL's record layer with cold caches.

@@ -19,9 +19,8 @@ UPDATE_FIELD_COUNT = 3
 _PHASE_TOLERANCE_NS = 1_000_000
 _BUFFER_NS = 800_000_000
 _MIN_TOKENS_PER_TICK = 0.75
-_RELEASE_TICKS = 2
 _STARTING_LEVEL, _MAX_STARTING_TOKENS = 0.3, 6
-"""Three held tokens outlast a cohort's pass, and each pass alone sends as many frames as one."""
+"""Three held tokens outlast a cohort's pass. A pass alone sends nearly a cohort's frames."""
 _MIN_PACED_SEQUENCES = 8
 
 
