@@ -1,5 +1,6 @@
 import json
 
+from stickymoe.slo import MAX_TTFT_S
 from tests.support.commands import assert_usage_error, run_command, write_topology_file
 from tests.support.configs import create_topology
 from tests.support.placement import load_scenario
@@ -23,6 +24,15 @@ def test_json_report_names_homes_and_outage_costs(tmp_path):
     before, after = outage["before_repair"]["edge-b1"], outage["after_repair"]["edge-b1"]
     assert after["prefill_s"] < before["prefill_s"]
     assert outage["load_count"] > 0
+
+
+def test_outage_costs_omit_a_site_that_needs_prefill_peers(tmp_path):
+    path = write_topology_file(tmp_path / "topology.toml", load_scenario("two-metros"))
+    rows = [line.split() for line in run_command("plan", "--topology", path).stdout.splitlines()]
+    _, forecast_row, _ = (row for row in rows if row[:1] == ["cloud-e"])
+    *_, outage_row = (row for row in rows if row[:1] == ["edge-b1"])
+    assert forecast_row[-2:] == ["with", "peers"]
+    assert int(outage_row[1]) < 1000 * MAX_TTFT_S < int(forecast_row[1])
 
 
 def test_unusable_input_gets_one_message(tmp_path):

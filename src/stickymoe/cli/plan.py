@@ -48,7 +48,11 @@ def print_plan(
     if as_json:
         typer.echo(msgspec.json.encode({"model": topology.model, "sites": reports}))
         return
-    homes = {report.name for report in reports if report.forecast and report.forecast.meets_slo}
+    homes = {
+        report.name
+        for report in reports
+        if report.forecast and report.forecast.meets_slo and not report.forecast.needs_prefill_peers
+    }
     _print_table(
         f"Placement of {topology.model}, policy {topology.policies.placement}",
         ["site", "group", "experts", "layer:count", "relays"],
