@@ -161,6 +161,22 @@ async def test_turns_that_never_end_are_still_offered(cluster, monkeypatch):
     assert (report.offered_turns, report.good_fraction, report.violations) == (3, 0, 0)
 
 
+@pytest.mark.parametrize(("drain_s", "is_finished"), [(None, False), (60.0, True)])
+async def test_explicit_drain_waits_for_a_turn_that_cannot_be_good(
+    cluster, monkeypatch, drain_s, is_finished
+):
+    monkeypatch.setattr("stickymoe.bench.coordinator.FAILING_DRAIN_TIMEOUT_S", 0.0)
+
+    async def refuse_first_request(request):
+        if request is cluster.requests[0]:
+            raise BusyError("at capacity", retry_after_s=5)
+
+    cluster.before_turn = refuse_first_request
+    report = await replay_dialogue(cluster, [TurnShape(5, 2)], drain_s=drain_s)
+    assert (report.offered_turns, report.outcomes[Outcome.BUSY], report.violations) == (1, 1, 0)
+    assert (report.turn_ms.p50 is not None) == is_finished
+
+
 @pytest.mark.parametrize("key", ["retry_fraction", "disconnect_fraction"])
 async def test_duplicated_and_dropped_turns_are_sent_twice(cluster, key):
     cluster.token_gap_s = 0.01

@@ -26,6 +26,7 @@ async def test_a_home_without_kv_memory_hands_over_a_spilled_dialogue(tmp_path):
             await wait_for_cache_usage(cluster, ["edge-1"], lambda usage: usage["written_bytes"])
             filler = asyncio.create_task(client.put_turn("filler", 0, filler_request))
             await wait_for_cache_usage(cluster, ["edge-1"], lambda usage: usage["lease_count"])
+            assert (await cluster.get_status("edge-1"))["load"]["memory_pressure"] > 0.9
             second = await client.put_turn("a", 1, NEXT_REQUEST)
             filler.cancel()
             dialogue = await client.get_dialogue("a")

@@ -8,6 +8,7 @@ import random
 import pytest
 
 from stickymoe.config.policies import Policies
+from stickymoe.dialogues.balancer import LOAD_TOPIC
 from stickymoe.errors import BusyError, RetryableError, TurnConflictError, UnavailableError
 from tests.support.commands import assert_usage_error, run_command
 from tests.support.configs import create_topology
@@ -175,6 +176,18 @@ async def test_new_dialogue_avoids_an_entry_node_that_needs_prefill_peers(cluste
         node.dialogues.balancer.committed_load.record("long", 10**8)
     await wait_until(lambda: not far.dialogues.balancer.report.meets_slo)
     assert (await far.put_turn("d", 0)).home != far.site
+
+
+async def test_node_that_needs_prefill_peers_is_a_home_if_no_other_meets_the_slo(cluster):
+    far, *near = cluster.nodes
+    far.forecast.needs_prefill_peers = True
+    for node in near:
+        node.forecast.meets_slo = False
+    names = [node.config.name for node in cluster.nodes]
+    await wait_until(
+        lambda: not any(far.membership.get_value(LOAD_TOPIC, name).meets_slo for name in names)
+    )
+    assert (await far.put_turn("d", 0)).home == far.site
 
 
 async def test_per_turn_policy_changes_the_home(tmp_path):

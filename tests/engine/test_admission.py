@@ -86,3 +86,10 @@ def test_rebuilds_leave_scarce_kv_memory_to_warm_turns():
     controller = create_controller(leased_fraction=0.8)
     assert len(reserve_until_busy(controller, request, 0)) == 1
     controller.reserve(request, 5899)
+
+
+def test_memory_pressure_counts_leases_but_not_compute():
+    controller = create_controller(leased_fraction=0.475)
+    reserve_until_busy(controller, create_request("long", 30_000), 29_999)
+    load = controller.get_load()
+    assert load.pressure > 1 and load.memory_pressure == pytest.approx(0.5)

@@ -185,3 +185,17 @@ async def test_holder_is_reachable_only_once_its_connection_or_its_relay_is_open
         assert dispatcher.can_reach_every_expert()
         dispatcher.set_relay(holder.name, None)
         await wait_until(dispatcher.can_reach_every_expert)
+
+
+async def test_min_latency_covers_only_the_calls_since_it_was_last_read(tmp_path):
+    rtt_s = 0.004
+    topology = create_topology(link_fields={"rtt_ms": 1000 * rtt_s})
+    async with start_engines(tmp_path, topology) as (home, peer, _):
+        dispatcher = home.engine.dispatcher
+        assert dispatcher.pop_peer_min_latency_s("unknown-0") is None
+        for key in "ab":
+            await home.generate(create_request(key, 4, max_tokens=4))
+            await asyncio.sleep(0.5)  # The last probes return.
+            latency_s = dispatcher.pop_peer_min_latency_s(peer.name)
+            assert 0.9 * rtt_s <= latency_s <= dispatcher.get_peer_latency_s(peer.name)
+            assert dispatcher.pop_peer_min_latency_s(peer.name) is None

@@ -27,8 +27,8 @@ T = TypeVar("T")
 POLL_INTERVAL_S = 0.5
 START_DELAY_S = 0.25
 HISTORY_PROGRESS_TIMEOUT_S = 600.0
-# The drain ends early only if every remaining turn is already not good. A good reply of 2,000
-# tokens takes at most 300 s.
+# Without `drain_s`, the drain ends early only if every remaining turn is already not good. A good
+# reply of 2,000 tokens takes at most 300 s.
 FAILING_DRAIN_TIMEOUT_S = 60.0
 DRAIN_TIMEOUT_S = 900.0
 

@@ -60,7 +60,7 @@ DrainOption = Annotated[
     float | None,
     _create_number_option(
         "--drain",
-        "Stop this many seconds after the window, and judge running turns up to then.",
+        "Wait up to this many seconds after the window, and judge running turns up to then.",
         EXPLORATORY_PANEL,
         0,
     ),

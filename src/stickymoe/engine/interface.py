@@ -12,7 +12,7 @@ from stickymoe.model.sampling import SamplingParams
 TokenCallback = Callable[[list[int]], None]
 
 NEARLY_FULL_PRESSURE = 0.9
-"""From this pressure on, a node takes no turns or prompt segments from other homes."""
+"""Above this pressure, a node computes no prompt segments for peers and is no handover target."""
 
 
 @dataclass(frozen=True)
