@@ -20,6 +20,7 @@ from stickymoe.turn_log.core.records import (
 from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME, LogFile
+from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store
 from stickymoe.turn_log.sqlite_store import CorruptLogError, translate_errors
 from tests.turn_log.simulation.memory_store import DiskImage, MemoryStore
 
@@ -173,3 +174,19 @@ def test_interrupted_salvage_resumes_and_keeps_later_writes(log_file, monkeypatc
         expected = dump_logs(store, keys)
     with closing(log_file.open_store()) as store:
         assert (dump_logs(store, keys), store.shard_map.version) == (expected, 1)
+
+
+def test_copy_ends_although_every_key_changes_between_its_steps(log_file):
+    keys = [f"key-{index}" for index in range(4 * BUCKETS_PER_COMMIT)]
+    with closing(log_file.open_store()) as store, log_file.open_copy() as copy:
+
+        def write_all_keys():
+            for key in keys:
+                write_payload(store, key, b"turn")
+            store.commit()
+
+        write_all_keys()
+        for step_count, _ in enumerate(copy_store(store, copy)):
+            assert step_count < 20
+            write_all_keys()
+        assert dump_logs(copy, keys) == dump_logs(store, keys)

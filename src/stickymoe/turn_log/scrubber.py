@@ -8,6 +8,7 @@ See journal/turn-log-damage.md.
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
@@ -164,11 +165,18 @@ def verify_store(store: SqliteStore) -> Steps:
 
 
 def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
-    """End with `copy` equal to `source`, which may change between steps."""
+    """End with `copy` equal to `source`, which may change between steps.
+
+    Steps double in size while writes outpace the copy, until one covers all remaining buckets.
+    """
+    buckets_per_commit, previous_count = BUCKETS_PER_COMMIT, math.inf
     while buckets := source.digests.find_different_buckets(copy.digests):
+        if len(buckets) >= max(buckets_per_commit, previous_count / 2):
+            buckets_per_commit *= 2
+        previous_count = len(buckets)
         for bucket_count, bucket in enumerate(buckets, 1):
             _copy_bucket(source, copy, bucket)
-            if bucket_count % BUCKETS_PER_COMMIT == 0:
+            if bucket_count % buckets_per_commit == 0:
                 copy.commit()
                 yield 0
         if source.damaged_keys:
