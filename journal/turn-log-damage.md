@@ -58,6 +58,13 @@ A one-off fuzz overwrote 1 or 16 single bytes, or 4 KiB, of a file with 260 turn
 were repaired without a salvage, 258 were harmless and 112 were salvaged on opening. In 9 the repair's own
 write hit damage, which leads to a salvage, and in 2 the copy found further damage. None went undetected.
 
+## A copy that never ended
+
+`copy_store` ended only once fewer than 16 buckets differed. Where more than that changed during each
+of its pauses, it ran for ever, and deleted text stayed in the old file. A test of writes during the copy
+hung on a fast disk. Its steps now double while a pass fails to halve the difference, so the last step
+may block votes for longer. The unchanged test then passed 9 times of 9.
+
 ## Not done
 
 - The scan reads through the page cache, so it sees damage on the medium only after eviction or a reboot.
