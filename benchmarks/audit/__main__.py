@@ -6,16 +6,22 @@ python -m benchmarks.audit --cluster cluster.json --duration 300
 
 import argparse
 import math
+import os
 import random
 import sys
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import uvloop
 
+from benchmarks.audit.log_repairs import plan_log_repair_rounds
+from benchmarks.audit.record import Fault
 from benchmarks.audit.rounds import plan_rounds
 from benchmarks.audit.runner import AuditOptions, Report, audit_local_cluster, audit_running_cluster
+from benchmarks.audit.slow_sites import plan_slow_site_rounds
 from stickymoe.cluster.process import raise_open_file_limit
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.topology import load_topology
@@ -30,6 +36,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_argument = parser.add_argument
     add_argument("--topology", type=Path, default=Path(__file__).with_name("topology.toml"))
+    add_argument("--plan", choices=["faults", "slow-sites", "log-repairs"], default="faults")
+    add_argument("--pin", action="store_true", help="give each node its own CPUs, if enough exist")
     add_argument("--turns", type=int, default=20_000, help="minimum number of completed turns")
     add_argument("--rounds", type=int, help="run only the first ROUNDS rounds of faults")
     add_argument(
@@ -59,13 +67,19 @@ async def run_audit(arguments: argparse.Namespace, output_directory: Path) -> Re
         arguments.turns,
         arguments.long_clients,
         arguments.time_limit,
+        os.sched_getaffinity(0) if arguments.pin else (),
     )
     print(f"Recording to {output_directory} with seed {options.seed}", flush=True)
     if arguments.cluster is not None:
         cluster = load_cluster_file(arguments.cluster)
         return await audit_running_cluster(cluster, arguments.duration, options)
     topology = load_topology(arguments.topology)
-    rounds = plan_rounds(random.Random(options.seed), topology.max_context_tokens)
+    planners: dict[str, Callable[[random.Random], list[list[Fault]]]] = {
+        "faults": partial(plan_rounds, max_context_tokens=topology.max_context_tokens),
+        "slow-sites": plan_slow_site_rounds,
+        "log-repairs": plan_log_repair_rounds,
+    }
+    rounds = planners[arguments.plan](random.Random(options.seed))
     return await audit_local_cluster(topology, rounds[: arguments.rounds], options)
 
 

@@ -52,7 +52,7 @@ class Client(abc.ABC):
         self.entry_node = recorder.choose_node(rng)
         self.requests: list[TurnRequest] = []
         self.character_range = SHORT_MESSAGE_CHARACTERS
-        self._marker = f"<{tenant}/{self.dialogue_id}>"
+        self._marker = f"<{tenant}:{self.dialogue_id}>"
         self._recorder = recorder
         self._rng = rng
 

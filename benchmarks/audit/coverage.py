@@ -2,37 +2,64 @@
 
 import asyncio
 import contextlib
+import os
 import re
 from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from pathlib import Path
+from typing import Any
 
 import aiohttp
 
 from benchmarks.audit.clients import OUTSIDER_TENANT
-from benchmarks.audit.nodes import CORRUPTION_MESSAGE
-from benchmarks.audit.record import Fault, Operation
+from benchmarks.audit.nodes import CORRUPTION_MESSAGE, check_expert_limits
+from benchmarks.audit.record import Fault, Finding, Operation
+from benchmarks.audit.slow_sites import PLACEMENT_MESSAGE
 from benchmarks.audit.tenants import list_first_completions
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.cluster.keys import DEFAULT_TENANT
+from stickymoe.config.topology import Topology
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.errors import ServiceError
 from tests.support.cluster import RunningCluster
 
 SAMPLE_INTERVAL_S = 0.5
 STATUS_COUNTERS = {
-    "statistics": ("parallel_prefills", "failed_parallel_prefills", "drafted_tokens"),
+    "statistics": (
+        "parallel_prefills",
+        "failed_parallel_prefills",
+        "drafted_tokens",
+        "hedged_requests",
+        "refused_requests",
+        "timed_out_requests",
+    ),
     "turn_counts": ("handovers", "home_failures"),
     "kv_cache": ("loaded_bytes", "failed_loads", "failed_writes"),
 }
-LOG_MESSAGES = (CORRUPTION_MESSAGE, "turn log was copied without its damaged rows")
+LOG_MESSAGES = (
+    CORRUPTION_MESSAGE,
+    "turn log was copied without its damaged rows",
+    "turn log copy failed",
+    PLACEMENT_MESSAGE,
+)
 
 
 @contextlib.asynccontextmanager
-async def sample_node_counters(cluster: RunningCluster) -> AsyncIterator[Counter[str]]:
-    """Sum `STATUS_COUNTERS` over all processes. A kill loses the counts since the last sample."""
+async def sample_nodes(
+    cluster: RunningCluster, topology: Topology, findings: list[Finding]
+) -> AsyncIterator[Counter[str]]:
+    """Sum `STATUS_COUNTERS` over all processes, and add exceeded expert limits to `findings`.
+
+    A kill loses the counts since the last sample.
+    """
+
+    def check_status(status: dict[str, Any]) -> None:
+        findings.extend(check_expert_limits(topology.get_site(status["site"]), status))
+
     totals = Counter[str]()
     async with create_session() as session, asyncio.TaskGroup() as tasks:
         samplers = [
-            tasks.create_task(_sample_node(cluster, session, node.name, totals))
+            tasks.create_task(_sample_node(cluster, session, node.name, totals, check_status))
             for node in cluster.nodes
         ]
         yield totals
@@ -41,13 +68,19 @@ async def sample_node_counters(cluster: RunningCluster) -> AsyncIterator[Counter
 
 
 async def _sample_node(
-    cluster: RunningCluster, session: aiohttp.ClientSession, name: str, totals: Counter[str]
+    cluster: RunningCluster,
+    session: aiohttp.ClientSession,
+    name: str,
+    totals: Counter[str],
+    check_status: Callable[[dict[str, Any]], None],
 ) -> None:
     previous_counts: dict[tuple[int, str], int] = {}
     while True:
         node = cluster.local.nodes[name]
         with contextlib.suppress(ServiceError, ConnectionFailedError):
             status = await NodeClient(session, node.url, cluster.admin_key).get_status()
+            check_status(status)
+            totals.update(_list_sampled_states(node.pid, status))
             for section, fields in STATUS_COUNTERS.items():
                 for field in fields:
                     count = status[section][field]
@@ -56,6 +89,27 @@ async def _sample_node(
                     )
                     previous_counts[node.pid, field] = count
         await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+
+def _list_sampled_states(pid: int, status: dict[str, Any]) -> list[str]:
+    load = status["load"]
+    states = {
+        "any state": True,
+        "is_overloaded": load["is_overloaded"],
+        "memory_pressure that permits handover": load["memory_pressure"] > NEARLY_FULL_PRESSURE,
+        "several pinned workers": _count_pinned_cpus(pid) > 1,
+    }
+    return [f"status samples with {name}" for name, is_present in states.items() if is_present]
+
+
+def _count_pinned_cpus(pid: int) -> int:
+    """Return the number of CPUs that are the whole affinity of a thread of process `pid`."""
+    try:
+        tasks = Path(f"/proc/{pid}/task").iterdir()
+        affinities = [os.sched_getaffinity(int(task.name)) for task in tasks]
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+    return len({min(cpu_ids) for cpu_ids in affinities if len(cpu_ids) == 1})
 
 
 def count_log_messages(cluster: RunningCluster) -> dict[str, int]:

@@ -15,7 +15,8 @@ from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
-MESSAGE_MARKER_PATTERN = re.compile(rb"<([\w-]+/[0-9a-f]{12})>")
+# Unlike a dialogue key, which a tombstone keeps between arbitrary bytes, a marker has no slash.
+MESSAGE_MARKER_PATTERN = re.compile(rb"<([\w-]+):([0-9a-f]{12})>")
 
 
 @dataclass
@@ -45,7 +46,7 @@ def read_site_disk(
             for path in data_directory.glob("turn-log.*"):
                 shutil.copy(path, copy_directory)
                 markers = MESSAGE_MARKER_PATTERN.findall(path.read_bytes())
-                disk.keys_with_text.update(map(bytes.decode, markers))
+                disk.keys_with_text.update(b"/".join(marker).decode() for marker in markers)
             # A node keeps both files from finding injected damage until it is repaired.
             for name in [LOG_FILE_NAME, QUARANTINE_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:
                 if (path := Path(copy_directory, name)).exists():

@@ -54,7 +54,7 @@ class FaultInjector:
         """Keep a crash-consistent copy of the site's data directories, for `old_disk`."""
         self.cluster.pause(site)
         await asyncio.sleep(0.05)  # SIGSTOP lets system calls in progress finish.
-        for directory in self._list_data_directories(site):
+        for directory in self.list_data_directories(site):
             await asyncio.to_thread(shutil.copytree, directory, directory.with_name("snapshot"))
         self.cluster.resume(site)
 
@@ -71,7 +71,7 @@ class FaultInjector:
             if fault.action == "full_disk":
                 self._set_file_size_limit(site, 0)
             if fault.action == "corrupt_cache":
-                for directory in self._list_data_directories(site):
+                for directory in self.list_data_directories(site):
                     _corrupt_files(directory / "kv-cache", self._rng)
             if fault.action in NETWORK_ACTIONS:
                 fault.blocked_directions += self._choose_directions(fault, site)
@@ -115,7 +115,7 @@ class FaultInjector:
     def read_disk(self, site: str, completions: list[Operation]) -> SiteDisk:
         dialogue_keys = {item.dialogue_key for item in completions}
         return read_site_disk(
-            self._list_data_directories(site),
+            self.list_data_directories(site),
             self._fingerprint,
             dialogue_keys,
             site in self.corrupted_sites,
@@ -128,7 +128,7 @@ class FaultInjector:
         self.findings += check_site_disk(site, disk, completions, site in self.corrupted_sites)
 
     def _damage_disks(self, site: str, action: str) -> None:
-        for directory in self._list_data_directories(site):
+        for directory in self.list_data_directories(site):
             if action in ("wipe", "old_disk"):
                 shutil.rmtree(directory)
             if action == "old_disk":
@@ -144,7 +144,7 @@ class FaultInjector:
                 _, hard_limit = resource.prlimit(node.pid, resource.RLIMIT_FSIZE)
                 resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (byte_count, hard_limit))
 
-    def _list_data_directories(self, site: str) -> list[Path]:
+    def list_data_directories(self, site: str) -> list[Path]:
         return [Path(node.data_dir) for node in self.cluster.nodes if node.site == site]
 
 

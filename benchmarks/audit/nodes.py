@@ -1,4 +1,4 @@
-"""Checks of the nodes themselves: leaked work and logged errors."""
+"""Checks of the nodes themselves: leaked work, expert limits and logged errors."""
 
 import asyncio
 import contextlib
@@ -10,13 +10,14 @@ from typing import Any
 
 from benchmarks.audit.record import Finding
 from stickymoe.client import NodeClient, create_session
+from stickymoe.config.topology import Site
 from tests.support.cluster import RunningCluster
 
 IDLE_TIMEOUT_S = 30.0
 ERROR_LEVELS = ("error", "critical")
 CORRUPTION_MESSAGE = "turn log is corrupt"
 # Matches the marker of each API's messages, and the system message.
-MESSAGE_TEXT_PATTERN = re.compile(r"<([\w-]+/)?[0-9a-f]{12}>|Be brief\.")
+MESSAGE_TEXT_PATTERN = re.compile(r"<([\w-]+:)?[0-9a-f]{12}>|Be brief\.")
 
 
 async def fetch_statuses(cluster: RunningCluster) -> list[dict[str, Any]]:
@@ -42,6 +43,17 @@ async def check_nodes_are_idle(cluster: RunningCluster) -> list[Finding]:
         if not findings or time.monotonic() > deadline:
             return findings
         await asyncio.sleep(0.1)
+
+
+def check_expert_limits(site: Site, status: dict[str, Any]) -> Iterator[Finding]:
+    counts = [len(expert_ids) for expert_ids in status["experts"].values()]
+    if sum(counts) > site.expert_slots:
+        detail = f"holds {sum(counts)} experts, but expert_slots={site.expert_slots}"
+        yield Finding("over_limit", status["name"], detail)
+    max_count, limit = max(counts, default=0), site.max_experts_per_layer
+    if limit is not None and max_count > limit:
+        detail = f"holds {max_count} experts of a layer, but max_experts_per_layer={limit}"
+        yield Finding("over_limit", status["name"], detail)
 
 
 def check_node_logs(

@@ -13,7 +13,7 @@ from benchmarks.audit.injector import (
     SITE_ACTIONS,
     FaultInjector,
 )
-from benchmarks.audit.record import Fault, Finding
+from benchmarks.audit.record import Fault
 from benchmarks.audit.recorder import Recorder
 from stickymoe.config.topology import Topology
 from stickymoe.schema import CompleteEvent, TokenEvent
@@ -101,9 +101,6 @@ class RoundRunner:
                 tasks.create_task(
                     self._end_fault(fault, injected, probe if is_single_site else None)
                 )
-        exits = self._cluster.local.collect_exits(self._cluster.local.nodes)
-        self._injector.findings += [Finding("crashed", "cluster", detail) for detail in exits]
-        await self._cluster.wait_until_caught_up()
 
     async def _prepare_probe(self, fault: Fault, used_sites: Collection[str]) -> DialogueClient:
         """Start dialogues until the site with `fault.role` is not another fault's target."""

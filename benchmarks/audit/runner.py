@@ -6,18 +6,20 @@ import math
 import random
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.audit.checker import check_dialogue, group_by_dialogue
 from benchmarks.audit.clients import OUTSIDER_TENANT, DialogueClient
-from benchmarks.audit.coverage import count_log_messages, count_responses, sample_node_counters
+from benchmarks.audit.coverage import count_log_messages, count_responses, sample_nodes
 from benchmarks.audit.disks import check_all_disks, list_completions
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.load import generate_load
+from benchmarks.audit.log_repairs import DAMAGE_ACTION, LogRepairRound
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
 from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
@@ -25,6 +27,7 @@ from benchmarks.audit.record import Fault, Finding, Operation, write_json_lines
 from benchmarks.audit.recorder import Recorder, open_recorder
 from benchmarks.audit.replies import check_replies
 from benchmarks.audit.rounds import RoundRunner
+from benchmarks.audit.slow_sites import DUTY_CYCLES_S, SlowSiteRound
 from benchmarks.audit.tenants import check_tenant_isolation
 from stickymoe.bench.concurrency import run_bounded
 from stickymoe.client import NodeClient, create_session
@@ -52,6 +55,8 @@ class AuditOptions:
     min_turn_count: int = 0
     long_client_count: int = 0
     time_limit_s: float = math.inf
+    cpu_ids: Collection[int] = ()
+    """The CPUs that are divided among the nodes. With too few, no node is pinned."""
 
 
 class Report(msgspec.Struct):
@@ -79,17 +84,18 @@ async def audit_local_cluster(
 ) -> Report:
     """Start a cluster under `output_directory`, and run `rounds` under load."""
     rng = random.Random(options.seed)
-    with run_proxied_cluster(topology, options.output_directory / "cluster") as (cluster, proxy):
+    root = options.output_directory / "cluster"
+    with run_proxied_cluster(topology, root, options.cpu_ids) as (cluster, proxy):
         async with open_recorder(cluster.local.description) as recorder:
             recorder.api_keys |= await _add_tenants(cluster)
             injector = FaultInjector(cluster, proxy, recorder.operations, rng)
-            runner = RoundRunner(topology, injector, recorder, rng)
             with _save_record(recorder, injector.faults, options):
                 async with (
-                    sample_node_counters(cluster) as coverage,
+                    sample_nodes(cluster, topology, injector.findings) as coverage,
                     _generate_load(recorder, rng, options),
                 ):
-                    await _run_rounds(runner, rounds, recorder, options.time_limit_s)
+                    run_round = partial(_run_round, topology, injector, recorder, rng, coverage)
+                    await _run_rounds(run_round, rounds, recorder, options.time_limit_s)
                     while len(recorder.completed_turns) < options.min_turn_count:
                         await asyncio.sleep(0.1)
                 findings = injector.findings + await check_nodes_are_idle(cluster)
@@ -122,11 +128,11 @@ async def audit_running_cluster(
 
 @contextlib.contextmanager
 def run_proxied_cluster(
-    topology: Topology, root: Path
+    topology: Topology, root: Path, cpu_ids: Collection[int] = ()
 ) -> Iterator[tuple[RunningCluster, LinkProxy]]:
     with (
         lease_ports(count_ports(topology)) as base_port,
-        open_local_cluster(topology, root, base_port) as local_cluster,
+        open_local_cluster(topology, root, base_port, cpu_ids) as local_cluster,
         run_link_proxy(local_cluster.directory.list_config_files()) as proxy,
     ):
         local_cluster.prepare_model()
@@ -170,15 +176,38 @@ def _save_record(recorder: Recorder, faults: list[Fault], options: AuditOptions)
         write_json_lines(options.output_directory / "faults.jsonl", faults)
 
 
+async def _run_round(
+    topology: Topology,
+    injector: FaultInjector,
+    recorder: Recorder,
+    rng: random.Random,
+    coverage: Counter[str],
+    faults: Sequence[Fault],
+) -> None:
+    if faults[0].action in DUTY_CYCLES_S:
+        await SlowSiteRound(topology, injector, recorder, rng, coverage).run_faults(faults)
+    elif faults[0].action == DAMAGE_ACTION:
+        await LogRepairRound(injector, recorder, rng, coverage).run_faults(faults)
+    else:
+        await RoundRunner(topology, injector, recorder, rng).run_round(faults)
+    cluster = injector.cluster
+    exits = cluster.local.collect_exits(cluster.local.nodes)
+    injector.findings += [Finding("crashed", "cluster", detail) for detail in exits]
+    await cluster.wait_until_caught_up()
+
+
 async def _run_rounds(
-    runner: RoundRunner, rounds: Iterable[Sequence[Fault]], recorder: Recorder, time_limit_s: float
+    run_round: Callable[[Sequence[Fault]], Awaitable[None]],
+    rounds: Iterable[Sequence[Fault]],
+    recorder: Recorder,
+    time_limit_s: float,
 ) -> None:
     start_s = time.monotonic()
     for faults in rounds:
         if time.monotonic() - start_s > time_limit_s:
             return
         async with asyncio.timeout(ROUND_TIMEOUT_S):
-            await runner.run_round(faults)
+            await run_round(faults)
         names = ", ".join(f"{fault.action} {fault.role} in {fault.phase}" for fault in faults)
         elapsed_s, turn_count = time.monotonic() - start_s, len(recorder.completed_turns)
         print(f"{elapsed_s:4.0f} s {turn_count:6} turns  {names}", flush=True)

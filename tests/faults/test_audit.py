@@ -3,8 +3,15 @@
 import itertools
 import random
 from collections import Counter
+from unittest.mock import Mock
 
+import pytest
+
+from benchmarks.audit.clients import DialogueClient
+from benchmarks.audit.disks import read_site_disk
 from benchmarks.audit.injector import DATA_LOSS_ACTIONS, SITE_ACTIONS
+from benchmarks.audit.log_repairs import DAMAGE_ACTION
+from benchmarks.audit.nodes import MESSAGE_TEXT_PATTERN, check_expert_limits
 from benchmarks.audit.record import Fault
 from benchmarks.audit.rounds import (
     LONG_PREFILL,
@@ -50,6 +57,36 @@ async def test_promises_hold_for_long_messages(tmp_path):
     report = await audit_local_cluster(topology, rounds, options)
     assert report.findings == []
     assert report.turns_with_long_message > 2 * len(rounds)
+
+
+async def test_repaired_log_keeps_every_turn_after_a_kill_during_its_copy(tmp_path):
+    topology = create_topology(4, {"kv_memory_mib": 4}, {"rtt_ms": 2}, max_context_tokens=4096)
+    options = AuditOptions(tmp_path, seed=1, client_count=16, think_s=0.5)
+    faults = [Fault(DAMAGE_ACTION, "replica", "load"), Fault("kill", "replica", "copy")]
+    report = await audit_local_cluster(topology, [faults], options)
+    assert report.findings == []
+    assert report.coverage["logged: turn log is corrupt"] > 0
+    assert report.coverage["repaired logs checked for every turn"] == 1
+
+
+@pytest.mark.parametrize(
+    ("layer_counts", "expected_count"), [((4, 4), 0), ((4, 4, 1), 1), ((5, 1), 1), ((5, 4), 2)]
+)
+def test_exceeded_expert_limits_are_findings(layer_counts, expected_count):
+    site = create_topology(3, {"expert_slots": 8, "max_experts_per_layer": 4}).sites[0]
+    experts = {str(layer): list(range(count)) for layer, count in enumerate(layer_counts)}
+    findings = list(check_expert_limits(site, {"name": "node", "experts": experts}))
+    assert len(findings) == expected_count
+
+
+def test_message_counts_as_text_but_key_between_angle_brackets_does_not(tmp_path):
+    client = DialogueClient(Mock(), random.Random(1), "second", "0123456789ab")
+    message = client.create_request().message
+    index_cell = b"\x04\x037\x02\x00\x8c<outsider/6bad7b18fa21>\xb2"
+    (tmp_path / "turn-log.sqlite-wal").write_bytes(index_cell + message.encode())
+    disk = read_site_disk([tmp_path], "", (), was_corrupted=False)
+    assert disk.keys_with_text == {"second/0123456789ab"}
+    assert MESSAGE_TEXT_PATTERN.search(message)
 
 
 def test_full_plan_has_every_combination_and_one_data_loss_per_round():

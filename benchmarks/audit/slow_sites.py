@@ -1,0 +1,179 @@
+"""Slows a site until the placement excludes it, adds a second fault, and awaits its return."""
+
+import asyncio
+import contextlib
+import json
+import multiprocessing
+import os
+import random
+import signal
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Sequence
+from datetime import datetime
+from multiprocessing.connection import Connection
+from typing import Any
+
+from benchmarks.audit.clients import DialogueClient
+from benchmarks.audit.injector import FaultInjector
+from benchmarks.audit.record import Fault, Finding
+from benchmarks.audit.recorder import Recorder
+from stickymoe.config.topology import Topology
+from stickymoe.model.registry import load_model
+from stickymoe.placement.groups import partition_sites
+
+# The seconds for which a site runs and is stopped, in turn. `slow` only delays its expert calls,
+# whereas `starve` also makes it miss heartbeats.
+DUTY_CYCLES_S = {"slow": (0.015, 0.02), "starve": (0.001, 0.009)}
+# Each round's slowdown, and the fault during the exclusion, as (action, role).
+SCENARIOS = (
+    (("slow", "member"),),
+    (("slow", "coordinator"),),
+    (("slow", "member"), ("kill", "slow_site")),
+    (("slow", "member"), ("kill", "coordinator")),
+    (("slow", "member"), ("wipe", "member")),
+    (("slow", "member"), ("partition", "member")),
+    (("slow", "coordinator"), ("kill", "slow_site")),
+    (("slow", "coordinator"), ("kill", "member")),
+    (("starve", "member"), ("kill", "coordinator")),
+    (("starve", "coordinator"), ("pause", "member")),
+)
+PLACEMENT_MESSAGE = "changing placement"
+EXCLUSION_TIMEOUT_S = 60.0
+# A queue delay decays with a half-life of 60 s, so this covers any delay up to 100 ms.
+RETURN_TIMEOUT_S = 420.0
+# Covers both the transfer of the slow site's experts and the time after it.
+MAX_SECOND_FAULT_DELAY_S = 3.0
+SECOND_FAULT_DURATIONS_S = (2.0, 10.0)
+EXCLUSION_DURATION_S = 15.0
+POLL_INTERVAL_S = 0.2
+
+LogEntry = dict[str, Any]
+
+
+def plan_slow_site_rounds(rng: random.Random) -> list[list[Fault]]:
+    return [
+        [Fault(*slowdown, "load"), *(Fault(*fields, "exclusion") for fields in second_faults)]
+        for slowdown, *second_faults in rng.sample(SCENARIOS, len(SCENARIOS))
+    ]
+
+
+class SlowSiteRound:
+    """Acts on the largest placement group. `coverage` counts exclusions and returns."""
+
+    def __init__(
+        self,
+        topology: Topology,
+        injector: FaultInjector,
+        recorder: Recorder,
+        rng: random.Random,
+        coverage: Counter[str],
+    ) -> None:
+        groups = partition_sites(topology, load_model(topology.model).config)
+        self._group = [site.name for site in max(groups, key=len)]
+        self._injector = injector
+        self._cluster = injector.cluster
+        self._recorder = recorder
+        self._rng = rng
+        self._coverage = coverage
+        self._start_unix_s = time.time()
+
+    async def run_faults(self, faults: Sequence[Fault]) -> None:
+        """A missing exclusion is no violation, because it depends on what the nodes measure."""
+        slowdown, *second_faults = faults
+        site = self._choose_site(slowdown.role, slow_site="")
+        slowdown.sites, slowdown.observed_phase = (site,), slowdown.phase
+        probe = DialogueClient(self._recorder, self._rng)
+        probe.entry_node = self._cluster.get_node(site).name
+        await probe.run_turn()
+        async with self._slow_site(slowdown):
+            is_excluded = await self._wait_for_plan(
+                lambda plan: plan["site_count"] < len(self._group), EXCLUSION_TIMEOUT_S
+            )
+            outcome = f"excluded {self._describe_cause(site)}" if is_excluded else "not excluded"
+            self._coverage[f"{slowdown.action} {slowdown.role}: {outcome}"] += 1
+            for fault in second_faults:
+                fault.sites = (self._choose_site(fault.role, site),)
+                fault.observed_phase = fault.phase if is_excluded else slowdown.phase
+                await self._run_second_fault(fault, probe)
+            await asyncio.gather(probe.run_turn(), asyncio.sleep(EXCLUSION_DURATION_S))
+        if is_excluded:
+            await self._check_return(site)
+
+    async def _run_second_fault(self, fault: Fault, probe: DialogueClient) -> None:
+        """The fault lasts until a turn of `probe` has completed."""
+        await asyncio.sleep(self._rng.uniform(0, MAX_SECOND_FAULT_DELAY_S))
+        self._injector.inject_fault(fault)
+        duration_s = self._rng.uniform(*SECOND_FAULT_DURATIONS_S)
+        await asyncio.gather(probe.run_turn(), asyncio.sleep(duration_s))
+        await self._injector.revert_fault(fault)
+
+    async def _check_return(self, site: str) -> None:
+        def has_site(plan: LogEntry) -> bool:
+            return plan["site_count"] == len(self._group) and site not in plan["slow_sites"]
+
+        if await self._wait_for_plan(has_site, RETURN_TIMEOUT_S):
+            self._coverage["excluded sites that returned"] += 1
+        else:
+            detail = f"not in the plan {RETURN_TIMEOUT_S:g} s after its slowdown ended"
+            self._injector.findings.append(Finding("stalled", site, detail))
+
+    def _choose_site(self, role: str, slow_site: str) -> str:
+        if role == "member":
+            return self._rng.choice([site for site in self._group[1:] if site != slow_site])
+        return self._group[0] if role == "coordinator" else slow_site
+
+    def _describe_cause(self, site: str) -> str:
+        nodes = self._cluster.local.get_node_names(site)
+        entries = self._read_log_entries("peer liveness changed")
+        has_failed = any(entry["peer"] in nodes and not entry["is_alive"] for entry in entries)
+        return "after missed heartbeats" if has_failed else "for its queue delay"
+
+    @contextlib.asynccontextmanager
+    async def _slow_site(self, fault: Fault) -> AsyncIterator[None]:
+        """Uses a process, because the clients' hold on the GIL would stretch the duty cycle."""
+        pids = [node.pid for node in self._cluster.nodes if node.site in fault.sites]
+        context = multiprocessing.get_context("spawn")
+        control, child_control = context.Pipe()
+        arguments = (pids, *DUTY_CYCLES_S[fault.action], child_control)
+        process = context.Process(target=_run_duty_cycle, args=arguments)
+        process.start()
+        child_control.close()
+        try:
+            await asyncio.to_thread(control.recv)
+            fault.start_s = time.monotonic()
+            self._injector.faults.append(fault)
+            yield
+        finally:
+            control.close()
+            await asyncio.to_thread(process.join)
+            fault.end_s = time.monotonic()
+
+    async def _wait_for_plan(self, matches: Callable[[LogEntry], bool], timeout_s: float) -> bool:
+        """Return whether the latest change of the placement `matches` within `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        while time.monotonic() < deadline:
+            if any(map(matches, self._read_log_entries(PLACEMENT_MESSAGE)[-1:])):
+                return True
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return False
+
+    def _read_log_entries(self, message: str) -> list[LogEntry]:
+        """Return the group's entries with `message` since the round's start, in order of time."""
+        lines = (line for site in self._group for line in self._cluster.read_log(site).splitlines())
+        entries = (json.loads(line) for line in lines if message in line and line.endswith("}"))
+        times_s = ((datetime.fromisoformat(entry["time"]).timestamp(), entry) for entry in entries)
+        ordered = sorted(times_s, key=lambda item: item[0])
+        return [entry for time_s, entry in ordered if time_s >= self._start_unix_s]
+
+
+def _run_duty_cycle(pids: Sequence[int], run_s: float, stop_s: float, control: Connection) -> None:
+    """Runs until the parent closes `control`. A pidfd never names a restarted node."""
+    pidfds = list(map(os.pidfd_open, pids))
+    control.send(None)
+    while not control.poll():
+        for signal_number, duration_s in (signal.SIGSTOP, stop_s), (signal.SIGCONT, run_s):
+            for pidfd in pidfds:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(pidfd, signal_number)
+            time.sleep(duration_s)
