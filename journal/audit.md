@@ -250,6 +250,95 @@ Two observations cost time, not correctness, and their causes were not traced:
   DELETE. Drain and site changes run only in `tests/faults`.
 - Progress during a fault is required only of the probe turn, in rounds with one fault.
 
+## The fourth audit
+
+A fourth auditor, who wrote none of the server, audited the source of c9bd91c. **Nine runs had 584,430
+turns, 1,398,428 requests and 461 faults. They reported three findings, all traced to two errors in the
+audit's own checks, and no violation by the server.** Every reply was compared with the reference.
+
+### Gaps and additions
+
+| Gap | Addition |
+| --- | --- |
+| No node was pinned, so no worker was. | `--pin`. Coverage counts the status samples of nodes with several pinned workers. |
+| No fault slowed a site, and groups of two sites cannot exclude one. | `--plan slow-sites` on `one-group.toml`. |
+| Random damage seldom ends in a copy (4 in run A), and no fault aimed at one. | `--plan log-repairs`. It checks the new file at once, with no exemption for damage. |
+| Every link was slow enough for reads on the delivery timer, so no node had both kinds of channel. | A 1 ms link in `one-group.toml`. In run E, `/proc/PID/fdinfo` showed 12 channels per node, of which 2 were urgent at that link's ends and none elsewhere. |
+| Expert limits were not checked. | Each node's status is checked twice a second. |
+| Nothing showed which condition for handover had occurred. | Samples with `is_overloaded`, and with `memory_pressure` over 0.9. |
+
+### Runs
+
+Two to four clusters ran side by side on one 32-vCPU Zen 4 VM, on 8-10 CPUs each, partly shared. Every
+run that was started is listed here or under the mutations. `GROUP` is `--plan slow-sites --pin --clients 48
+--long-clients 1 --think 1 --turns 0` on `one-group.toml`. A and B used the audit before these additions.
+
+| Run | Options | Rounds | Turns | Faults (in phase) | `busy` | Handovers | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A | `--seed 101801` (the default audit) | 81/81 | 34,912 | 159 (156) | 1,068 | 1,159 | 0 |
+| B | `--seed 101802 --clients 400 --think 0.5 --time-limit 420`, `large-caches.toml` | 20/93 | 80,357 | 40 (36) | 35,558 | 2,126 | **2** |
+| C | `--seed 101803 GROUP --rounds 2`, a draft with only the tenfold slowdown | 2 | 8,264 | 3 (3) | 0 | 0 | 0 |
+| D | `--seed 101822 --plan log-repairs --long-clients 1 --think 0.5 --turns 0` | 20/20 | 155,130 | 36 (36) | 3,110 | 4,824 | 0 |
+| E | `--seed 101811 GROUP --time-limit 1000` | 5/10 | 40,849 | 8 (8) | 1 | 33 | 0 |
+| F | `--seed 101808 GROUP --time-limit 1000` | 4/10 | 42,349 | 7 (7) | 0 | 26 | **1** |
+| G | `--seed 101840 --pin --clients 400 --think 0.5 --time-limit 660`, `large-caches.toml` | 30/93 | 105,398 | 60 (53) | 63,700 | 2,510 | 0 |
+| H | `--seed 101841 --pin --clients 256 --think 1 --time-limit 720` | 71/81 | 84,141 | 140 (128) | 52,550 | 2,178 | 0 |
+| I | `--seed 101807 GROUP --rounds 4 --time-limit 700` | 4/10 | 33,030 | 8 (8) | 0 | 29 | 0 |
+
+The faults: 52 `kill`, 45 `pause`, 36 `partition`, 36 `block_outbound`, 34 `block_inbound`, 34
+`partial_partition`, 35 `partial_one_way`, 32 `full_disk`, 34 `corrupt_cache`, 27 `wipe`, 27 `old_disk`, 25
+`corrupt_log`, 20 `damage_entries`, 13 `slow`, 2 `starve` and 9 `cluster_restart`.
+
+- **Slow sites.** E, F and I cover all ten scenarios. All 13 slowed sites were excluded for their queue
+  delay, six of them coordinators, and all returned, usually after about three minutes.
+- **Log copies.** In D, all 16 second faults hit a copy in progress, and all 20 repaired sites held every turn.
+- **Pinned workers and handover.** G and H had 4,343 samples with several pinned workers, 897 with
+  `is_overloaded` and 2,005 with memory pressure over 0.9.
+- 512 turns of short dialogues, from every run but C and D, also equal the `numpy` reference.
+
+### Two errors in the checks
+
+**B: two `not_purged`.** Both replicas had a purged head and no entry row. The match was the tombstone's
+key in the index of `heads`: its bucket ends with the byte `<`, and both row ids start with `>`. The
+marker in messages was `<tenant/id>`, so the key looked like one. It is now `<tenant:id>`, which has the
+same length and position, and which no key contains. Runs F to I used it.
+
+**F: one `stalled`.** The new check waited for a "changing placement" entry with the whole group. The site
+had returned, but that plan moved no expert and so logged nothing. 110 s before the timeout, its
+`forecast.meets_slo` was true, and in 2 s it served 25,910 expert calls and decoded 128 tokens. The check now
+waits for `meets_slo`, which is false while a coordinator calls the site slow, with the same timeout.
+Run I used it. This is indirect: it does not show that the planner uses the site again.
+
+Neither change has had an independent review.
+
+### Does it catch a wrong record or server?
+
+| Mutation | Result |
+| --- | --- |
+| The log's copy ends after its first pass (seed 101830, three rounds) | 38 findings; the 20 printed are `not_durable` |
+| A delayed site is never included again (seed 101815, one round) | `stalled`, once with each version of the check |
+| The third audit's fourteen corruptions, five times each, in C's record | All 70 reported, and the unchanged record passed. A first attempt used another topology's context limit, and so rejected that record too. |
+
+### Observations that cost time, not correctness
+
+- **Two coordinators can compete for two minutes.** After a 4 s partition of one member in E, that member
+  took the coordinator for a flapping site and logged 211 plans in 120 s, most of them the same repair. In
+  C, a recovered coordinator and its successor replanned against each other for 55 s. The cause of the
+  member's view was not traced.
+- **A copy under writes is slow.** It took about 70 s for 79 MB, and 113 s after 155,000 turns, on shared
+  CPUs. A longer run would exceed the check's 120 s.
+- Under overload, the slowest turn took 125 s with its retries (G), against the audit's limit of 180 s.
+
+### Still not checked
+
+- `fsync`, separate machines, any model but `synthetic-small`, and contexts over 14,638 tokens.
+- Tenant limits, retention and the purge of KV caches on DELETE. Drain and site changes run only in `tests/faults`.
+- Expert limits between two samples, and over all nodes of one site.
+- Whether a given handover was caused by memory or by overload: the nodes count both together.
+- Resumption from a standby copy: both counted probes, in B, were rebuilt.
+- The old `copy_store` was not run, so `log-repairs` is not shown to reach its livelock.
+- The SLO capacity and the scale of the design's target. The audit checks no latency.
+
 ## Separate machines
 
 Commit a7a03d5, dialogue API, emulator off: six 4-core VMs with one site each, and 160 clients on a

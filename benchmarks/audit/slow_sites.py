@@ -9,8 +9,8 @@ import random
 import signal
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Sequence
-from datetime import datetime
+from collections.abc import AsyncIterator, Sequence
+from datetime import UTC, datetime
 from multiprocessing.connection import Connection
 from typing import Any
 
@@ -48,8 +48,6 @@ SECOND_FAULT_DURATIONS_S = (2.0, 10.0)
 EXCLUSION_DURATION_S = 15.0
 POLL_INTERVAL_S = 0.2
 
-LogEntry = dict[str, Any]
-
 
 def plan_slow_site_rounds(rng: random.Random) -> list[list[Fault]]:
     return [
@@ -76,7 +74,7 @@ class SlowSiteRound:
         self._recorder = recorder
         self._rng = rng
         self._coverage = coverage
-        self._start_unix_s = time.time()
+        self._start_time = datetime.now(UTC)
 
     async def run_faults(self, faults: Sequence[Fault]) -> None:
         """A missing exclusion is no violation, because it depends on what the nodes measure."""
@@ -87,9 +85,7 @@ class SlowSiteRound:
         probe.entry_node = self._cluster.get_node(site).name
         await probe.run_turn()
         async with self._slow_site(slowdown):
-            is_excluded = await self._wait_for_plan(
-                lambda plan: plan["site_count"] < len(self._group), EXCLUSION_TIMEOUT_S
-            )
+            is_excluded = await self._wait_for_exclusion()
             outcome = f"excluded {self._describe_cause(site)}" if is_excluded else "not excluded"
             self._coverage[f"{slowdown.action} {slowdown.role}: {outcome}"] += 1
             for fault in second_faults:
@@ -109,14 +105,19 @@ class SlowSiteRound:
         await self._injector.revert_fault(fault)
 
     async def _check_return(self, site: str) -> None:
-        def has_site(plan: LogEntry) -> bool:
-            return plan["site_count"] == len(self._group) and site not in plan["slow_sites"]
+        """A site's forecast misses the SLO for as long as a coordinator calls it slow.
 
-        if await self._wait_for_plan(has_site, RETURN_TIMEOUT_S):
-            self._coverage["excluded sites that returned"] += 1
-        else:
-            detail = f"not in the plan {RETURN_TIMEOUT_S:g} s after its slowdown ended"
-            self._injector.findings.append(Finding("stalled", site, detail))
+        The logs need not show a return, because the new plan may move no expert.
+        """
+        deadline = time.monotonic() + RETURN_TIMEOUT_S
+        while time.monotonic() < deadline:
+            forecast = (await self._cluster.get_status(site))["forecast"]
+            if forecast and forecast["meets_slo"]:
+                self._coverage["excluded sites that returned"] += 1
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+        detail = f"forecast.meets_slo is false {RETURN_TIMEOUT_S:g} s after its slowdown ended"
+        self._injector.findings.append(Finding("stalled", site, detail))
 
     def _choose_site(self, role: str, slow_site: str) -> str:
         if role == "member":
@@ -149,22 +150,23 @@ class SlowSiteRound:
             await asyncio.to_thread(process.join)
             fault.end_s = time.monotonic()
 
-    async def _wait_for_plan(self, matches: Callable[[LogEntry], bool], timeout_s: float) -> bool:
-        """Return whether the latest change of the placement `matches` within `timeout_s`."""
-        deadline = time.monotonic() + timeout_s
+    async def _wait_for_exclusion(self) -> bool:
+        """Return whether a plan leaves a site out within `EXCLUSION_TIMEOUT_S`."""
+        deadline = time.monotonic() + EXCLUSION_TIMEOUT_S
         while time.monotonic() < deadline:
-            if any(map(matches, self._read_log_entries(PLACEMENT_MESSAGE)[-1:])):
+            plans = self._read_log_entries(PLACEMENT_MESSAGE)
+            if any(plan["site_count"] < len(self._group) for plan in plans):
                 return True
             await asyncio.sleep(POLL_INTERVAL_S)
         return False
 
-    def _read_log_entries(self, message: str) -> list[LogEntry]:
-        """Return the group's entries with `message` since the round's start, in order of time."""
+    def _read_log_entries(self, message: str) -> list[dict[str, Any]]:
+        """Return the group's entries with `message` since the round's start."""
         lines = (line for site in self._group for line in self._cluster.read_log(site).splitlines())
         entries = (json.loads(line) for line in lines if message in line and line.endswith("}"))
-        times_s = ((datetime.fromisoformat(entry["time"]).timestamp(), entry) for entry in entries)
-        ordered = sorted(times_s, key=lambda item: item[0])
-        return [entry for time_s, entry in ordered if time_s >= self._start_unix_s]
+        return [
+            item for item in entries if datetime.fromisoformat(item["time"]) >= self._start_time
+        ]
 
 
 def _run_duty_cycle(pids: Sequence[int], run_s: float, stop_s: float, control: Connection) -> None:
