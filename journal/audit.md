@@ -315,7 +315,7 @@ Neither change has had an independent review.
 
 | Mutation | Result |
 | --- | --- |
-| The log's copy ends after its first pass (seed 101830, three rounds) | 38 findings; the 20 printed are `not_durable` |
+| The log's copy ends after its first pass (seed 101830, three rounds) | 38 `not_durable` |
 | A delayed site is never included again (seed 101815, one round) | `stalled`, once with each version of the check |
 | The third audit's fourteen corruptions, five times each, in C's record | All 70 reported, and the unchanged record passed. A first attempt used another topology's context limit, and so rejected that record too. |
 
