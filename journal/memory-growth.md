@@ -105,3 +105,40 @@ The page cache did not grow.
 `benchmarks.kv_cache_drain`, once: prefill 81.8 s, reload 1.4 s, drain 16.9 s, and a p95 gap of 89.5 ms
 before, 89.9 during and 89.6 after. All 32,016 tokens were cached at the new home. That gap is 2.5 times
 the earlier one, presumably because a speculative pass is longer and yields several tokens.
+
+## On two metros, at 80% of the capacity
+
+Commit cd420c9 on the [split Zen 5 machines](capacity-on-vms.md#second-round). Every reply was verified, and
+no admitted turn was preempted. Live KV is compared with all 12 budgets, although `cloud-e` is no home.
+
+| Memory / disk, MiB | Per core | Live KV / memory | Window, s | Good | `busy` | Late first token | Slow gaps |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 465 / 3,072 | 145 | 3.2 | 300 | 97.0% | 0 | 2.5% | 0.5% |
+| 590 / 3,072 | 184 | 3.1 | 170 | 96.1% | 0.1% | 3.3% | 0.5% |
+| The same, other machines | 184 | 3.1 | 170 | **94.5%** | 0 | 3.9% | 1.6% |
+| 565 / 3,072 | 176 | 3.1 | 1,800 | **83.5%** | 5.9% | 5.7% | 2.7% |
+| 565 / 565 | 176 | 3.1 | 300 | 45.3% | 15.7% | 17.1% | 9.7% |
+
+**The target of 95% is met at 145, marginal at 176-184, and missed over 30 minutes.** That run was 89-91% good
+for 20 minutes and about 72% after, on machines that lost up to 0.7 CPUs each to steal. At 83 ms per token a dialogue
+streams for a quarter of its time, so running turns alone lease about 90% of the homes' limit. A sixth of the turns
+moved, a quarter of those were not good, and a few milliseconds more per token fill every home at once.
+
+Its largest resident size per five minutes was 1,287, 1,296, 1,287, 1,294, 1,295 and 1,311 MiB, with both tiers
+full: the budget plus at most 746 MiB. No disk passed its budget. Past the disk budget (the last row), 17% of the turns
+rebuilt their cache and the nodes stayed 73-97% busy; no node failed.
+
+| Tried at 184, each after a restart unless it ran first | Good |
+| --- | --- |
+| Leasing up to 99.5% instead of 95% | 92.9%, 64.1% |
+| More drafts, for shorter turns (break-even probability 0.22 instead of 0.35) | 77.2% |
+| Both, as a population's first run | 95.5% |
+
+Neither gained, and the two low results, in the same minutes on two sets, were not explained. More drafts gave 2.3-2.4
+tokens per pass instead of 2.1-2.2, but passes of 175-195 ms instead of 153-163. In the long run handovers
+fell from 6 to 1-2 per second once refusals began, so I suspected that the overload margin ends the pooling
+of memory. In `admission_simulation`, letting such nodes remain targets gained at most 0.4 points, and admitting
+retries up to a pressure of 0.93 gained nothing. Neither was kept.
+
+`benchmarks.kv_cache_drain` at the same commit: the turn after a restart took 1.1 s, and the drain 16.3 s. Other
+streams' p95 gap was 85.4 ms before it and 84.2 ms during it.

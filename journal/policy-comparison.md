@@ -1,15 +1,82 @@
 # The default policies against their alternatives
 
-| Question | Result | Topology |
-| --- | --- | --- |
-| Twice the SLO capacity of the EPLB-style policy | **Not shown.** On AVX2 the default is 95.7-96.5% good at 28 per core. At 14, two EPLB-style variants miss the SLO (80.7-94.0% good), but a third meets it (96.3%, one run). No capacity was bracketed | Two metros |
-| Under half the p95 turn time of the naive policy | Met in both pairs: 0.38 and 0.45 | Two metros |
-| Under half that of the non-sticky policy | **Missed:** 0.56 and 0.90. Only 45% of its turns are good, at 2.7-3.0 times the CPU per token | Two metros |
-| Cohorts or immediate sends | Cohorts: 24-38% less CPU per token | One metro |
-| Concentrated or striped layers | Concentrated: 40-57% of the frames, and a shorter median gap | One metro |
-| One 2-core node or two 1-core nodes | One node: the p95 first token is 40-60% shorter | One metro |
+| Question | Result |
+| --- | --- |
+| Twice the SLO capacity of the EPLB-style policy | Met against EPLB as it is published, whose capacity is between 30 and 60 against 220. **Marginal** against that placement with all our other mechanisms: it met the SLO in one run of three at 110, and in one of three at 125 |
+| Under half the p95 turn time of the naive policy | Met: 0.31-0.35 |
+| Under half that of the non-sticky policy | **Missed:** 0.53-0.60 |
+| Cohorts or immediate sends | Cohorts: 30-35% less CPU per token |
+| Concentrated or striped layers | Concentrated: under half the frames, and first tokens 33-49 ms sooner |
+| One 2-core node or two 1-core nodes | One node: a quarter to a third of the p99 first token |
 
-## Two metros on one machine
+## On Zen 5 machines
+
+`two-metros.toml` on three sets of the [split machines](capacity-on-vms.md#second-round), each with its own seed
+and one population. A set ran the variants in its own order, and restarted its nodes between them. Each
+cell has the three sets' results, in the same order. All 237,575 saved turns equalled the reference.
+Times are in ms unless stated.
+
+### Trade-offs at 145 per core
+
+Commit 8e340a3, whose median token gaps were doubled by [a change that was reverted](event-loop.md). The lead-in
+was 45 s and the window 100 s, which ends before the burst.
+
+| Variant | Good, % | First token p50 | First token p99 | CPU ms per token | Frames per token | Pass | Waits per token |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `default` | 98.0, 97.1, 97.4 | 144, 147, 141 | 404, 415, 471 | 1.25, 1.26, 1.39 | 3.4, 3.3, 3.6 | 155, 163, 161 | 9.4, 10.2, 10.6 |
+| `immediate` | 81.5, 74.1, 47.4 | 180, 191, 191 | 1,064, 4,656, 4,187 | 1.78, 1.93, 2.05 | 28, 29, 28 | 189, 180, 178 | 9.9, 10.3, 9.8 |
+| `no-speculation` | 19.6, 26.3, 41.6 | 155, 151, 142 | 409, 555, 473 | 1.28, 1.51, 1.48 | 5.0, 5.5, 5.4 | 126, 130, 127 | 18.9, 18.2, 18.8 |
+| `striped` | 95.8, 77.7, 87.7 | 177, 196, 187 | 465, 849, 870 | 1.33, 1.50, 1.52 | 7.4, 8.7, 8.2 | 188, 221, 204 | 10.8, 11.1, 11.3 |
+| `eplb` | 91.8, 92.6, 73.3 | 184, 178, 191 | 604, 467, 601 | 1.48, 1.34, 1.54 | 7.7, 7.3, 7.6 | 184, 199, 200 | 9.9, 10.6, 10.1 |
+| `no-layer-limit` | 97.9, 98.0, 97.4 | 119, 120, 132 | 408, 390, 404 | 1.29, 1.23, 1.35 | 2.6, 2.1, 2.3 | 110, 122, 135 | 7.4, 8.1, 7.9 |
+| `striped+no-layer-limit` | 91.8, 92.8, 86.8 | 178, 181, 175 | 526, 747, 563 | 1.35, 1.41, 1.47 | 6.9, 7.1, 7.1 | 177, 184, 185 | 9.4, 9.6, 9.9 |
+| `single-core-nodes` | 96.7, 96.0, 86.1 | 142, 142, 169 | 1,284, 1,161, 1,943 | 1.38, 1.37, 1.52 | | | 9.8, 10.0, 10.1 |
+
+- The last row needed its own populations, and ran on three other sets; its 22,725 turns were verified too.
+  Just before, 2-core nodes on those sets were 91.9%, 85.1% and 95.2% good, with a starved generator in the
+  second. So the good shares do not separate the two designs. The p99 first token does (416 and 509 in the
+  two runs where it was recorded): one core cannot finish a long message in time.
+- Speculation costs no capacity. Without it a pass must stay under 150 ms, which few do, and a token costs
+  2-20% *more* CPU time, because each one reads its KV and its experts from memory.
+- Without `max_experts_per_layer` a layer fits on one site, and a pass is 16-29% shorter. That limit belongs
+  to the topology, so it is no policy to choose.
+- A run after a restart has up to 21 rebuilds, which a set's first run, `default`, does not have.
+
+### The capacity of EPLB-style policies
+
+Commit cd420c9, with 180 s windows that include the burst. `eplb` is striped placement with hot replicas,
+gathered at home, and keeps every other mechanism. `conventional+immediate` also sends rows at once, and has
+no speculation, pacing or parallel prefill. Both keep the kernels, home selection and hedging.
+
+| Variant | Per core | Good, % | Late first token, % | Slow gaps, % | CPU ms per token |
+| --- | --- | --- | --- | --- | --- |
+| `eplb` | 110 | 94.1, 94.3, **96.2** | 4.5, 4.9, 3.3 | 1.4, 0.9, 0.5 | 1.61, 1.62, 1.73 |
+| `eplb` | 125 | 94.4, 90.3, **95.8** | 4.1, 7.2, 3.2 | 1.5, 2.5, 1.0 | 1.55, 1.54, 1.65 |
+| `conventional+immediate` | 30 | **96.1, 95.8, 96.3** | 3.5, 3.8, 2.8 | 0.4, 0.4, 0.9 | 3.74, 3.89, 4.03 |
+| `conventional+immediate` | 60 | 59.7, 68.5, 74.5 | 6.2, 6.0, 4.8 | 34.1, 25.5, 20.6 | 3.06, 3.03, 3.13 |
+
+Bold runs met the SLO. `eplb` is within about a point of the limit over a wide range of loads, because its
+prefill waits 35 ms longer. By each policy's best run, the ratio is 220 to 125, or 1.8. Placement alone does not
+give a factor of two; most of the capacity comes from cohorts and speculation, which any placement can use.
+
+### Turn time at 145 per core
+
+Commit cd420c9, `--duration 110 --drain 200`. A turn's time runs from its first attempt to `complete`. One that was
+unfinished after the drain counts with its time so far, and the wait behind a predecessor is not counted.
+
+| Variant | Turn p50, s | Turn p95, s | Good, % | Refused, % | First token p95 |
+| --- | --- | --- | --- | --- | --- |
+| `default` | 17.5, 17.1, 18.6 | 61.7, 63.3, 65.9 | 96.4, 97.9, 96.4 | 0 | 267, 227, 255 |
+| `naive` | 48.0, 53.6, 44.1 | 191, 204, 187 | 1.6, 1.3, 1.2 | 36, 39, 29 | 649, 1,013, 479 |
+| `per-turn` | 29.9, 30.4, 30.9 | 111, 119, 111 | 7.1, 4.0, 6.5 | 25, 28, 31 | 18,851, 18,511, 13,023 |
+
+The p95 turn is a reply of about 950 tokens, and the non-sticky policy decodes it almost as fast once its
+context is rebuilt. It also sheds a quarter of the load. The default would need 58 ms per token instead of 66.
+
+A first attempt at 72 per core gave 60 s against 110 s (naive) and 83 s (non-sticky). It was discarded: the
+drain ended after 60 s once no remaining turn could be good, which cut off the slow policies' long turns.
+
+## Earlier runs: two metros on one AVX2 machine
 
 The AVX2 machines of `baseline.md`, whose slow history load restricts these runs to low loads. Variants
 alternate within each seed, each on a fresh cluster. Every history was checked, and the replies of 5% of

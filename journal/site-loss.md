@@ -3,6 +3,20 @@
 A lost site's dialogues need a rebuild each, and its neighbours lose experts. Rebuilds are scattered
 by [home selection](home-selection.md), start on demand, and are rationed by `engine/admission.py`.
 
+## At 80% of the capacity
+
+Commit cd420c9 on the [split Zen 5 machines](capacity-on-vms.md#second-round), at 176 dialogues per core, with
+300 s windows. The two runs followed each other on one population, and every reply was verified. The columns are
+[explained below](#runs).
+
+| Lost | Displaced | Others | Own zone | 15 s | p95 wait | Share | After the return |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| edge-a3, the busiest | 392 | 94.8% | 95.3% | 100% | 5.0 s | 1.3 | 97.4%, 13 rebuilds |
+| cloud-a | 243 | 95.8% | | 96.6% | 13.7 s | 1.6 | 97.3%, 7 rebuilds |
+
+**Every target is met.** No other node failed, and every displaced dialogue recovered. At 3021b91 and 152 per core,
+on noisier machines and unverified, the others were 90.2% and 93.5% good, and 99.7% and 100% recovered in 15 s.
+
 ## On one machine, with standby copies
 
 `two-metros.toml` on the [Zen 4 machine](capacity.md), where 94.9% of turns were good at 64 dialogues per

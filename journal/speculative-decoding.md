@@ -104,3 +104,7 @@ runs. All 45 dialogues equalled the reference, and every stream met the gap SLO.
 | 40 | `auto` | 2.35-2.40 | 9.75-9.95 | 38-40 | 102-109 | 3.3-3.4 |
 
 `auto` meets the aim of 10 waits here. [Near capacity](capacity-on-vms.md) it has 10.9.
+
+At cd420c9, with `--seed 511061`, `auto` had 7.0-7.3 waits per token with 5 streams and 9.2-9.3 with 40.
+[Without speculation](policy-comparison.md#trade-offs-at-145-per-core), two metros are 20-42% good at 145 per
+core, and a token costs more CPU time. So speculation has no cost in capacity; capacity depends on it.
