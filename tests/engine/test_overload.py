@@ -43,9 +43,17 @@ def test_retry_after_follows_the_number_of_waiting_clients():
     for index in range(300):
         gate.try_admit(str(index), 2, 0)
         delays_s.append(gate.get_retry_after_s())
-    assert delays_s == sorted(delays_s) and (delays_s[0], delays_s[-1]) == (1, 6)
+    assert delays_s == sorted(delays_s) and (delays_s[0], delays_s[-1]) == (1, 25)
     gate.try_admit("later", 2, 60)
     assert gate.get_retry_after_s() == 1
+
+
+def test_a_client_that_obeys_a_long_retry_after_still_counts_as_a_retry():
+    gate = OverloadGate()
+    for index in range(300):
+        gate.try_admit(str(index), 2, 0)
+    assert not gate.try_admit("0", 0.95, 1.25 * gate.get_retry_after_s())
+    assert gate.count_waiting_clients(1.25 * gate.get_retry_after_s()) == 300
 
 
 def test_retries_wait_while_an_overloaded_node_still_refuses_first_attempts():

@@ -20,15 +20,17 @@ _IDLE_PRESSURE = 0.6
 _MAX_CONSECUTIVE_FIRST_ATTEMPTS = 30
 """After this many, one retry competes as a first attempt, so that retries always progress."""
 _BACK_TO_BACK_INTERVAL_S = 0.5
+# A refusal costs a relay and a quorum read, and so delays the tokens that the entry node relays.
 _RETRIES_PER_S = 10.0
-_MAX_RETRY_AFTER_S = 6.0
-_REFUSAL_TTL_S = 10.0
+_MAX_RETRY_AFTER_S = 25.0
+# A client counts as waiting for this long, or for this multiple of its `Retry-After`.
+_MIN_REFUSAL_TTL_S, _REFUSAL_TTL_FACTOR = 10.0, 1.5
 _MAX_TURN_DURATION_S = 300.0
 
 
 class _ExpiringKeys:
     def __init__(self, ttl_s: float) -> None:
-        self._ttl_s = ttl_s
+        self.ttl_s = ttl_s
         self._times_s: OrderedDict[str, float] = OrderedDict()
 
     def __len__(self) -> int:
@@ -44,13 +46,13 @@ class _ExpiringKeys:
         return self._times_s.pop(key, None) is not None
 
     def remove_expired(self, now_s: float) -> None:
-        while self._times_s and next(iter(self._times_s.values())) < now_s - self._ttl_s:
+        while self._times_s and next(iter(self._times_s.values())) < now_s - self.ttl_s:
             self._times_s.popitem(last=False)
 
 
 class OverloadGate:
     def __init__(self) -> None:
-        self._refused_keys = _ExpiringKeys(_REFUSAL_TTL_S)
+        self._refused_keys = _ExpiringKeys(_MIN_REFUSAL_TTL_S)
         self._ended_keys = _ExpiringKeys(_BACK_TO_BACK_INTERVAL_S)
         self._late_keys = _ExpiringKeys(_MAX_TURN_DURATION_S)
         self._late_ended_keys = _ExpiringKeys(_BACK_TO_BACK_INTERVAL_S)
@@ -70,6 +72,8 @@ class OverloadGate:
             limit = _RETRY_PRESSURE_LIMIT if now_s >= self._retry_start_s else _IDLE_PRESSURE
         if pressure > limit:
             self._refused_keys.add(key, now_s)
+            ttl_s = _REFUSAL_TTL_FACTOR * self.get_retry_after_s()
+            self._refused_keys.ttl_s = max(ttl_s, _MIN_REFUSAL_TTL_S)
             if not is_retry and self._has_many_waiting_clients(now_s):
                 self._retry_start_s = now_s + _RETRY_HOLDOFF_S
             return False
