@@ -7,6 +7,8 @@ draft agreement and the top-five expert share. The tag is therefore on the first
 frozen model. `engine/` and `experts/` are identical in the two commits. Other packages changed
 between them, including the attention kernels, whose scores were widened to int32.
 
+The [comparison of capacities](capacity-on-vms.md#second-round) is on Zen 5 machines. The runs below are earlier.
+
 ## Comparison at 14-15 dialogues per core, on AVX2
 
 Otherwise idle virtual machines with 32 AMD EPYC vCPUs (family 25, model 1: Zen 3), with AVX2 and

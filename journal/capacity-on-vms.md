@@ -7,6 +7,8 @@ The one 32-core machine available was a contended Zen 4 with half the prefill sp
 machines have only 8 vCPUs, and an earlier split over four of them had
 [failed at 100 per core](site-loss.md#test-environment).
 
+The current figures are from the [second round](#second-round).
+
 ## Method
 
 Commit 1dfb0a1. The topology gained only `hosts`, and the link emulator was on. Each set is four
@@ -132,3 +134,67 @@ With `auto` a trial's median gap is 0, because most tokens share an event.
 - The last measured turn at 200 ended about six minutes after the window. It was saved, and the cause,
   perhaps a queue of long replies in one dialogue, was not examined.
 - A run at 240 was abandoned while loading, once 210 was failing.
+
+## Second round
+
+Commit cd420c9. Since the runs above: [faster kernels](decode-attention.md#second-round-on-zen-5), [fewer wakeups and
+solo passes](worker-wakeups.md), and [no early handover or far home](handover.md#moves-under-load). The method changed in
+two ways. The tunnel's kernel work runs on vCPUs 6 and 7, where the third node had been, so nodes now use 0-5. They also run
+at `nice -n -15`. Neither has a measured gain of its own; frames were handled 180-380 µs late with `nice` and 270-600
+without, in two runs on one set. The generator's machine has four vCPUs.
+
+Sets 1-3 had the 12 best of 14 new machines, by a probe of 150 s, and the other sets were not selected. On sets 1-3, the
+baseline and the candidate alternated three times, each with its own nodes and population, the same seed and the candidate's
+generator. The baseline was paused during the candidate's runs, and the candidate stayed idle during the baseline's. Baseline
+runs had a 30 s drain; the others had none. Misses are percentages of the offered turns, and times are in ms.
+
+| Set | Run | Commit | Per core | Good | Long contexts | Late first token | Slow gaps | Refused | First token p50/p95/p99 | CPU ms per token | Rebuilds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | Baseline | 60 | 94.4% | 85.2% | 3.6 | 2.0 | 0 | 141/259/867 | 2.69 | 0 |
+| 1 | 2 | | **220** | **97.4%** | 89.8% | 1.7 | 0.9 | 0 | 144/231/353 | 1.00 | 1 |
+| 1 | 3 | Baseline | 45 | 67.5% | 61.2% | 5.3 | 27.2 | 0.1 | 163/305/742 | 3.11 | 0 |
+| 1 | 4 | | 240 | 83.5% | 79.4% | 5.2 | 7.8 | 2.5 | 165/308/1,077 | 1.06 | 219 |
+| 1 | 5 | Baseline | **45** | **95.6%** | 84.1% | 3.5 | 0.9 | 0 | 135/248/604 | 3.10 | 0 |
+| 1 | 6 | | **220** | **95.8%** | 87.8% | 2.9 | 1.2 | 0 | 146/244/2,262 | 1.12 | 279 |
+| 2 | 1 | Baseline | 60 | 74.8% | 60.5% | 5.4 | 19.8 | 0 | 153/311/1,014 | 2.79 | 0 |
+| 2 | 2 | | 235 | 90.7% | 83.2% | 3.6 | 5.5 | 0.1 | 152/277/574 | 0.99 | 0 |
+| 2 | 3 | Baseline | **45** | **96.6%** | 84.0% | 3.4 | 0 | 0 | 134/248/691 | 3.02 | 0 |
+| 2 | 4 | | 235 | 85.5% | 79.2% | 6.0 | 7.0 | 1.0 | 156/326/1,939 | 1.10 | 223 |
+| 2 | 5 | Baseline | **45** | **96.4%** | 85.8% | 3.6 | 0 | 0 | 134/267/824 | 3.17 | 0 |
+| 2 | 6 | | 220 | 92.6% | 83.2% | 4.6 | 2.6 | 0.1 | 150/288/3,387 | 1.17 | 256 |
+| 3 | 1 | Baseline | 60 | 71.8% | 60.3% | 5.6 | 22.3 | 0.3 | 159/320/1,081 | 3.02 | 0 |
+| 3 | 2 | | 220 | 72.3% | 71.6% | 6.2 | 13.8 | 6.6 | 168/341/972 | 1.12 | 1 |
+| 3 | 3 | Baseline | 45 | 91.4% | 77.9% | 5.6 | 3.0 | 0 | 157/307/783 | 3.23 | 0 |
+| 3 | 4 | | 205 | 92.8% | 86.3% | 4.2 | 2.8 | 0.1 | 157/285/2,987 | 1.20 | 237 |
+| 3 | 5 | Baseline | 45 | 95.4% | 78.9% | 4.3 | 0.2 | 0 | 143/283/811 | 3.19 | 0 |
+| 3 | 6 | | **190** | **95.3%** | 86.9% | 2.8 | 1.9 | 0 | 152/253/460 | 1.19 | 81 |
+| 4 | After a restart | | 220 | 81.8% | 72.9% | 6.5 | 6.4 | 3.8 | 168/343/1,334 | 1.14 | 177 |
+| 5 | 1 | | **220** | **97.9%** | 91.1% | 1.6 | 0.5 | 0 | 133/220/338 | 0.99 | 0 |
+| 5 | 2 | | **240** | **97.1%** | 90.7% | 2.1 | 0.8 | 0 | 137/224/389 | 0.96 | 56 |
+| 6 | 1 | | **220** | **98.3%** | 92.2% | 1.4 | 0.4 | 0 | 135/213/328 | 1.03 | 0 |
+| 6 | 2 | | 255 | 90.0% | 83.9% | 4.1 | 5.1 | 0.6 | 151/277/769 | 1.04 | 131 |
+
+Bold runs met the SLO. Every history was checked, and all 460,451 saved turns of the candidate and
+39,401 of the baseline equalled the reference, recomputed on several machines as above.
+
+- **Steal decides most failures.** In set 2's second run, one machine lost 0.7-1.7 CPUs. Its metro's passes were
+  173-220 ms, and the other metro's edge sites 140-186. Set 1's third and fourth runs had a machine that lost 1-2. A starved
+  generator does the same: in a trial at 215, clients saw 10% of turns with slow gaps, and the nodes almost none.
+- **Later runs rebuild up to 2% of their turns.** The disks fill with ended dialogues. A pause of eight minutes
+  makes live caches look ended too; without one, 0.4% were rebuilt at 240. A population's first run has neither, and so
+  is the easiest. A 30-minute run at 176 rebuilt 0.03%.
+- The loads were chosen from the previous results, so the good runs at 220 and 240 are the best of several tries.
+
+### What limits 290
+
+Under overload the best sets decoded 20,000 tokens a second, the work of 278 dialogues per core, with about 90% of the
+admitted first attempts good. 290 needs 20,900 on the 22 cores that can be homes. At the 78% utilization that the SLO allows, that is 0.82 ms per
+token, against 0.96 at 240. At 85 ms per token, its 1,800 running turns would also lease about 88% of what those homes may
+lease, where [handover already costs several points](memory-growth.md#on-two-metros-at-80-of-the-capacity).
+
+| Remaining option | Estimated gain | Why it was not built |
+| --- | --- | --- |
+| All homes of a metro in step, sharing each expert's read | 10% of the CPU time | Every home would wait for the longest link at every layer |
+| Decode at `cloud-e` after the first token | Up to 9% | It needs the migration of running turns |
+| A draft threshold that depends on the context length | 1-2% | Below the noise of these machines |
+| [Tokens in pairs](event-loop.md#tokens-in-pairs-reverted) | 1.3%, measured | It doubled the median gap |

@@ -1,5 +1,42 @@
 # Hot experts, slow sites and lossy links on running clusters
 
+## At 80% of the capacity
+
+Commit cd420c9 on the [split Zen 5 machines](capacity-on-vms.md#second-round), at 176 dialogues per core. Every reply
+was verified, and no sample showed a site over its limits. With topic shifts, 98.5% of 10,936 turns were good,
+93.2% of the long contexts, and 0.1% had slow gaps.
+
+### A slow site looked like slow links
+
+With `edge-b5` slowed tenfold at 152 per core, the other sites' dialogues were 88.6%, 76.8% and 86.3% good. In the last
+of these runs its metro waited 200-250 ms per pass for 80 s, against 80-130 before. Queue delay was a call's latency minus
+the ping's, and a starved event loop delays every ping. So no node measured a queue delay, the planner saw slow
+*links*, and its 854 loads made the wait longer. Only the site's second missed heartbeat, as flapping, ended that.
+
+- A link's round trip is now that of the fastest *call*: the workers of a slow node answer some at once.
+- A site at which most nodes measure a queue delay is left out of the plan like a flapping one, if it is the only
+  such site. Four full sites cannot exchange experts step by step, but the repair after a site's loss fills them at once.
+- The delay's half-life while rising fell from 10 to 5 s.
+
+Together they ended the long waits after 20 s; their separate gains were not measured. The first version raised an
+error in every round once a site of the *backup* group was the delayed one; a review found that. No healthy site
+was excluded in the logs of the capacity and overload runs that were searched, about the first half of them.
+
+| Slow site | Population | Others | With its own clients | Steal on the worst machine, CPUs |
+| --- | --- | --- | --- | --- |
+| edge-a3 | Fresh | 96.9% | 92.8% | Not read |
+| edge-b5 | Seventh run | 90.2% | 87.3% | Not read |
+| edge-b5 | Fourth run | **73.3%** | 66.9% | 1.0-2.3, in the same metro |
+| edge-b5 | Fifth run | **52.0%** | 49.9% | Up to 0.8 |
+| edge-b5, first version, 175 per core, not verified | Sixth and seventh runs | 91.0%, 90.4% | 88.1%, 85.7% | Not read |
+
+**The target of 90% is met on undisturbed machines, with little margin.** Ten homes then carry 211 per core and the
+displaced dialogues' rebuilds. In the run with 52%, the slow site was excluded in time, but the *other* metro's
+waits rose to 60 ms over their floors, and the cluster began to refuse; steal only partly explains that.
+
+Not fixed: a slow home that is not declared dead keeps its dialogues, with first tokens of about 5 s, and a slow entry
+node answers its own clients after 2 s to over a minute. Only 31-92% of the displaced dialogues had a first token in 15 s.
+
 ## On two metros
 
 The [Zen 4 machine](capacity.md) and the population of its last run, at 64 dialogues per core, with

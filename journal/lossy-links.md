@@ -68,3 +68,20 @@ Zen 5 VM. Every reply was verified (3,007, 3,112 and 4,028 turns), with no viola
 | 1% on every link | 116 | 96.6% | 87.2% | 142/263/1,232 | 75.6% | 1.69 |
 
 The SLO is met with loss. Every miss with loss was a late first token, mostly of a long message.
+
+## On two metros, at 80% of the capacity
+
+Commit cd420c9 on five sets of the [split Zen 5 machines](capacity-on-vms.md#second-round), at 176 dialogues per core,
+with 200-300 s windows. Every reply was verified.
+
+| Population | Good | Late first token | Slow gaps | First token p50/p95/p99, ms | Pass, ms | CPU ms per token |
+| --- | --- | --- | --- | --- | --- | --- |
+| Fresh | 97.5% | 2.2% | 0.2% | 147/240/391 | 158 | 1.15 |
+| After a restart | 92.9% | 4.5% | 2.6% | 166/292/1,172 | 176 | 1.35 |
+| After a restart | 92.1% | 5.2% | 2.7% | 168/304/1,606 | 180 | 1.32 |
+| After a restart | **82.0%** | 9.9% | 6.6% | 181/377/1,329 | 187 | 1.26 |
+| After a restart | **81.9%** | 8.7% | 8.4% | 173/388/1,539 | 183 | 1.23 |
+
+The first run is one point below a run without loss at this load, so datagrams could gain little there. The last
+two sets lost up to 0.8 and 1.1 CPUs per machine to steal around those runs. Loss and steal both lengthen every layer's
+wait, and the SLO has room for only one of them. At 3021b91 and 152 per core such a set was 58.9% good.

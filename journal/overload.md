@@ -96,3 +96,49 @@ That is about its SLO capacity, so the surge was 3.75 times capacity.
 
 Nodes stayed 79-89% busy throughout, so the backlog drained at close to their full speed. A quarter of
 the admitted turns still had slow gaps: the limiter reacts to gaps seconds after it has admitted their cause.
+
+## At 80% of the capacity on Zen 5
+
+`two-metros.toml` on the [split Zen 5 machines](capacity-on-vms.md#second-round). A steady load peaks at 48 good turns per
+second, at 240 per core. Rates are good turns per second. Runs at 176 per core were verified, and the others were not.
+
+| Code | Clients | Per core | Before | Surge | Its second half | `busy` p50/p95/p99, ms | Good 30-60 s after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3021b91 | For ever | 152 | 28.9 | 32.7 | 29.5 | 27/121/695 | 37.2% |
+| 3021b91 | Timeout | 152 | 28.3 | 31.0 | 30.8 | 30/81/295 | 71.1% |
+| 8e340a3, the same machines | For ever | 152 | 29.8 | 39.2 | 34.9 | 30/56/100 | 39.2% |
+| 8e340a3 | Timeout | 152 | 24.6 | 44.0 | 42.0 | 32/73/143 | 94.0% |
+| cd420c9 | For ever | 176 | 33.1 | 31.2 | 26.0 | 32/77/201 | 23.2% |
+| | | | 33.0 | 25.6 | 21.6 | 34/82/324 | 20.4% |
+| | | | 32.9 | 23.4 | 17.8 | 35/75/214 | 18.4% |
+| cd420c9 | Timeout | 176 | 35.2 | 52.4 | 45.8 | 30/59/97 | 80.8% |
+| | | | 27.9 | 36.2 | 38.5 | 35/83/239 | 93.0% |
+| | | | 33.8 | 41.0 | 37.6 | 37/78/148 | 82.3% |
+| | | | 30.7 | 32.4 | 31.6 | 37/78/205 | 79.4% |
+| **f0fcae7** | For ever | 176 | 35.5 | 58.0 | 50.1 | 27/51/89 | 44.5% |
+| The machines of the run with 21.6 | | | 36.1 | 55.8 | 48.4 | 27/51/110 | 37.9% |
+| **f0fcae7** | Timeout | 176 | 35.0 | 50.6 | 45.3 | 29/59/134 | 87.6% |
+
+8e340a3 made three changes, with faster kernels and other pinning, so their own gains are not known:
+
+- [One handover per link](handover.md#moves-under-load), and none before a home is full of compute.
+- A turn that queued behind a retry yields like a retry. It is not good either, and had taken about a fifth of the admissions.
+- The margin lasts 15 s instead of 60. It had refused 7-15% of the turns for a minute after the surge.
+
+**Retries saturated the entry nodes.** At 176 per core, 53% of the relayed turns of a surge had slow gaps, and 18% of the
+local ones. A refusal costs a relay and a quorum read, and every waiting client asked again after at most 6 s. The event loops
+of the popular entry sites reached 45% of a core, and workers leave them only half. Their homes' limiters cannot see that
+delay. `Retry-After` now grows to 25 s, which keeps retries at ten a second per home, and the loops' peak fell from 23% to 15-18%
+of a node. The later runs also had fresher populations, so not all of the doubled rate is this change's. I had first
+dismissed it as 2% of the CPU time.
+
+| Target | Result |
+| --- | --- |
+| `busy` within 100 ms | Met at p95; 89-134 ms at p99 |
+| 90% of the peak | Met: 94-104% of a steady load's peak. Against the surge's own first half it is 76-81% |
+| Long dialogues are not starved | Met: 49-50% good against 50-52%, with the same p95 wait or, in one run, 4% more |
+| The SLO is back within 30 s | **Missed** |
+
+With the timeout, refusals end in time (0.5%), but the turns that users send again keep the load a quarter above its base, at
+about the capacity, and 4.7% are held up. Without it, about 6,500 turns are queued at the clients when the surge ends. The
+spare capacity is 10-20 turns per second, so no admission policy could clear them in under five minutes.

@@ -32,7 +32,7 @@ was 45 s and the window 100 s, which ends before the burst.
 | `striped+no-layer-limit` | 91.8, 92.8, 86.8 | 178, 181, 175 | 526, 747, 563 | 1.35, 1.41, 1.47 | 6.9, 7.1, 7.1 | 177, 184, 185 | 9.4, 9.6, 9.9 |
 | `single-core-nodes` | 96.7, 96.0, 86.1 | 142, 142, 169 | 1,284, 1,161, 1,943 | 1.38, 1.37, 1.52 | | | 9.8, 10.0, 10.1 |
 
-- The last row needed its own populations, and ran on three other sets; its 22,725 turns were verified too.
+- The last row needed its own populations, and ran on three other sets; its 22,423 turns were verified too.
   Just before, 2-core nodes on those sets were 91.9%, 85.1% and 95.2% good, with a starved generator in the
   second. So the good shares do not separate the two designs. The p99 first token does (416 and 509 in the
   two runs where it was recorded): one core cannot finish a long message in time.
@@ -56,7 +56,7 @@ no speculation, pacing or parallel prefill. Both keep the kernels, home selectio
 | `conventional+immediate` | 60 | 59.7, 68.5, 74.5 | 6.2, 6.0, 4.8 | 34.1, 25.5, 20.6 | 3.06, 3.03, 3.13 |
 
 Bold runs met the SLO. `eplb` is within about a point of the limit over a wide range of loads, because its
-prefill waits 35 ms longer. By each policy's best run, the ratio is 220 to 125, or 1.8. Placement alone does not
+prefill waits 35 ms longer. By each policy's best run, the ratio is 240 to 125, or 1.9. Placement alone does not
 give a factor of two; most of the capacity comes from cohorts and speculation, which any placement can use.
 
 ### Turn time at 145 per core
