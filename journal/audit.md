@@ -309,7 +309,7 @@ had returned, but that plan moved no expert and so logged nothing. 110 s before 
 waits for `meets_slo`, which is false while a coordinator calls the site slow, with the same timeout.
 Run I used it. This is indirect: it does not show that the planner uses the site again.
 
-Neither change has had an independent review.
+Both changes were [reviewed later](#the-last-check): the second is less strict than the check it replaced.
 
 ### Does it catch a wrong record or server?
 
@@ -338,6 +338,43 @@ Neither change has had an independent review.
 - Resumption from a standby copy: both counted probes, in B, were rebuilt.
 - The old `copy_store` was not run, so `log-repairs` is not shown to reach its livelock.
 - The SLO capacity and the scale of the design's target. The audit checks no latency.
+
+## The last check
+
+A fifth auditor, who wrote none of the code, audited f0fcae7 once. Its source differs from c9bd91c only
+in the longer `Retry-After`. **38,859 turns, 125,231 requests and 27 faults (24 in phase) had no
+violation.** Every reply was compared with the reference.
+
+```sh
+python -m benchmarks.audit --topology benchmarks/audit/large-caches.toml --seed 111207 --pin \
+    --clients 400 --think 0.5 --time-limit 310
+```
+
+The run completed 15 rounds on 14 CPUs of the Zen 4 VM, five of them shared with the mutation below. It
+had 40,702 `busy` responses and 814 handovers, and 11,421 responses had a `Retry-After` of 25 s. The
+audit's clients ignore that delay, so the run says nothing about the waits of clients that honour it.
+
+**The marker (65dd20d): the explanation holds, and the check is as strict.** The bucket of the reported key
+is 0x8c3c, which ends with `<`. One `heads` row with that key, row id 0x3eb2 and no text matches the old
+pattern but not the new one. In this run's files, the new pattern found all 1,848 undeleted dialogues of the
+dialogue API, and none of the 737 deleted ones. Neither pattern matches the OpenAI clients' markers.
+
+**The return of a slow site (d795e2a): the explanation is plausible, but the check is less strict.** A plan
+that moves no expert does log nothing, so the old check could report a correct server. F's logs no
+longer exist, so its trace was not repeated. The new check shows only that no coordinator has called the
+site slow for 30 s. A mutated coordinator that clears this status, but never plans with the site again,
+**passed it** (seed 101815, one round). Its last plan had four of five sites, which the old check rejects.
+A check as strict needs the sites of the coordinator's latest plan, whether or not an expert moved. Until
+then, run I shows that a site can take new dialogues again, but not that it is back in the plan.
+
+**`Retry-After` up to 25 s (f0fcae7): no effect on correctness was found.**
+
+- Memory is bounded: one key per dialogue refused in the last 37.5 s, instead of 10 s.
+- One admission in about thirty still goes to a retry. Retries have no order, as before, so a single
+  client's wait has no bound. At 25 s, `ClusterClient` makes about five attempts in its 120 s, instead of about 19.
+- Refused clients count as waiting for longer. After 300 refusals at once, the limiter's margin ends
+  52.5 s later instead of 25 s (the real gate and limiter, with a simulated clock).
+- No client in the repository assumes 6 s.
 
 ## Separate machines
 
