@@ -19,8 +19,10 @@ the ping's, and a starved event loop delays every ping. So no node measured a qu
 - The delay's half-life while rising fell from 10 to 5 s.
 
 Together they ended the long waits after 20 s; their separate gains were not measured. The first version raised an
-error in every round once a site of the *backup* group was the delayed one; a review found that. No healthy site
-was excluded in the logs of the capacity and overload runs that were searched, about the first half of them.
+error in every round once a site of the *backup* group was the delayed one; a review found that. Most of the
+capacity and overload runs' logs were searched for exclusions and failed rounds, and had none. Two other logs matched and were
+not read: one from a noisy set that ran 1% loss and the small KV budgets, and the other metro's in the first run below. So a
+healthy site may have been excluded there.
 
 | Slow site | Population | Others | With its own clients | Steal on the worst machine, CPUs |
 | --- | --- | --- | --- | --- |
