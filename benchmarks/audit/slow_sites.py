@@ -39,6 +39,7 @@ SCENARIOS = (
     (("starve", "coordinator"), ("pause", "member")),
 )
 PLACEMENT_MESSAGE = "changing placement"
+PLANNED_SITES_MESSAGE = "planned sites changed"
 EXCLUSION_TIMEOUT_S = 60.0
 # A queue delay decays with a half-life of 60 s, so this covers any delay up to 100 ms.
 RETURN_TIMEOUT_S = 420.0
@@ -105,18 +106,17 @@ class SlowSiteRound:
         await self._injector.revert_fault(fault)
 
     async def _check_return(self, site: str) -> None:
-        """A site's forecast misses the SLO for as long as a coordinator calls it slow.
-
-        The logs need not show a return, because the new plan may move no expert.
-        """
+        """Wait until the whole group is planned again, and no coordinator calls `site` slow."""
         deadline = time.monotonic() + RETURN_TIMEOUT_S
         while time.monotonic() < deadline:
             forecast = (await self._cluster.get_status(site))["forecast"]
-            if forecast and forecast["meets_slo"]:
+            changes = self._read_log_entries(PLANNED_SITES_MESSAGE)
+            latest = max(changes, key=lambda entry: entry["time"], default={"sites": []})
+            if forecast and forecast["meets_slo"] and set(latest["sites"]) == set(self._group):
                 self._coverage["excluded sites that returned"] += 1
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
-        detail = f"forecast.meets_slo is false {RETURN_TIMEOUT_S:g} s after its slowdown ended"
+        detail = f"not in the plan, or still slow, {RETURN_TIMEOUT_S:g} s after its slowdown ended"
         self._injector.findings.append(Finding("stalled", site, detail))
 
     def _choose_site(self, role: str, slow_site: str) -> str:

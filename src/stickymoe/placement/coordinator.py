@@ -174,7 +174,9 @@ class Coordinator:
 
     def _choose_move_count(self, sites: Group, has_slow_links: bool) -> int:
         """Return the search budget. Zero permits only a repair of coverage."""
-        now = time.monotonic()
+        now, names = time.monotonic(), [site.name for site in sites]
+        if names != list(self._live_since):
+            logger.info("planned sites changed", extra={"sites": names})
         self._live_since = {site.name: self._live_since.get(site.name, now) for site in sites}
         if sites != self._planned_sites:
             self._planned_sites, self._is_converged = sites, False
