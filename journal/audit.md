@@ -364,8 +364,21 @@ that moves no expert does log nothing, so the old check could report a correct s
 longer exist, so its trace was not repeated. The new check shows only that no coordinator has called the
 site slow for 30 s. A mutated coordinator that clears this status, but never plans with the site again,
 **passed it** (seed 101815, one round). Its last plan had four of five sites, which the old check rejects.
-A check as strict needs the sites of the coordinator's latest plan, whether or not an expert moved. Until
-then, run I shows that a site can take new dialogues again, but not that it is back in the plan.
+Run I therefore shows that a site can take new dialogues again, but not that it is back in the plan.
+
+**Its replacement (5891e33) detects that mutation, but is not as strict as the old check in every case.**
+It also requires the latest `planned sites changed` entry to name the whole group. A sixth auditor ran
+`GROUP --rounds 1` three times, on 12 CPUs each. Every run finished:
+
+| Coordinator | Seed | Turns | Result |
+| --- | --- | --- | --- |
+| Unmodified | 112021 | 8,942 | No violation. The excluded site was planned again after 177 s, and experts moved 11 s later. |
+| Omits a once-excluded site before it logs the entry | 101815 | 18,595 | `stalled`, as expected. |
+| Omits it after it logs the entry | 101815 | 8,694 | **Passed.** Its last `changing placement` entry had four of five sites, which the old check rejects. |
+
+The entry precedes `_plan_target`, so it shows that the coordinator selected the site, not that a plan
+with it was computed. Logging the sites after `replan_placement` returns would close that gap. The
+source change only adds the log entry, and alters no state or decision of the coordinator.
 
 **`Retry-After` up to 25 s (f0fcae7): no effect on correctness was found.**
 
