@@ -4,7 +4,7 @@
 
 Commit cd420c9 on the [split Zen 5 machines](capacity-on-vms.md#second-round), at 176 dialogues per core. Every reply
 was verified, and no sample showed a site over its limits. With topic shifts, 98.5% of 10,936 turns were good,
-93.2% of the long contexts, and 0.1% had slow gaps.
+93.2% of the long contexts, and 0.1% had slow gaps. At f0fcae7 and 192 per core, 98.6% of 12,040 were.
 
 ### A slow site looked like slow links
 

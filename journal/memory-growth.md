@@ -116,10 +116,11 @@ no admitted turn was preempted. Live KV is compared with all 12 budgets, althoug
 | 465 / 3,072 | 145 | 3.2 | 300 | 97.0% | 0 | 2.5% | 0.5% |
 | 590 / 3,072 | 184 | 3.1 | 170 | 96.1% | 0.1% | 3.3% | 0.5% |
 | The same, other machines | 184 | 3.1 | 170 | **94.5%** | 0 | 3.9% | 1.6% |
+| 615 / 3,072, at f0fcae7 | 192 | 3.2 | 300 | 98.3% | 0 | 1.6% | 0.1% |
 | 565 / 3,072 | 176 | 3.1 | 1,800 | **83.5%** | 5.9% | 5.7% | 2.7% |
 | 565 / 565 | 176 | 3.1 | 300 | 45.3% | 15.7% | 17.1% | 9.7% |
 
-**The target of 95% is met at 145, marginal at 176-184, and missed over 30 minutes.** That run was 89-91% good
+**The target of 95% is met in three of four short runs, and missed over 30 minutes.** That run was 89-91% good
 for 20 minutes and about 72% after, on machines that lost up to 0.7 CPUs each to steal. At 83 ms per token a dialogue
 streams for a quarter of its time, so running turns alone lease about 90% of the homes' limit. A sixth of the turns
 moved, a quarter of those were not good, and a few milliseconds more per token fill every home at once.

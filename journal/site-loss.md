@@ -13,8 +13,10 @@ Commit cd420c9 on the [split Zen 5 machines](capacity-on-vms.md#second-round), a
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | edge-a3, the busiest | 392 | 94.8% | 95.3% | 100% | 5.0 s | 1.3 | 97.4%, 13 rebuilds |
 | cloud-a | 243 | 95.8% | | 96.6% | 13.7 s | 1.6 | 97.3%, 7 rebuilds |
+| edge-b5, at f0fcae7 and 192 per core, on other machines | 437 | **89.9%** | 86.5% | 99.5% | 5.0 s | 1.2 | 98.6%, 8 rebuilds |
 
-**Every target is met.** No other node failed, and every displaced dialogue recovered. At 3021b91 and 152 per core,
+**Every target is met at 176.** At 192, which is 80% of the best run's load, the others miss 90% by a tenth of a point. 3.4 points
+of that are clients whose entry site died; the rest were 93.3% good. No other node failed, and every displaced dialogue recovered. At 3021b91 and 152 per core,
 on noisier machines and unverified, the others were 90.2% and 93.5% good, and 99.7% and 100% recovered in 15 s.
 
 ## On one machine, with standby copies
