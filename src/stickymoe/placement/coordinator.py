@@ -67,6 +67,7 @@ class Coordinator:
         self._model_config, self._settling_time_s = neighborhood.model_config, settling_time_s
         self._popularity = self._planned_popularity = create_prior_popularity(self._model_config)
         self._planned_sites: Group = ()
+        self._logged_sites: Group = ()
         self._live_since: dict[str, float] = {}
         self._unresponsive_nodes: set[str] = set()
         self._is_converged = self._had_slow_links = False
@@ -78,7 +79,7 @@ class Coordinator:
         """Repair or improve the placement. Return False if the round should be retried soon."""
         if not self._is_coordinator():
             self._live_since.clear()
-            self._delayed_sites = frozenset()
+            self._delayed_sites, self._logged_sites = frozenset(), ()
             return True
         excluded_sites = self._choose_excluded_sites()
         reports = await self._collect_reports(excluded_sites)
@@ -174,9 +175,7 @@ class Coordinator:
 
     def _choose_move_count(self, sites: Group, has_slow_links: bool) -> int:
         """Return the search budget. Zero permits only a repair of coverage."""
-        now, names = time.monotonic(), [site.name for site in sites]
-        if names != list(self._live_since):
-            logger.info("planned sites changed", extra={"sites": names})
+        now = time.monotonic()
         self._live_since = {site.name: self._live_since.get(site.name, now) for site in sites}
         if sites != self._planned_sites:
             self._planned_sites, self._is_converged = sites, False
@@ -211,6 +210,9 @@ class Coordinator:
         )
         current, seed = np.array(masks), random.getrandbits(30)
         target = replan_placement(problem, topology.policies.placement, current, move_count, seed)
+        if sites != self._logged_sites:
+            self._logged_sites = sites
+            logger.info("planned sites changed", extra={"sites": [site.name for site in sites]})
         if target is not current:
             fields = {
                 "load_count": int((target & ~current).sum()),
