@@ -380,6 +380,9 @@ The entry precedes `_plan_target`, so it shows that the coordinator selected the
 with it was computed. Logging the sites after `replan_placement` returns would close that gap. The
 source change only adds the log entry, and alters no state or decision of the coordinator.
 
+The entry was then moved there (9165611). One round with seed 113309 had 6,954 turns, one excluded site that
+returned and no violation. That round was run by the change's author, and the mutations were not repeated.
+
 **`Retry-After` up to 25 s (f0fcae7): no effect on correctness was found.**
 
 - Memory is bounded: one key per dialogue refused in the last 37.5 s, instead of 10 s.
