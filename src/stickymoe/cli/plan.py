@@ -35,6 +35,7 @@ def print_plan(
 ) -> None:
     """Print a topology's placement, each site's predicted latency, and the cost of losing it."""
     from stickymoe.model.registry import load_model
+    from stickymoe.placement.forecast import is_preferred_home
     from stickymoe.placement.planner import create_prior_popularity
     from stickymoe.placement.report import TopologyAnalysis
 
@@ -48,11 +49,7 @@ def print_plan(
     if as_json:
         typer.echo(msgspec.json.encode({"model": topology.model, "sites": reports}))
         return
-    homes = {
-        report.name
-        for report in reports
-        if report.forecast and report.forecast.meets_slo and not report.forecast.needs_prefill_peers
-    }
+    homes = {report.name for report in reports if is_preferred_home(report.forecast)}
     _print_table(
         f"Placement of {topology.model}, policy {topology.policies.placement}",
         ["site", "group", "experts", "layer:count", "relays"],

@@ -10,7 +10,7 @@ from stickymoe.dialogues.committed_load import CommittedLoad
 from stickymoe.dialogues.selection import UTILIZATION_TIME_CONSTANT_S, LoadReport
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
-from stickymoe.placement.forecast import Forecast
+from stickymoe.placement.forecast import Forecast, is_preferred_home
 from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.membership import Membership, Topic
 
@@ -170,8 +170,7 @@ class HomeBalancer:
             utilization=self._utilization,
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
-            # Prefill peers decline under load, which is when a far home would be of use.
-            meets_slo=bool(forecast and forecast.meets_slo and not forecast.needs_prefill_peers),
+            meets_slo=is_preferred_home(forecast),
             has_expert_coverage=forecast is not None,
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,

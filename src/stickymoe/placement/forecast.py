@@ -50,6 +50,11 @@ class Forecast(msgspec.Struct, frozen=True):
         return self.token_gap_s <= self.cohort_token_gap_s / 2
 
 
+def is_preferred_home(forecast: Forecast | None) -> bool:
+    """Prefill peers decline under load, which is when a home that needs them would be of use."""
+    return forecast is not None and forecast.meets_slo and not forecast.needs_prefill_peers
+
+
 def compute_forecast(
     network: Network, placement: Placement, popularity: FloatArray, home: int
 ) -> Forecast | None:
