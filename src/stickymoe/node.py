@@ -70,6 +70,7 @@ class Node:
             self._engine,
             self._placement.get_forecast,
             CacheTransfer(self._kv_cache, transport),
+            self._kv_cache,
         )
         routes = [
             *ShardRoutes(self._key_store, config.topology, self._turn_log).list_routes(),

@@ -1,11 +1,11 @@
-"""Handover and standby copies between real nodes, whose replies must equal the reference."""
+"""Handover, standby copies and drain between real nodes. Replies must equal the reference."""
 
 import asyncio
 
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import TIMEOUT_S, run_cluster
-from tests.support.commands import assert_equal_to_reference
+from tests.support.commands import assert_equal_to_reference, run_command
 from tests.support.configs import create_topology
 
 NEXT_REQUEST = TurnRequest(message="and then?", max_tokens=16, ignore_eos=True)
@@ -47,3 +47,24 @@ async def test_a_long_dialogue_resumes_from_its_standby_copy(tmp_path):
             dialogue = await client.get_dialogue("a")
     assert second.usage.cached_tokens > MAX_REBUILD_TOKENS
     assert_equal_to_reference([dialogue])
+
+
+async def test_drain_after_a_restart_moves_the_recovered_caches(tmp_path):
+    request = TurnRequest(message="abc " * 300, max_tokens=8)
+    dialogue_ids = [f"d{number}" for number in range(8)]
+    with run_cluster(tmp_path, create_topology(3)) as cluster:
+        async with cluster.connect("edge-1") as client:
+            turns = [await client.put_turn(name, 0, request) for name in dialogue_ids]
+        assert {turn.home for turn in turns} == {"edge-1"}
+        await cluster.stop("edge-1")
+        await cluster.restart("edge-1")
+        await cluster.wait_until_caught_up()
+        arguments = "drain", "edge-1", "--cluster", cluster.cluster_file
+        result = await asyncio.to_thread(run_command, *arguments)
+        assert "is drained: 8 dialogues moved, 0 remaining" in result.stdout
+        cluster.kill("edge-1")
+        async with cluster.connect() as client:
+            turns = [await client.put_turn(name, 1, NEXT_REQUEST) for name in dialogue_ids]
+            dialogues = [await client.get_dialogue(name) for name in dialogue_ids]
+    assert all(turn.usage.cached_tokens > 1200 for turn in turns)
+    assert_equal_to_reference(dialogues)

@@ -40,7 +40,7 @@ async def test_a_home_that_loses_its_slot_to_another(cluster):
     loser.engine.token_limit = 0
     turn = loser.put_turn("d", 0)
     await wait_until(loser.dialogues.home.list_dialogues)
-    await winner.dialogues.home.take_over(KEY, winner.log.open_dialogue(KEY))
+    await winner.log.open_dialogue(KEY).take_over()
     await winner.put_turn("d", 0)
     loser.engine.token_limit = math.inf
     assert (await turn).home == winner.site
@@ -53,7 +53,7 @@ async def test_a_new_home_that_saves_a_turn_during_the_deletion(cluster, monkeyp
     await old_home.put_turn("d", 0)
 
     async def move_and_delete(view):
-        await new_home.dialogues.home.take_over(KEY, new_home.log.open_dialogue(KEY))
+        await new_home.log.open_dialogue(KEY).take_over()
         assert (await new_home.put_turn("d", 1)).home == new_home.site
         await delete(view)
 

@@ -190,7 +190,8 @@ async def test_home_state_is_bounded_and_evicted_dialogues_keep_their_home(tmp_p
         home = cluster.nodes[0]
         for number in range(6):
             await home.put_turn(f"d{number}", 0)
-        assert len(home.dialogues.home.list_dialogues()) == 2
+        keys = home.dialogues.home.list_dialogues()
+        assert (len(keys), sum(map(home.dialogues.home.is_home_of, keys))) == (6, 2)
         await home.put_turn("d0", 0)
         turn = await cluster.nodes[1].put_turn("d0", 1)
         assert (turn.home, turn.usage.cached_tokens) == (home.site, 19)

@@ -143,3 +143,15 @@ async def test_restart_with_a_full_disk_keeps_the_most_recent_caches(tmp_path):
     await manager.start()
     assert [index for index in range(30, 40) if manager.get_entry(str(index)) is None] == []
     await manager.close()
+
+
+async def test_primary_keys_are_ordered_by_use_and_exclude_copies_and_empty_leases(tmp_path):
+    async with start_services([create_manager(tmp_path, 8, 100)]) as (manager,):
+        for key in ("recent", "old", "standby"):
+            await run_turn(manager, key, create_tokens(100))
+        manager.acquire("segment", create_tokens(100), 100)
+        manager.mark_used("old", idle_s=60)
+        manager.set_standby("standby", True)
+        assert manager.list_primary_keys() == ["recent", "old"]
+        manager.set_standby("standby", False)
+        assert manager.list_primary_keys() == ["standby", "recent", "old"]

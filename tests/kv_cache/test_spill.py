@@ -154,12 +154,6 @@ async def test_restart_deletes_a_cache_that_lacks_a_file(manager, tmp_path, patt
         assert list(tmp_path.iterdir()) == []
 
 
-async def test_unused_recovered_caches_expire(manager, tmp_path, monkeypatch):
-    monkeypatch.setattr(manager_module, "RECOVERED_CACHE_TTL_S", 0.01)
-    async with start_services([create_manager(tmp_path, 8, 100)]):
-        await wait_until(lambda: not list(tmp_path.iterdir()))
-
-
 async def test_fuzzed_files_never_give_wrong_kv_after_a_restart(manager, tmp_path):
     paths = sorted(tmp_path.iterdir())
     rng = random.Random(0)

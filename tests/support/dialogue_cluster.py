@@ -73,6 +73,7 @@ class FakeCopier:
         return self._copy_cache(self._node, self._find_node(peer), key)
 
     async def fetch_cache(self, peer, key, is_standby=False):
+        self._node.caches.set_standby(key, is_standby)
         return self._copy_cache(self._find_node(peer), self._node, key)
 
     async def attach_cache(self, peer, key):
@@ -86,6 +87,25 @@ class FakeCopier:
         if has_cache := source.is_running and key in source.engine.caches:
             target.engine.caches[key] = list(source.engine.caches[key])
         return has_cache
+
+
+class FakeLocalCaches:
+    def __init__(self, engine):
+        self.standby_keys = set()
+        self.idle_times_s = {}
+        self._engine = engine
+
+    def has_primary_cache(self, key):
+        return key in self._engine.caches and key not in self.standby_keys
+
+    def list_primary_keys(self):
+        return list(filter(self.has_primary_cache, self._engine.caches))
+
+    def mark_used(self, key, idle_s=0.0):
+        self.idle_times_s[key] = idle_s
+
+    def set_standby(self, key, is_standby):
+        (self.standby_keys.add if is_standby else self.standby_keys.discard)(key)
 
 
 class DialogueNode:
@@ -119,14 +139,17 @@ class DialogueNode:
         sites = [node.site for node in self._cluster.nodes if node is not self]
         self.transport.set_blocked_sites(sites if is_isolated else [])
 
-    async def start(self):
+    async def start(self, recovered_caches=()):
         self.engine = FakeEngine()
+        self.engine.caches.update(recovered_caches)
+        self.caches = FakeLocalCaches(self.engine)
+        self.copier = FakeCopier(self, self._cluster)
         self.transport = Transport(self.config, MODEL.fingerprint)
         self.membership = Membership(self.transport)
         self.log = TurnLog(self.config, MODEL.fingerprint, self.transport, self.membership)
         services = (self.transport, self.membership, self.log)
         self.dialogues = DialogueLayer(
-            MODEL, *services, self.engine, lambda: self.forecast, FakeCopier(self, self._cluster)
+            MODEL, *services, self.engine, lambda: self.forecast, self.copier, self.caches
         )
         key_store = KeyStore(self.config.api_keys_file)
         self.server = HttpServer(self.transport, key_store, self.dialogues, self)

@@ -1,4 +1,4 @@
-"""How the dialogue layer copies KV caches between nodes, and what a copy costs."""
+"""How the dialogue layer lists KV caches and copies them between nodes, and what a copy costs."""
 
 from typing import Protocol
 
@@ -7,6 +7,18 @@ from stickymoe.model.config import ModelConfig
 
 # A nominal rate of one core. The two estimates usually differ by an order of magnitude.
 PREFILL_MACS_PER_S = 1e11
+
+
+class LocalCaches(Protocol):
+    """`kv_cache.manager.KvCacheManager` describes the methods."""
+
+    def has_primary_cache(self, key: str) -> bool: ...
+
+    def list_primary_keys(self) -> list[str]: ...
+
+    def mark_used(self, key: str, idle_s: float = 0.0) -> None: ...
+
+    def set_standby(self, key: str, is_standby: bool) -> None: ...
 
 
 class CacheCopier(Protocol):

@@ -1,7 +1,6 @@
 """The future work that a home has accepted: its recently active dialogues and their contexts."""
 
 import time
-from collections import OrderedDict
 from collections.abc import Callable
 
 # About 94% of the standard workload's turns follow their predecessor within this time.
@@ -16,7 +15,7 @@ class CommittedLoad:
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self._clock = clock
-        self._dialogues: OrderedDict[str, tuple[float, int]] = OrderedDict()
+        self._dialogues: dict[str, tuple[float, int]] = {}
         self.context_tokens = 0
 
     @property
@@ -27,9 +26,9 @@ class CommittedLoad:
     def committed_tokens(self) -> int:
         return self.context_tokens + DIALOGUE_BASE_TOKENS * self.dialogue_count
 
-    def record(self, key: str, context_tokens: int) -> None:
+    def record(self, key: str, context_tokens: int, idle_s: float = 0.0) -> None:
         self.remove(key)
-        self._dialogues[key] = (self._clock(), context_tokens)
+        self._dialogues[key] = (self._clock() - idle_s, context_tokens)
         self.context_tokens += context_tokens
 
     def remove(self, key: str) -> None:
@@ -38,8 +37,5 @@ class CommittedLoad:
 
     def remove_expired(self) -> None:
         cutoff = self._clock() - ACTIVE_WINDOW_S
-        while self._dialogues:
-            key, (last_turn_time, _) = next(iter(self._dialogues.items()))
-            if last_turn_time >= cutoff:
-                break
+        for key in [key for key, (time_s, _) in self._dialogues.items() if time_s < cutoff]:
             self.remove(key)

@@ -2,15 +2,16 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 
 import msgspec
 
 from stickymoe.dialogues.balancer import HomeBalancer
-from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts
+from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import count_context_tokens
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
-from stickymoe.errors import RetryableError
+from stickymoe.errors import BusyError, RetryableError
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import DrainStatus
 from stickymoe.transport.rpc import ItemCallback, Method
@@ -18,6 +19,10 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog
 
 RETRY_INTERVAL_S = 1.0
+MAX_CONCURRENT_MOVES = 4
+# A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
+# this many, the target computes what it lacks.
+MAX_COPY_ATTEMPTS = 3
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +44,7 @@ class Drainer:
         home: Home,
         balancer: HomeBalancer,
         engine: InferenceEngine,
+        caches: LocalCaches,
         transport: Transport,
         copier: CacheCopier,
         costs: CopyCosts,
@@ -46,11 +52,14 @@ class Drainer:
         self._home = home
         self._balancer = balancer
         self._engine = engine
+        self._caches = caches
         self._transport = transport
         self._copier = copier
         self._costs = costs
         self._draining = asyncio.Event()
-        self._move_lock = asyncio.Lock()
+        self._move_semaphore = asyncio.Semaphore(MAX_CONCURRENT_MOVES)
+        self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._moving_keys: set[str] = set()
         self._moved_count = 0
         transport.register_stream(ADOPT, self._serve_adopt)
 
@@ -70,39 +79,61 @@ class Drainer:
         )
 
     async def move_dialogues_while_draining(self) -> None:
-        while await self._draining.wait():
-            await asyncio.gather(*map(self._try_move, self._home.list_dialogues()))
-            await asyncio.sleep(RETRY_INTERVAL_S)
+        async with asyncio.TaskGroup() as tasks:
+            while await self._draining.wait():
+                for key in self._home.list_dialogues():
+                    if key not in self._moving_keys:
+                        self._moving_keys.add(key)
+                        tasks.create_task(self._try_move(key))
+                await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _try_move(self, key: str) -> None:
-        await self._home.wait_for_turn(key)
-        async with self._move_lock:
-            try:
-                if self._draining.is_set() and self._home.is_home_of(key):
+        try:
+            await self._home.wait_for_turn(key)
+            async with self._move_semaphore:
+                if self._draining.is_set() and not self._home.has_running_turn(key):
                     await self._move_dialogue(key)
-            except RetryableError as error:
-                logger.debug("dialogue move deferred", extra={"reason": error.message})
+        except RetryableError as error:
+            logger.debug("dialogue move deferred", extra={"reason": error.message})
+        finally:
+            self._moving_keys.remove(key)
 
     async def _move_dialogue(self, key: str) -> None:
-        target = self._balancer.select_drain_target(key)
-        token_count = count_context_tokens(self._home.open_view(key).payloads)
-        is_copied = self._costs.is_copy_faster(target, token_count)
-        if is_copied:
-            await self._copier.send_cache(target, key)
-        request = AdoptRequest(key, recomputes_cache=not is_copied)
-        await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
+        """Only the log knows whether the dialogue of a cache or a view is still homed here."""
+        view = self._home.open_view(key)
+        await view.read()
+        if view.home == self._transport.config.name and not view.is_deleted:
+            target = self._balancer.select_drain_target(key)
+            has_cache = self._caches.has_primary_cache(key)
+            is_copied = has_cache and await self._copy_cache(key, target, view)
+            request = AdoptRequest(key, recomputes_cache=has_cache and not is_copied)
+            await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
+            self._moved_count += 1
         self._home.release(key)
-        self._moved_count += 1
+
+    async def _copy_cache(self, key: str, target: str, view: DialogueLog) -> bool:
+        if not self._costs.is_copy_faster(target, count_context_tokens(view.payloads)):
+            return False
+        for _ in range(MAX_COPY_ATTEMPTS):
+            async with self._copy_locks[target]:  # One copy fills a link, and leases all it needs.
+                if await self._copier.send_cache(target, key):
+                    return True
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        return False
 
     async def _serve_adopt(self, peer: str, request: AdoptRequest, _send: ItemCallback) -> None:
         view = self._home.open_view(request.key)
         await view.read()
         if request.recomputes_cache and view.payloads and view.home == peer:
             await self._recompute_cache(request.key, view)
+        if self._balancer.report.is_draining:  # It may have reported that no dialogue remains.
+            raise BusyError("the target node is draining")
         if view.home == peer:
-            await self._home.take_over(request.key, view)
+            await view.take_over()
         if view.is_deleted or view.home != self._transport.config.name:
             self._home.release(request.key)
+        elif not self._home.is_home_of(request.key):
+            self._home.register_idle_dialogue(request.key, view)
 
     async def _recompute_cache(self, key: str, view: DialogueLog) -> None:
         history_ids = self._home.codec.build_history(view.payloads)

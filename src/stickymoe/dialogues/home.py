@@ -18,6 +18,8 @@ import numpy as np
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.cache_copies import LocalCaches
+from stickymoe.dialogues.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.dialogues.records import (
     HistoryCodec,
@@ -25,6 +27,7 @@ from stickymoe.dialogues.records import (
     count_context_tokens,
     decode_record,
     encode_record,
+    get_idle_s,
 )
 from stickymoe.dialogues.running_turn import RunningTurn
 from stickymoe.dialogues.standby import StandbyCaches
@@ -62,6 +65,7 @@ class Home:
         config: NodeConfig,
         codec: HistoryCodec,
         engine: InferenceEngine,
+        caches: LocalCaches,
         turn_log: TurnLog,
         balancer: HomeBalancer,
         standby: StandbyCaches,
@@ -71,6 +75,7 @@ class Home:
         self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address
         self._engine = engine
+        self._caches = caches
         self._turn_log = turn_log
         self._balancer = balancer
         self._standby = standby
@@ -84,8 +89,8 @@ class Home:
         return len(self._running)
 
     def list_dialogues(self) -> list[str]:
-        """Return the keys of the dialogues homed here, most recently used first."""
-        return self._views.list_keys()
+        """Return the keys that have a primary cache or a view here, most recently used first."""
+        return list(dict.fromkeys(self._caches.list_primary_keys() + self._views.list_keys()))
 
     def is_home_of(self, key: str) -> bool:
         return key in self._running or self._views.get(key) is not None
@@ -128,9 +133,13 @@ class Home:
         if (turn := self._running.get(key)) is not None:
             await asyncio.wait([turn.outcome])
 
-    async def take_over(self, key: str, view: DialogueLog) -> None:
-        await view.take_over()
-        self._retain_view(key, view)
+    def register_idle_dialogue(self, key: str, view: DialogueLog) -> None:
+        """Date a recovered or adopted dialogue by its last saved turn: it may have ended."""
+        idle_s = get_idle_s(view.payloads)
+        self._caches.set_standby(key, False)
+        self._caches.mark_used(key, idle_s)
+        if idle_s < ACTIVE_WINDOW_S:
+            self._retain_view(key, view, idle_s)
 
     def release(self, key: str) -> None:
         """Drop this node's state for a dialogue that is deleted or homed elsewhere."""
@@ -215,7 +224,8 @@ class Home:
                 f"index={call.index} is out of order: the next index is {len(view.payloads)}"
             )
         # A draining node serves the dialogues that it has yet to move, and no others.
-        if self._views.get(call.key) is None and self._balancer.is_declining(call.excluded_nodes):
+        has_state = self._views.get(call.key) or self._caches.has_primary_cache(call.key)
+        if not has_state and self._balancer.is_declining(call.excluded_nodes):
             return Redirect(None)
         if is_hinted_home:
             self._retain_view(call.key, view)
@@ -223,7 +233,8 @@ class Home:
         if turn is not None and (call.index == 0 or call.handover is not None):
             turn.require_generation()  # After a refusal, the turn is free to start elsewhere.
         has_lost_home = turn is None and view.home in call.excluded_nodes
-        await self.take_over(call.key, view)
+        await view.take_over()
+        self._retain_view(call.key, view)
         if has_lost_home:
             token_count = count_context_tokens(view.payloads)
             await self._standby.restore_cache(call.key, token_count, call.excluded_nodes)
@@ -242,9 +253,9 @@ class Home:
             raise TurnConflictError(f"index={call.index} holds a different request")
         return record.to_complete_event(call.index, view.saved_on)
 
-    def _retain_view(self, key: str, view: DialogueLog) -> None:
+    def _retain_view(self, key: str, view: DialogueLog, idle_s: float = 0.0) -> None:
         self._views.put(key, view, VIEW_OVERHEAD_BYTES + sum(map(len, view.payloads)))
-        self._balancer.committed_load.record(key, count_context_tokens(view.payloads))
+        self._balancer.committed_load.record(key, count_context_tokens(view.payloads), idle_s)
 
     async def _start_turn(
         self, call: TurnCall, view: DialogueLog, prompt_ids: Int32Array, sink: TextSink | None

@@ -5,7 +5,8 @@ import contextlib
 from collections.abc import Callable
 
 from stickymoe.dialogues.balancer import HomeBalancer
-from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts
+from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts, LocalCaches
+from stickymoe.dialogues.cache_recovery import CacheRecovery
 from stickymoe.dialogues.chat import ChatService
 from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.drain import Drainer
@@ -38,6 +39,7 @@ class DialogueLayer:
         engine: InferenceEngine,
         get_forecast: Callable[[], Forecast | None],
         copier: CacheCopier,
+        caches: LocalCaches,
     ) -> None:
         config = transport.config
         codec = HistoryCodec(model, config.topology.max_context_tokens)
@@ -47,19 +49,21 @@ class DialogueLayer:
         self._tasks = tasks = TaskSet()
         costs = CopyCosts(config, model.config)
         standby = StandbyCaches(transport, turn_log, self.balancer, engine, copier, costs, tasks)
-        self.home = Home(config, codec, engine, turn_log, self.balancer, standby, tasks)
+        self.home = Home(config, codec, engine, caches, turn_log, self.balancer, standby, tasks)
+        self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
         handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
         self._router = TurnRouter(self.home, handovers, self.balancer, turn_log, transport)
         self._deleter = DialogueDeleter(self.home, self.balancer, transport)
         self.retention = RetentionSweeper(turn_log, self._deleter, transport, membership)
         self.service = DialogueService(self.home, self._router, self._deleter)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
-        self.drainer = Drainer(self.home, self.balancer, engine, transport, copier, costs)
+        self.drainer = Drainer(self.home, self.balancer, engine, caches, transport, copier, costs)
 
     async def run_background_tasks(self) -> None:
         async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
             stack.push_async_callback(self._tasks.cancel_tasks)
             tasks.create_task(self.balancer.publish_periodically())
+            tasks.create_task(self._recovery.classify_caches())
             tasks.create_task(self._deleter.retry_purges_periodically())
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self.drainer.move_dialogues_while_draining())

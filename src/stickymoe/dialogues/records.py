@@ -1,6 +1,7 @@
 """The payload that the turn log stores for one turn, and the context built from payloads."""
 
 import math
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -59,6 +60,11 @@ def count_context_tokens(payloads: Sequence[bytes]) -> int:
         return 0
     usage = decode_record(payloads[-1]).usage
     return usage.prompt_tokens + usage.completion_tokens
+
+
+def get_idle_s(payloads: Sequence[bytes]) -> float:
+    """Return the time since the last saved turn, or 0 if that is unknown."""
+    return max(0.0, time.time() - decode_record(payloads[-1]).finished_at_s) if payloads else 0.0
 
 
 class HistoryCodec:

@@ -146,6 +146,11 @@ class CacheIndex:
         self.disk_used_bytes += entry.file.size_bytes
         self._requeue_entry(entry)
 
+    def set_standby(self, key: str, is_standby: bool) -> None:
+        if entry := self.entries.get(key):
+            entry.is_standby = is_standby
+            self._requeue_entry(entry)
+
     def require_writes(self) -> None:
         """Make every unsaved cache due for a write, at the expense of the idlest files."""
         self._reserve_block_count = math.inf

@@ -33,8 +33,6 @@ __all__ = ["CacheLease", "CacheUsage", "KvCacheManager"]
 
 logger = logging.getLogger(__name__)
 
-# A dialogue may have been deleted while the node was down.
-RECOVERED_CACHE_TTL_S = 3600.0
 DISK_RETRY_INTERVAL_S = 30.0
 
 _READER_THREAD_COUNT = 4
@@ -95,7 +93,6 @@ class KvCacheManager:
         for entry in await loop.run_in_executor(self._writer, self._store.recover_entries):
             self._index.add_recovered_entry(entry)
         self._index.free_disk_space(0, time.monotonic(), kept_file=None)
-        loop.call_later(RECOVERED_CACHE_TTL_S, self._drop_unused_caches)
         self.prefaulter.extend_resident_range(0)
         await self.prefaulter.wait_until_resident()
 
@@ -121,10 +118,24 @@ class KvCacheManager:
             return False
         return np.array_equal(entry.token_ids[: len(token_ids)], token_ids)
 
-    def mark_used(self, key: str) -> None:
-        """Keep a cache from aging towards eviction while its turn is being refused."""
+    def has_primary_cache(self, key: str) -> bool:
+        """Return whether `key` has tokens here, other than in a standby copy."""
+        entry = self.get_entry(key)
+        return entry is not None and len(entry.token_ids) > 0 and not entry.is_standby
+
+    def list_primary_keys(self) -> list[str]:
+        """Return the keys for which `has_primary_cache` is true, most recently used first."""
+        entries = self._index.entries
+        keys = filter(self.has_primary_cache, entries)
+        return sorted(keys, key=lambda key: entries[key].last_used_s, reverse=True)
+
+    def mark_used(self, key: str, idle_s: float = 0.0) -> None:
+        """Set the idle time by which eviction ranks the cache."""
         if entry := self.get_entry(key):
-            entry.last_used_s = time.monotonic()
+            entry.last_used_s = time.monotonic() - idle_s
+
+    def set_standby(self, key: str, is_standby: bool) -> None:
+        self._index.set_standby(key, is_standby)
 
     def acquire(
         self, key: str, prompt_token_ids: TokenIds, total_token_count: int
@@ -289,10 +300,6 @@ class KvCacheManager:
             self._store.delete_file(file)
         else:
             self._writer.submit(self._store.delete_file, file)
-
-    def _drop_unused_caches(self) -> None:
-        for entry in list(self._index.entries.values()):
-            self._drop_if_unused(entry)
 
     def _drop_if_unused(self, entry: CacheEntry) -> None:
         if entry.version == 0 and self.get_entry(entry.key) is entry:
