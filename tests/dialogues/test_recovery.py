@@ -149,7 +149,11 @@ async def test_graceful_stop_finishes_running_turns_and_redirects_new_ones(clust
         await turn.wait_for_tokens(5)
     stop_task = asyncio.create_task(home.stop(is_graceful=True))
     await wait_until(lambda: home.dialogues.balancer.report.is_draining)
-    assert (await entry.put_turn("idle", 1)).home != home.site
+    await wait_until(
+        lambda: all(node.dialogues.balancer.is_draining(home.config.name) for node in cluster.nodes)
+    )
+    redirected_turn = await entry.put_turn("idle", 1)
+    assert redirected_turn.home != home.site and redirected_turn.usage.cached_tokens == 19
     home.engine.token_limit = math.inf
     assert [turn.home for turn in await asyncio.gather(*turns)] == [home.site] * 2
     await stop_task

@@ -10,7 +10,9 @@ from stickymoe.dialogues import drain
 from stickymoe.dialogues.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.drain import ADOPT, AdoptRequest
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
+from stickymoe.engine.interface import EngineLoad
 from stickymoe.errors import BusyError
+from tests.support.fake_engine import FakeEngine
 from tests.support.waiting import wait_until
 
 FIRST_TURN_TOKENS = 19
@@ -152,3 +154,22 @@ async def test_a_draining_node_adopts_no_dialogue(cluster):
     with pytest.raises(BusyError, match="draining"):
         await source.transport.call_stream(target.config.name, ADOPT, request, lambda _item: None)
     assert (await target.put_turn("d", 1)).home == source.site
+
+
+async def test_drain_fills_the_node_with_the_least_committed_load(cluster):
+    source, loaded, empty = cluster.nodes
+    for number in range(10):
+        await source.put_turn(f"d{number}", 0)
+    loaded.dialogues.balancer.committed_load.record("long", 10**6)
+    await wait_until(lambda: loaded.dialogues.balancer.report.committed_tokens_per_core)
+    await cluster.wait_until_converged()
+    assert await drain_node(source) == len(empty.engine.caches) == 10
+
+
+async def test_a_restarted_node_reports_its_utilization_within_seconds(cluster, monkeypatch):
+    node = cluster.nodes[0]
+    load = EngineLoad(0.6, 0, 0.0, is_overloaded=False, decode_utilization=0.6)
+    await node.stop()
+    monkeypatch.setattr(FakeEngine, "get_load", lambda _engine: load)
+    await restart_node(cluster, node)
+    assert node.dialogues.balancer.report.utilization == pytest.approx(0.6)

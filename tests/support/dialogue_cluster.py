@@ -162,11 +162,13 @@ class DialogueNode:
         """Without `is_graceful`, peers lose their connections at once, as in a crash."""
         if not self.is_running:
             return
-        self.is_running = False
         if not is_graceful:
+            self.is_running = False
             await self.transport.close()
             self.engine.token_limit = math.inf
-        for service in (self.server, self.membership, self.transport, self.log):
+        await self.server.close()
+        self.is_running = False
+        for service in (self.membership, self.transport, self.log):
             await service.close()
         assert self._background_task.cancel(), self._background_task.exception()
 

@@ -4,6 +4,8 @@ import asyncio
 import itertools
 from collections.abc import Callable, Set
 
+from msgspec.structs import replace
+
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues import selection
 from stickymoe.dialogues.committed_load import CommittedLoad
@@ -65,7 +67,9 @@ class HomeBalancer:
         self._membership.publish(LOAD_TOPIC, self.report)
         for poll_index in itertools.count():
             deviation = self._engine.get_load().decode_utilization - self._utilization
-            self._utilization += deviation * POLL_INTERVAL_S / UTILIZATION_TIME_CONSTANT_S
+            # Starts as a running mean: rising from 0, a restarted node would look idle for minutes.
+            weight = max(1 / (poll_index + 1), POLL_INTERVAL_S / UTILIZATION_TIME_CONSTANT_S)
+            self._utilization += weight * deviation
             self.committed_load.remove_expired()
             report = self._create_report()
             if poll_index % POLLS_PER_REPORT == 0 or report.eligibility != self.report.eligibility:
@@ -94,6 +98,11 @@ class HomeBalancer:
             report.is_draining for report in self._collect_reports(excluded_nodes).values()
         )
 
+    def is_draining(self, node: str) -> bool:
+        """Return whether `node` is alive, and is draining or stopping."""
+        report = self._membership.get_value(LOAD_TOPIC, node) if self.is_alive(node) else None
+        return report is not None and report.is_draining
+
     def has_expert_coverage(self, node: str) -> bool:
         report = self._membership.get_value(LOAD_TOPIC, node)
         return report is not None and report.has_expert_coverage
@@ -118,11 +127,15 @@ class HomeBalancer:
         return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
 
     def select_drain_target(self, key: str) -> str:
-        reports = self._collect_reports({self._config.name})
-        reports = {node: report for node, report in reports.items() if not report.is_draining}
+        """Fill the nodes with the least committed load. Utilization lags a drain by minutes."""
+        reports = {
+            node: replace(report, utilization=0.0)
+            for node, report in self._collect_reports({self._config.name}).items()
+            if not report.is_draining
+        }
         if not reports:
             raise UnavailableError("every other reachable node is draining")
-        return selection.select_replacement_home(key, reports)
+        return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
 
     def select_handover_target(
         self, key: str, pressure_limit: float, is_candidate: Callable[[str], bool]

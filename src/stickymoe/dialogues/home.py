@@ -18,7 +18,7 @@ import numpy as np
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancer import HomeBalancer
-from stickymoe.dialogues.cache_copies import LocalCaches
+from stickymoe.dialogues.cache_copies import CacheCopier, LocalCaches
 from stickymoe.dialogues.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.dialogues.records import (
@@ -66,6 +66,7 @@ class Home:
         codec: HistoryCodec,
         engine: InferenceEngine,
         caches: LocalCaches,
+        copier: CacheCopier,
         turn_log: TurnLog,
         balancer: HomeBalancer,
         standby: StandbyCaches,
@@ -76,6 +77,7 @@ class Home:
         self._address = config.address
         self._engine = engine
         self._caches = caches
+        self._copier = copier
         self._turn_log = turn_log
         self._balancer = balancer
         self._standby = standby
@@ -232,13 +234,21 @@ class Home:
             return None
         if turn is not None and (call.index == 0 or call.handover is not None):
             turn.require_generation()  # After a refusal, the turn is free to start elsewhere.
-        has_lost_home = turn is None and view.home in call.excluded_nodes
+        lost_home = view.home if turn is None and view.home in call.excluded_nodes else None
         await view.take_over()
         self._retain_view(call.key, view)
-        if has_lost_home:
-            token_count = count_context_tokens(view.payloads)
-            await self._standby.restore_cache(call.key, token_count, call.excluded_nodes)
+        if lost_home is not None:
+            await self._restore_cache(call, view, lost_home)
         return self._find_saved_turn(call, view)
+
+    async def _restore_cache(self, call: TurnCall, view: DialogueLog, lost_home: str) -> None:
+        """A stopping home takes no turns, but serves its caches while its running turns finish."""
+        if self._balancer.is_draining(lost_home):
+            is_attached = await self._copier.attach_cache(lost_home, call.key)
+            if is_attached and self._caches.has_primary_cache(call.key):
+                return
+        token_count = count_context_tokens(view.payloads)
+        await self._standby.restore_cache(call.key, token_count, call.excluded_nodes)
 
     def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> CompleteEvent | None:
         """Return the saved turn at `call.index`. Raises if it differs or was deleted."""

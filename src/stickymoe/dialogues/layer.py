@@ -49,7 +49,9 @@ class DialogueLayer:
         self._tasks = tasks = TaskSet()
         costs = CopyCosts(config, model.config)
         standby = StandbyCaches(transport, turn_log, self.balancer, engine, copier, costs, tasks)
-        self.home = Home(config, codec, engine, caches, turn_log, self.balancer, standby, tasks)
+        self.home = Home(
+            config, codec, engine, caches, copier, turn_log, self.balancer, standby, tasks
+        )
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
         handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
         self._router = TurnRouter(self.home, handovers, self.balancer, turn_log, transport)
