@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator
 from typing import Any
 
 from benchmarks.audit.record import Finding
+from benchmarks.expert_limits import list_exceeded_limits
 from stickymoe.client import NodeClient, create_session
 from stickymoe.config.topology import Site
 from tests.support.cluster import RunningCluster
@@ -47,12 +48,7 @@ async def check_nodes_are_idle(cluster: RunningCluster) -> list[Finding]:
 
 def check_expert_limits(site: Site, status: dict[str, Any]) -> Iterator[Finding]:
     counts = [len(expert_ids) for expert_ids in status["experts"].values()]
-    if sum(counts) > site.expert_slots:
-        detail = f"holds {sum(counts)} experts, but expert_slots={site.expert_slots}"
-        yield Finding("over_limit", status["name"], detail)
-    max_count, limit = max(counts, default=0), site.max_experts_per_layer
-    if limit is not None and max_count > limit:
-        detail = f"holds {max_count} experts of a layer, but max_experts_per_layer={limit}"
+    for detail in list_exceeded_limits(site, counts):
         yield Finding("over_limit", status["name"], detail)
 
 

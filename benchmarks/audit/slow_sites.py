@@ -4,9 +4,7 @@ import asyncio
 import contextlib
 import json
 import multiprocessing
-import os
 import random
-import signal
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Sequence
@@ -18,6 +16,7 @@ from benchmarks.audit.clients import DialogueClient
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.record import Fault, Finding
 from benchmarks.audit.recorder import Recorder
+from stickymoe.bench.throttle import throttle_processes
 from stickymoe.config.topology import Topology
 from stickymoe.model.registry import load_model
 from stickymoe.placement.groups import partition_sites
@@ -137,7 +136,7 @@ class SlowSiteRound:
         context = multiprocessing.get_context("spawn")
         control, child_control = context.Pipe()
         arguments = (pids, *DUTY_CYCLES_S[fault.action], child_control)
-        process = context.Process(target=_run_duty_cycle, args=arguments)
+        process = context.Process(target=_throttle_until_closed, args=arguments)
         process.start()
         child_control.close()
         try:
@@ -169,13 +168,9 @@ class SlowSiteRound:
         ]
 
 
-def _run_duty_cycle(pids: Sequence[int], run_s: float, stop_s: float, control: Connection) -> None:
-    """Runs until the parent closes `control`. A pidfd never names a restarted node."""
-    pidfds = list(map(os.pidfd_open, pids))
-    control.send(None)
-    while not control.poll():
-        for signal_number, duration_s in (signal.SIGSTOP, stop_s), (signal.SIGCONT, run_s):
-            for pidfd in pidfds:
-                with contextlib.suppress(ProcessLookupError):
-                    signal.pidfd_send_signal(pidfd, signal_number)
-            time.sleep(duration_s)
+def _throttle_until_closed(
+    pids: Sequence[int], run_s: float, stop_s: float, control: Connection
+) -> None:
+    with throttle_processes(pids, run_s, stop_s):
+        control.send(None)
+        control.poll(timeout=None)

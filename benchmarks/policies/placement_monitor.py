@@ -6,6 +6,7 @@ from collections import Counter
 import aiohttp
 import msgspec
 
+from benchmarks.expert_limits import list_exceeded_limits
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.config.topology import Site, Topology
@@ -41,7 +42,8 @@ class PlacementMonitor:
                 self.counts["failed_samples"] += 1
                 continue
             self.counts["samples"] += 1
-            self.counts["samples_over_limit"] += exceeds_limits(site, experts)
+            layer_counts = Counter(layer for layer, _ in experts).values()
+            self.counts["samples_over_limit"] += bool(list_exceeded_limits(site, layer_counts))
             self.counts["expert_loads"] += len(experts - (previous_experts or experts))
             previous_experts = experts
 
@@ -56,11 +58,3 @@ class PlacementMonitor:
                 for layer, expert_ids in status.experts.items():
                     experts.update((layer, expert_id) for expert_id in expert_ids)
         return experts
-
-
-def exceeds_limits(site: Site, experts: set[tuple[str, int]]) -> bool:
-    layer_size = max(Counter(layer for layer, _ in experts).values(), default=0)
-    layer_limit = site.max_experts_per_layer
-    return len(experts) > site.expert_slots or (
-        layer_limit is not None and layer_size > layer_limit
-    )
