@@ -31,6 +31,8 @@ from stickymoe.kv_cache.eviction import EvictionPolicy
 _MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 1 / 16, 1 / 3
 # Keeping a cache that is idle for longer is not worth writing whole caches instead of new blocks.
 _ABANDONED_AFTER_S = 1200
+# While a node gets no turn at all, as in an outage, idle time does not show that a dialogue ended.
+_MAX_COUNTED_PAUSE_S = 60
 _MAX_DISCARDED_BLOCKS_DURING_WRITE = 16
 _STANDBY_EVICTION_FACTOR = 4
 
@@ -76,6 +78,7 @@ class CacheIndex:
         self._clean_entries: dict[str, CacheEntry] = {}
         self._dirty_entries: dict[str, CacheEntry] = {}
         self._write: SpillWrite | None = None
+        self._last_activity_s = -math.inf
 
     def acquire(
         self, key: str, prompt_token_ids: TokenIds, total_token_count: int, now_s: float
@@ -85,6 +88,7 @@ class CacheIndex:
         block_count = count_blocks(total_token_count)
         if key in self.leases or not self._has_capacity(entry, block_count):
             return None
+        self._discount_pause(now_s)
         reserve_block_count = min(2 * block_count, self._max_reserve_block_count)
         self._reserve_block_count = max(self._reserve_block_count, reserve_block_count)
         cached_count = entry.count_reusable_tokens(prompt_token_ids)
@@ -118,6 +122,7 @@ class CacheIndex:
             entry.block_ids = lease.block_table[: count_blocks(len(computed_token_ids))].tolist()
         self.allocator.free_blocks(lease.block_table[len(entry.block_ids) :].tolist())
         entry.last_used_s, entry.load_remote = now_s, None
+        self._last_activity_s = now_s
         if lease.is_dropped:
             self.drop(entry.key)
         else:
@@ -144,6 +149,7 @@ class CacheIndex:
         self.drop(entry.key)
         self.entries[entry.key] = entry
         self.disk_used_bytes += entry.file.size_bytes
+        self._last_activity_s = max(self._last_activity_s, entry.last_used_s)
         self._requeue_entry(entry)
 
     def set_standby(self, key: str, is_standby: bool) -> None:
@@ -206,6 +212,13 @@ class CacheIndex:
             else:
                 return False
         return True
+
+    def _discount_pause(self, now_s: float) -> None:
+        """Call before a lease starts. Subtracts the time without leases from all idle times."""
+        pause_s = now_s - self._last_activity_s - _MAX_COUNTED_PAUSE_S
+        if pause_s > 0 and not self.leases:
+            for entry in self.entries.values():
+                entry.last_used_s = min(entry.last_used_s + pause_s, now_s)
 
     def _find_redundant_copy(self, kept_file: SpillFile | None) -> CacheEntry | None:
         """Return the most recently used entry whose file does not make its memory reusable."""
