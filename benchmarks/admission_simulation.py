@@ -1,9 +1,10 @@
-"""Simulate admission, handover and retries on twelve 2-core homes, with the real policy code.
+"""Simulate admission, handover and retries on eleven 2-core homes, with the real policy code.
 
-    python -m benchmarks.admission_simulation scenarios/standard-workload.toml 2300 --kv-ratio 3
+    python -m benchmarks.admission_simulation scenarios/standard-workload.toml 4224 --kv-ratio 3
 
-A node is a model: its time per token is a smooth maximum of its network floor and its compute
-time, fitted to one run of two-metros.toml. First tokens are never late, and rebuilds do not exist.
+A node is a model, fitted to one surge on two-metros.toml (journal/overload.md). Its time per token
+grows with its network floor and its compute time, and a turn is late with a probability that grows
+with both times. Rebuilds do not exist.
 """
 
 import argparse
@@ -17,20 +18,23 @@ from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 from msgspec.structs import replace
 
 from stickymoe.bench.schedule import PlannedTurn, Schedule
 from stickymoe.bench.workload import load_workload
 from stickymoe.dialogues import selection
 from stickymoe.engine.costs import TurnCosts
-from stickymoe.engine.decode_limiter import TARGET_TOKEN_GAP_S, DecodeLimiter
+from stickymoe.engine.decode_limiter import DecodeLimiter
 from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
 from stickymoe.engine.overload import OverloadGate
 from stickymoe.model.registry import load_model
 
-FLOOR_GAPS_S = (0.055, 0.08, 0.066, 0.068, 0.055, 0.068, 0.07, 0.05, 0.08, 0.072, 0.03, 0.075)
-MAX_GOOD_GAP_S = 1.04 * TARGET_TOKEN_GAP_S
+COHORT_FLOORS_S = (0.156, 0.068, 0.117, 0.087, 0.118, 0.08, 0.096, 0.098, 0.064, 0.11, 0.096)
+LATE_PROBABILITY_BY_COMPUTE_S = (0.07, 0.11, 0.14, 0.18), (0.017, 0.027, 0.06, 0.1)
+LATE_PROBABILITY_BY_GAP_S = (0.095, 0.11, 0.125), (0, 0.1, 0.5)
+LATE_HANDOVER_PROBABILITY = 0.4
 MAX_LEASED_FRACTION = 0.95
 MAX_MOVABLE_CONTEXT_TOKENS, MAX_MOVABLE_MESSAGE_TOKENS = 8700, 256
 SAMPLES_PER_REPORT = 6
@@ -46,14 +50,14 @@ class Slot:
     home: "Node"
     outcome: str | None = None
     is_held_up: bool = False
-    start_s: float = 0.0
+    is_late: bool = False
 
 
 class Node:
-    def __init__(self, floor_gap_s: float) -> None:
+    def __init__(self, cohort_floor_s: float) -> None:
         self.limiter, self.gate = DecodeLimiter(), OverloadGate()
         self.memory_tokens = math.inf
-        self._floor_gap_s = floor_gap_s
+        self._gap_s, self._cohort_floor_s = 0.0, cohort_floor_s
         self._leased_tokens = self._compute_s = self._decoded_count = self._noise = 0.0
         self._running: list[tuple[float, int, Slot]] = []
 
@@ -63,6 +67,10 @@ class Node:
     def get_memory_pressure(self) -> float:
         return self._leased_tokens / self.memory_tokens / MAX_LEASED_FRACTION
 
+    def get_late_probability(self) -> float:
+        probability = np.interp(self._compute_s, *LATE_PROBABILITY_BY_COMPUTE_S)
+        return probability + np.interp(self._gap_s, *LATE_PROBABILITY_BY_GAP_S)
+
     def start_turn(self, slot: Slot) -> None:
         self._add_load(slot.turn, 1)
         end_count = self._decoded_count + slot.turn.shape.reply_tokens
@@ -71,11 +79,11 @@ class Node:
     def advance_time(self, now_s: float, rng: random.Random) -> Iterator[Slot]:
         """Decode for one sample interval, and yield the slots whose turns have ended."""
         self._noise = 0.8 * self._noise + rng.gauss(0, 0.04)
-        gap_s = math.cbrt(self._floor_gap_s**3 + self._compute_s**3) + 0.15 * self._compute_s
-        gap_s *= math.exp(self._noise)
-        wait_s = 1.4 * self._floor_gap_s
+        gap_s = max(0.42 * self._cohort_floor_s + 0.33 * self._compute_s, 0.48 * self._compute_s)
+        self._gap_s = gap_s = gap_s * math.exp(self._noise)
+        wait_s = 1.2 * self._cohort_floor_s
         monitor = SimpleNamespace(
-            token_gap_s=gap_s, pass_s=1.3 * gap_s, expert_wait_s=wait_s, slow_gap_fraction=0
+            token_gap_s=gap_s, pass_s=2.1 * gap_s, expert_wait_s=wait_s, slow_gap_fraction=0
         )
         waiting_ratio = self.gate.count_waiting_clients(now_s) / max(len(self._running), 32)
         self.limiter.record_sample(monitor, waiting_ratio)
@@ -98,7 +106,7 @@ class Simulation:
         self.records: list[tuple[float, str]] = []
         self._schedule, self._arguments = schedule, arguments
         self._rng = random.Random(schedule.workload.seed)
-        self._nodes = {str(index): Node(gap_s) for index, gap_s in enumerate(FLOOR_GAPS_S)}
+        self._nodes = {str(index): Node(floor_s) for index, floor_s in enumerate(COHORT_FLOORS_S)}
         self._reports: selection.Reports = {}
         self._requests: list[tuple[float, int, Slot]] = []
         self._slots: list[Slot] = []
@@ -154,10 +162,11 @@ class Simulation:
         key = str(self._rng.random() if self._arguments.no_priority else id(slot.turn.dialogue))
         for node in filter(None, (self._find_handover_target(slot, key), slot.home)):
             if node.gate.try_admit(key, node.get_pressure(), self._time_s):
+                slot.is_late = self._rng.random() < node.get_late_probability()
                 if node is not slot.home:
+                    slot.is_late |= self._rng.random() < LATE_HANDOVER_PROBABILITY
                     self.records.append((slot.due_s, "handover"))
                 self._set_home(slot, node)
-                slot.start_s = self._time_s
                 node.start_turn(slot)
                 return
         if self._time_s < slot.due_s + self._schedule.get_busy_timeout_s():
@@ -186,9 +195,8 @@ class Simulation:
 
     def _finish_turn(self, slot: Slot) -> None:
         turn = slot.turn
-        is_slow = self._time_s - slot.start_s > 1 + turn.shape.reply_tokens * MAX_GOOD_GAP_S
         failure = slot.outcome or ("held_up" if slot.is_held_up else None)
-        self.records.append((slot.due_s, failure or ("gaps" if is_slow else "good")))
+        self.records.append((slot.due_s, failure or ("late" if slot.is_late else "good")))
         site = turn.dialogue.entry_site
         slot.due_s = self._schedule.advance_time(slot.due_s, turn.shape.interval_s, site)
         slot.outcome, slot.is_held_up = None, bool(failure) and self._time_s > slot.due_s
