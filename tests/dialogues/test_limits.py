@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import math
 import random
@@ -78,3 +79,23 @@ async def test_requests_attached_to_a_running_turn_are_bounded(cluster, monkeypa
     results = await asyncio.gather(running, *turns, return_exceptions=True)
     assert [type(result) for result in results if isinstance(result, Exception)] == [BusyError] * 4
     await verify_history(home, "d", index + 1)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+@pytest.mark.parametrize("entry_index", [0, 1])
+async def test_a_refusal_is_freed_without_the_cycle_collector(cluster, entry_index, index):
+    if index:
+        await cluster.nodes[0].put_turn("a", 0)
+    cluster.configure_engines(refusal=BusyError("full"))
+    gc.collect()
+    gc.set_debug(gc.DEBUG_SAVEALL)
+    try:
+        with pytest.raises(BusyError, match="full"):
+            await cluster.nodes[entry_index].put_turn("a", index)
+        await asyncio.sleep(0.05)
+        gc.collect()
+        type_names = {type(item).__name__ for item in gc.garbage}
+        assert type_names.isdisjoint({"RunningTurn", "TurnCall", "_PendingCall"})
+    finally:
+        gc.set_debug(0)
+        gc.garbage.clear()

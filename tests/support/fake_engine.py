@@ -1,6 +1,7 @@
 """An engine whose reply is a hash of the context and sampling parameters, with pause points."""
 
 import asyncio
+import copy
 import hashlib
 import itertools
 import math
@@ -54,7 +55,7 @@ class FakeEngine:
 
     def submit(self, request, on_tokens):
         if self.refusal is not None:
-            raise self.refusal
+            raise copy.copy(self.refusal)
         self.requests.append(request)
         self.generations.append(FakeGeneration(partial(self._generate_tokens, request, on_tokens)))
         return self.generations[-1]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 from collections.abc import Awaitable, Callable
 
 from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOutcome
@@ -11,7 +12,7 @@ from stickymoe.engine.interface import (
     GenerationResult,
     InferenceEngine,
 )
-from stickymoe.errors import BusyError, RetryableError, UnavailableError
+from stickymoe.errors import BusyError, RetryableError, ServiceError, UnavailableError
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import IncrementalDecoder
 from stickymoe.schema import TurnInput
@@ -24,6 +25,9 @@ class RunningTurn:
     """Submits the generation on construction, and withholds its text until `stream_reply`.
 
     `outcome` is done once the turn is saved, has failed, or has lost its last client.
+
+    A `ServiceError` is stored and raised as a copy. A stored traceback would form a reference cycle
+    with this object, and under overload collecting those stalls every stream (journal/overload.md).
     """
 
     def __init__(
@@ -50,7 +54,7 @@ class RunningTurn:
             self._admission = engine.submit(request, self._on_tokens)
         except RetryableError as refusal:
             # Raised only after the log read, which may still turn this request into a replay.
-            self._admission = refusal
+            self._admission = copy.copy(refusal)
         self.was_admitted = not isinstance(self._admission, RetryableError)
 
     @property
@@ -62,13 +66,15 @@ class RunningTurn:
         with contextlib.suppress(asyncio.InvalidStateError):
             try:
                 self.outcome.set_result(await complete())
+            except ServiceError as error:
+                self.outcome.set_exception(copy.copy(error))
             except Exception as error:
                 self.outcome.set_exception(error)
 
     def require_generation(self) -> Generation:
         """Return the admitted generation, or raise the engine's refusal."""
         if isinstance(self._admission, RetryableError):
-            raise self._admission
+            raise copy.copy(self._admission)
         return self._admission
 
     async def stream_reply(self) -> tuple[str, GenerationResult]:
@@ -99,6 +105,8 @@ class RunningTurn:
             self._send_backlog(sink)
         try:
             return await asyncio.shield(self.outcome)
+        except ServiceError as error:
+            raise copy.copy(error.with_traceback(None)) from None
         finally:
             if sink is not None:
                 self._sinks.remove(sink)

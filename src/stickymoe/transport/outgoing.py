@@ -67,7 +67,10 @@ class OutgoingConnection(Connection):
                 self._fragments.pop_payload(call_id)
                 self.send_message(frames.Cancel(call_id))
         if isinstance(outcome, Exception):
-            raise outcome
+            try:
+                raise outcome
+            finally:
+                del call, outcome  # The traceback refers to this frame: leave no reference cycle.
         try:
             return method.response_decoder.decode(outcome)
         except msgspec.DecodeError as error:
