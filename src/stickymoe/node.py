@@ -28,6 +28,7 @@ from stickymoe.model.registry import load_model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.service import PlacementService
 from stickymoe.transport.membership import Membership
+from stickymoe.transport.speed_monitor import CpuMeter, SpeedMonitor
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 
@@ -48,6 +49,8 @@ class Node:
         self._key_store = KeyStore(config.api_keys_file)
         self._transport = transport = Transport(config, model.fingerprint)
         self._membership = membership = Membership(transport)
+        meter = CpuMeter(config.site.cores_per_node)
+        self._speed_monitor = SpeedMonitor(transport, membership, meter)
         self._turn_log = TurnLog(
             config, model.fingerprint, transport, membership, is_joining=config.is_joining
         )
@@ -151,6 +154,8 @@ class Node:
     def _get_state(self) -> str:
         if not self.is_ready():
             return "starting"
+        if self._dialogues.shedder.is_shedding:
+            return "slow"
         if self._turn_log.catching_up_shards:
             return "catching up"
         if self._dialogues.balancer.report.is_draining:
@@ -198,6 +203,7 @@ class Node:
             self._turn_log,
             self._engine,
             self._placement,
+            self._speed_monitor,
         ):
             await service.start()
             if service is not self._turn_log:

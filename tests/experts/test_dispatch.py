@@ -61,15 +61,6 @@ async def test_a_late_call_is_hedged_only_to_a_holder_near_enough(
         assert home.engine.get_statistics()[counter_name] > 0
 
 
-async def test_slow_peer_keeps_its_latency_when_it_is_added_again(tmp_path):
-    async with start_engines(tmp_path) as (home, peer, _):
-        dispatcher = home.engine.dispatcher
-        dispatcher.exchange.peers[dispatcher.get_peer_index(peer.name)].latency_ns = 10**8
-        dispatcher.set_peer_experts(peer.name, None)
-        dispatcher.set_peer_experts(peer.name, NO_EXPERTS)
-        await wait_until(lambda: dispatcher.list_nearest_peers()[-1] == (peer.name, 0.1))
-
-
 async def test_refused_calls_are_rerouted(tmp_path):
     async with start_engines(tmp_path, replica_count=3) as (home, *peers):
         home.engine.dispatcher.set_local_experts(NO_EXPERTS)

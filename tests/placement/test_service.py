@@ -141,24 +141,6 @@ async def test_other_sites_stop_depending_on_a_slow_site(tmp_path):
         assert cluster.services["edge-1-0"].get_forecast().meets_slo
 
 
-async def test_flapping_site_is_neither_a_holder_a_home_nor_a_coordinator(tmp_path, monkeypatch):
-    monkeypatch.setattr("stickymoe.placement.service._FLAP_WINDOW_INTERVALS", 10_000)
-    async with start_placement_cluster(tmp_path, METRO) as cluster:
-        other_sites = [site.name for site in METRO.sites[1:]]
-        views = [cluster.memberships[f"{site}-0"] for site in other_sites]
-        for _ in range(2):
-            cluster.transports["edge-1-0"].set_blocked_sites(other_sites)
-            await wait_until(lambda: not any(view.is_alive("edge-1-0") for view in views))
-            cluster.transports["edge-1-0"].set_blocked_sites([])
-            await wait_until(lambda: all(view.is_alive("edge-1-0") for view in views))
-        await wait_until(cluster.has_current_tables)
-        await wait_until(lambda: not cluster.services["edge-1-0"].get_forecast().meets_slo)
-        await asyncio.sleep(2)
-        assert np.any(list(map(cluster.get_experts, other_sites)), 0).all()
-        mask = encode_mask(cluster.get_experts("edge-3"))
-        assert not await cluster.transports["edge-1-0"].call("edge-3-0", ASSIGN_EXPERTS, mask, 30)
-
-
 async def test_forecast_follows_measured_round_trips(tmp_path):
     topology = create_topology(3, link_fields={"rtt_ms": 200}, emulate_links=False)
     async with start_placement_cluster(tmp_path, topology) as cluster:

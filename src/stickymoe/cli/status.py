@@ -26,7 +26,10 @@ def print_status(
         typer.echo(msgspec.json.encode(statuses))
     else:
         _print_table(statuses)
-    if any(status["state"] in ("down", "starting", "catching up") for status in statuses.values()):
+    if any(
+        status["state"] in ("down", "starting", "catching up", "slow")
+        for status in statuses.values()
+    ):
         raise typer.Exit(1)
 
 

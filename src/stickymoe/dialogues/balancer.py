@@ -84,6 +84,10 @@ class HomeBalancer:
         """Unlike `Membership.is_alive`, accepts a stored hint that names a retired node."""
         return node in self._rtts_ms and self._membership.is_alive(node)
 
+    def is_available(self, node: str) -> bool:
+        """A slow node is treated as a lost one: its dialogues resume elsewhere."""
+        return node in self._rtts_ms and self._membership.is_available(node)
+
     def can_follow_hint(self, home: str | None, excluded_nodes: Set[str]) -> bool:
         """Return whether a turn should go to the dialogue's previous `home`.
 
@@ -168,7 +172,7 @@ class HomeBalancer:
             node: report
             for node in self._rtts_ms
             if node not in excluded_nodes
-            and self.is_alive(node)
+            and self.is_available(node)
             and (report := self._membership.get_value(LOAD_TOPIC, node)) is not None
         }
 

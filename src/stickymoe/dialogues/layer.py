@@ -17,6 +17,7 @@ from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.retention import RetentionSweeper
 from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.service import DialogueService
+from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.standby import StandbyCaches
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.model.registry import Model
@@ -54,7 +55,10 @@ class DialogueLayer:
         )
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
         handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
-        self._router = TurnRouter(self.home, handovers, self.balancer, turn_log, transport)
+        self.shedder = TurnShedder(config.name, membership)
+        self._router = TurnRouter(
+            self.home, handovers, self.balancer, self.shedder, turn_log, transport
+        )
         self._deleter = DialogueDeleter(self.home, self.balancer, transport)
         self.retention = RetentionSweeper(turn_log, self._deleter, transport, membership)
         self.service = DialogueService(self.home, self._router, self._deleter)

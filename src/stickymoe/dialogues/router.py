@@ -10,6 +10,7 @@ from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import Handover, Redirect, TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
@@ -28,9 +29,9 @@ class RelayResponse(msgspec.Struct, array_like=True):
     redirect_home: str | None = None
     quorum_error: str | None = None
     """Replaces the outcome if the turn failed at a home that is cut off from the log replicas."""
-    coverage_error: str | None = None
-    """The same for a home that cannot reach an expert. Its gossiped report may be stale: a node
-    that restarts is alive, with its previous process's report, before it has loaded its experts.
+    home_error: str | None = None
+    """The same for a home that is slow or cannot reach an expert. Its gossiped report may be stale:
+    a node that restarts is alive, with its previous process's report, before it has its experts.
     """
     handover: Handover | None = None
 
@@ -86,6 +87,7 @@ class TurnRouter:
         home: Home,
         handovers: HandoverService,
         balancer: HomeBalancer,
+        shedder: TurnShedder,
         turn_log: TurnLog,
         transport: Transport,
     ) -> None:
@@ -98,6 +100,7 @@ class TurnRouter:
         policies = transport.config.topology.policies
         self._allows_handover = policies.handover and policies.home_selection == "balanced"
         self._balancer = balancer
+        self._shedder = shedder
         self._turn_log = turn_log
         self._transport = transport
         self._home_hints = LruCache[str](HOME_HINT_CAPACITY)
@@ -107,7 +110,8 @@ class TurnRouter:
         stream = ResumableSink(sink, self._balancer.has_expert_coverage)
         failed_nodes: list[str] = []
         try:
-            event = await self._try_homes(call, stream, failed_nodes)
+            async with self._shedder.guard_turn():
+                event = await self._try_homes(call, stream, failed_nodes)
         except BusyError as error:
             if not failed_nodes:
                 raise
@@ -156,7 +160,7 @@ class TurnRouter:
         if (key := call.parent_key) is None or call.excluded_nodes:
             return None
         node = self._get_cached_hint(key) or await self._turn_log.find_home(key)
-        return node if node is not None and self._balancer.is_alive(node) else None
+        return node if node is not None and self._balancer.is_available(node) else None
 
     def _has_home_failed(self, node: str, error: UnavailableError) -> bool:
         """Other errors, such as a shard without a quorum, would recur at any home."""
@@ -172,10 +176,10 @@ class TurnRouter:
 
     async def _resolve_home(self, call: TurnCall, hint: str | None) -> tuple[str, TurnCall]:
         """Return the cached hint, the log's hint or a new home, and the call to send there."""
-        call = self._exclude_if_dead(replace(call, is_new_dialogue=False), hint)
+        call = self._exclude_if_unavailable(replace(call, is_new_dialogue=False), hint)
         if not self._balancer.can_follow_hint(hint, call.excluded_nodes):
             hint = await self._turn_log.find_home(call.key)
-            call = self._exclude_if_dead(replace(call, handover=None), hint)
+            call = self._exclude_if_unavailable(replace(call, handover=None), hint)
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
         if (node := await self._find_parent_home(call)) is None:
@@ -183,8 +187,10 @@ class TurnRouter:
             node = self._balancer.select_home(call.key, call.index, call.excluded_nodes)
         return node, replace(call, is_new_dialogue=call.index == 0 and hint is None)
 
-    def _exclude_if_dead(self, call: TurnCall, node: str | None) -> TurnCall:
-        return call if node is None or self._balancer.is_alive(node) else call.exclude_node(node)
+    def _exclude_if_unavailable(self, call: TurnCall, node: str | None) -> TurnCall:
+        return (
+            call if node is None or self._balancer.is_available(node) else call.exclude_node(node)
+        )
 
     async def _call_home(self, node: str, call: TurnCall, stream: ResumableSink) -> TurnOutcome:
         stream.start_attempt(node)
@@ -196,9 +202,9 @@ class TurnRouter:
         if response.quorum_error is not None:
             has_quorum = self._turn_log.can_reach_quorum(call.key)
             raise (PeerUnavailableError if has_quorum else UnavailableError)(response.quorum_error)
-        if response.coverage_error is not None:
+        if response.home_error is not None:
             can_move = self._balancer.has_admitting_node({node})
-            raise (PeerUnavailableError if can_move else UnavailableError)(response.coverage_error)
+            raise (PeerUnavailableError if can_move else UnavailableError)(response.home_error)
         return response.event or Redirect(response.redirect_home, response.handover)
 
     async def _serve_relayed_turn(
@@ -207,13 +213,15 @@ class TurnRouter:
         def relay_text(text: str, token_count: int) -> None:
             send_item((text, token_count))
 
+        sink = relay_text if call.is_streamed else None
         try:
-            outcome = await self._handovers.run_turn(call, relay_text if call.is_streamed else None)
+            async with self._shedder.guard_turn():
+                outcome = await self._handovers.run_turn(call, sink)
         except UnavailableError as error:
             if not self._turn_log.can_reach_quorum(call.key):
                 return RelayResponse(quorum_error=error.message)
-            if not self._balancer.report.has_expert_coverage:
-                return RelayResponse(coverage_error=error.message)
+            if self._shedder.is_shedding or not self._balancer.report.has_expert_coverage:
+                return RelayResponse(home_error=error.message)
             raise
         if isinstance(outcome, Redirect):
             return RelayResponse(redirect_home=outcome.home, handover=outcome.handover)

@@ -69,7 +69,7 @@ class StandbyCaches:
                         await self._copier.fetch_cache(node, key)
 
     def _is_usable(self, node: str, token_count: int) -> bool:
-        return self._balancer.is_alive(node) and self._costs.is_copy_faster(node, token_count)
+        return self._balancer.is_available(node) and self._costs.is_copy_faster(node, token_count)
 
     async def _send_copy(self, key: str, token_count: int) -> None:
         nodes = self._balancer.list_standby_nodes(key)

@@ -60,7 +60,6 @@ class ExpertDispatcher:
         self._connector = Connector(config, fingerprint, self.exchange, transport)
         self._slots: dict[str, _PeerSlot] = {}
         self._slot_sites = {LOCAL_PEER: config.address.site}
-        self._removed_latencies_ns: dict[str, int] = {}
         self.has_full_coverage = False
         self.expert_load_count = 0
 
@@ -89,8 +88,6 @@ class ExpertDispatcher:
             self._set_holder(slot.index, mask)
         elif removed_slot := self._slots.pop(node_name, None):
             self._set_holder(removed_slot.index, np.zeros(self._holders.shape, np.bool_))
-            removed_peer: Peer = self.exchange.peers[removed_slot.index]
-            self._removed_latencies_ns[node_name] = removed_peer.latency_ns
             for task in removed_slot.connection_tasks:
                 task.cancel()
             for slot in self._slots.values():
@@ -181,9 +178,7 @@ class ExpertDispatcher:
         peer: Peer = self.exchange.peers[index]
         peer.set_fields(deviation_ns=0, min_latency_ns=0, overdue_ns=0, last_response_ns=0)
         peer.relay_index = LOCAL_PEER
-        # A slow node is often declared dead for a moment, and must not return as a fast one.
-        estimate_ns = self._estimate_latency_ns(self._config.name, node_name)
-        peer.latency_ns = max(estimate_ns, self._removed_latencies_ns.pop(node_name, 0))
+        peer.latency_ns = self._estimate_latency_ns(self._config.name, node_name)
         peer.channel_index, peer.connection_count = index, self._choose_connection_count(node_name)
         self.exchange.peer_count = max(self.exchange.peer_count, index + 1)
         self._slots[node_name] = _PeerSlot(index, self._connector.connect(node_name, index))

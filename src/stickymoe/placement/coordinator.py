@@ -1,7 +1,7 @@
 """Replans one placement group from its nodes' reports, and steps them to the new placement.
 
-The role belongs to the group's first live node and has no durable state. Serving does not depend
-on it, and two coordinators at once are harmless, because each node checks its own changes.
+The role belongs to the group's first available node and has no durable state. Serving does not
+depend on it, and two coordinators at once are harmless, because each node checks its own changes.
 """
 
 import asyncio
@@ -13,7 +13,6 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from stickymoe.placement.flap_detector import FlapDetector
 from stickymoe.placement.groups import Group, count_model_copies
 from stickymoe.placement.loader import compute_load_time_s
 from stickymoe.placement.messages import (
@@ -56,14 +55,9 @@ class Coordinator:
     """`settling_time_s` is how long a site must be up before experts are moved to it for speed."""
 
     def __init__(
-        self,
-        neighborhood: Neighborhood,
-        transport: Transport,
-        flap_detector: FlapDetector,
-        settling_time_s: float,
+        self, neighborhood: Neighborhood, transport: Transport, settling_time_s: float
     ) -> None:
         self._neighborhood, self._transport = neighborhood, transport
-        self._flap_detector = flap_detector
         self._model_config, self._settling_time_s = neighborhood.model_config, settling_time_s
         self._popularity = self._planned_popularity = create_prior_popularity(self._model_config)
         self._planned_sites: Group = ()
@@ -77,7 +71,7 @@ class Coordinator:
 
     async def run_round(self) -> bool:
         """Repair or improve the placement. Return False if the round should be retried soon."""
-        if not self._is_coordinator():
+        if not self._neighborhood.is_coordinator():
             self._live_since.clear()
             self._delayed_sites, self._logged_sites = frozenset(), ()
             return True
@@ -97,8 +91,8 @@ class Coordinator:
         if not count_model_copies(sites, self._model_config):
             return True
         self._update_popularity(node_reports)
-        has_slow_links = any(reports.keys() & (r.rtts_s | r.queue_delays_s) for r in node_reports)
-        move_count = self._choose_move_count(sites, has_slow_links)
+        deviating_sites = self._delayed_sites.union(*(report.rtts_s for report in node_reports))
+        move_count = self._choose_move_count(sites, not deviating_sites.isdisjoint(reports))
         has_backup = bool(self._neighborhood.find_backup_sites())
         problem, current, target = await asyncio.to_thread(
             self._plan_target, sites, reports, has_backup, move_count
@@ -109,18 +103,13 @@ class Coordinator:
         is_complete = await self._move_experts(sites, problem, current, target, masks)
         return is_complete and self._slow_sites == announced_slow_sites
 
-    def _is_coordinator(self) -> bool:
-        return self._neighborhood.is_coordinator(self._flap_detector.find_flapping_sites())
-
     def _choose_excluded_sites(self) -> frozenset[str]:
-        """Return the flapping sites or a lone delayed one, unless the group needs their slots.
+        """Return a lone delayed site, unless the group needs its slots.
 
         Replacing a site restores speed far sooner than a search around it (journal/hot-experts.md).
         Several delayed sites indicate overload, which fewer sites would make worse.
         """
-        names = self._flap_detector.find_flapping_sites()
-        if not names and len(self._delayed_sites) == 1:
-            names = self._delayed_sites
+        names = self._delayed_sites if len(self._delayed_sites) == 1 else frozenset()
         live_sites = self._neighborhood.get_live_sites(self._neighborhood.group)
         stable_sites = tuple(site for site in live_sites if site.name not in names)
         return names if count_model_copies(stable_sites, self._model_config) else frozenset()
@@ -204,7 +193,9 @@ class Coordinator:
             report = max(candidates, key=lambda report: int.from_bytes(report.served).bit_count())
             masks.append(decode_mask(report.served, self._model_config))
             network.set_measured_rtts(index, report.rtts_s)
-            queue_delays_s.append([report.queue_delays_s.get(peer.name, 0.0) for peer in sites])
+            # A delay that only a minority measures is noise, and planning for it slows all homes.
+            delays_s = {name: report.queue_delays_s.get(name, 0.0) for name in self._delayed_sites}
+            queue_delays_s.append([delays_s.get(peer.name, 0.0) for peer in sites])
         problem = network.create_problem(
             self._popularity, has_backup, np.array(queue_delays_s), self._slow_sites
         )
@@ -245,7 +236,7 @@ class Coordinator:
                 for node in nodes
                 if encoded_masks.get(node, mask) != mask
             }
-            if not assignments or not self._is_coordinator():
+            if not assignments or not self._neighborhood.is_coordinator():
                 break
             self._is_converged = False
             timeout_s = _ASSIGNMENT_TIMEOUT_S + load_time_s

@@ -1,25 +1,27 @@
 """The live nodes around one node: its placement group and the nearest complete backup group."""
 
 from collections import defaultdict
-from collections.abc import Callable, Container
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.config.topology import Site
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.groups import Group, count_model_copies, partition_sites, sort_groups
+from stickymoe.transport.membership import Membership
 
 
 class Neighborhood:
     """Construction raises UsageError if the topology cannot hold the model."""
 
     def __init__(
-        self, node_config: NodeConfig, model_config: ModelConfig, is_alive: Callable[[str], bool]
+        self, node_config: NodeConfig, model_config: ModelConfig, membership: Membership
     ) -> None:
         self.node_name, self.site = node_config.name, node_config.site
         self.topology, self.model_config = node_config.topology, model_config
-        self._node_index, self._is_alive = node_config.address.index, is_alive
+        self._node_index, self._membership = node_config.address.index, membership
         groups = partition_sites(self.topology, model_config)
         self.group = next(group for group in groups if self.site in group)
+        self._groups_by_site = {site.name: group for group in groups for site in group}
+        self._sites_by_node = {node.name: node.site for node in node_config.nodes}
         groups.remove(self.group)
         self.other_groups = sort_groups(self.topology, self.site, groups)
         self._node_names: dict[str, list[str]] = defaultdict(list)
@@ -27,23 +29,24 @@ class Neighborhood:
             self._node_names[node.site].append(node.name)
 
     def is_alive(self, node: str) -> bool:
-        return node == self.node_name or self._is_alive(node)
-
-    def get_node_names(self, site: Site) -> list[str]:
-        return self._node_names[site.name]
+        """Another node counts as dead while its site is slow, if its group can replace the site."""
+        if node == self.node_name or self._membership.is_available(node):
+            return True
+        return self._membership.is_slow(node) and not self._can_replace_site(node)
 
     def get_siblings(self) -> list[str]:
         """Return the other nodes of this node's site, alive or not."""
         return [node for node in self._node_names[self.site.name] if node != self.node_name]
 
     def get_live_nodes(self, site: Site) -> list[str]:
-        """Return the live nodes of `site`, starting with the one that has this node's index."""
+        """Return the live nodes of `site`, from the one with this node's index, slow ones last."""
         nodes = self._node_names[site.name]
         offset = self._node_index % len(nodes)
         if len(nodes) > self.site.node_count:
             # Without this term, all smaller sites would call only the first nodes of `site`.
             offset = (offset + self.group.index(self.site) * self.site.node_count) % len(nodes)
-        return [node for node in nodes[offset:] + nodes[:offset] if self.is_alive(node)]
+        live_nodes = filter(self.is_alive, nodes[offset:] + nodes[:offset])
+        return sorted(live_nodes, key=self._membership.is_slow)
 
     def get_live_sites(self, group: Group) -> Group:
         return tuple(site for site in group if self.get_live_nodes(site))
@@ -58,8 +61,21 @@ class Neighborhood:
         sites = self.get_live_sites(self.group) + self.find_backup_sites()
         return [site for site in sites if site != self.site]
 
-    def is_coordinator(self, excluded_sites: Container[str] = ()) -> bool:
-        """Return whether this node is the first live node of its group, in its own view."""
-        sites = (site for site in self.group if site.name not in excluded_sites)
-        nodes = (node for site in sites for node in self._node_names[site.name])
-        return next(filter(self.is_alive, nodes)) == self.node_name
+    def is_coordinator(self) -> bool:
+        """Return whether this node is the first available node of its group, in its own view."""
+        nodes = (node for site in self.group for node in self._node_names[site.name])
+        return next(filter(self._membership.is_available, nodes), None) == self.node_name
+
+    def _can_replace_site(self, slow_node: str) -> bool:
+        """A site with an available node stays: its slow nodes must follow its assignments."""
+        site_name = self._sites_by_node[slow_node]
+        available_sites = tuple(
+            site
+            for site in self._groups_by_site[site_name]
+            if any(map(self._membership.is_available, self._node_names[site.name]))
+        )
+        return (
+            self.topology.policies.placement != "striped"
+            and all(site.name != site_name for site in available_sites)
+            and count_model_copies(available_sites, self.model_config) > 0
+        )

@@ -76,6 +76,9 @@ def replan_placement(
         return target
     if move_count == 0:
         return current
+    if is_covered and problem.slot_limits[problem.is_central].sum() == problem.popularity.size:
+        # Each central slot holds an only copy, so no step toward another placement is possible.
+        return _update_distant_sites(problem, current)
     if policy == "latency":
         initial = target if cost < current_cost else current
         target, cost = optimize_placement(problem, initial, current, move_count, seed)

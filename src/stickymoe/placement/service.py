@@ -13,7 +13,6 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.coordinator import Coordinator
 from stickymoe.placement.dispatcher import Dispatcher, ExpertMask
-from stickymoe.placement.flap_detector import FlapDetector
 from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.inventory import InventoryExchange
 from stickymoe.placement.loader import ExpertLoader
@@ -40,7 +39,7 @@ logger = logging.getLogger(__name__)
 _REFRESHES_PER_REPLAN = 3
 _RETRY_INTERVAL_S = 0.5
 # In replanning intervals.
-_FLAP_WINDOW_INTERVALS, _SLOW_STATUS_INTERVALS = 12, 3
+_SLOW_STATUS_INTERVALS = 3
 
 
 class PlacementService:
@@ -59,16 +58,13 @@ class PlacementService:
         self._replan_interval_s = replan_interval_s
         self._popularity = create_prior_popularity(model_config)
         empty_mask = np.zeros(self._popularity.shape, bool)
-        neighborhood = Neighborhood(node_config, model_config, membership.is_alive)
+        neighborhood = Neighborhood(node_config, model_config, membership)
         self._node_config, self._neighborhood = node_config, neighborhood
         self._exchange = InventoryExchange(transport, empty_mask, self._schedule_peer_update)
         self._loader = ExpertLoader(neighborhood, self._exchange, dispatcher, empty_mask)
         self._peer_table = PeerTable(neighborhood, self._exchange, dispatcher)
         self._telemetry = Telemetry(neighborhood, dispatcher, membership.get_rtt_s)
-        self._flap_detector = FlapDetector(neighborhood, _FLAP_WINDOW_INTERVALS * replan_interval_s)
-        self._coordinator = Coordinator(
-            neighborhood, transport, self._flap_detector, replan_interval_s
-        )
+        self._coordinator = Coordinator(neighborhood, transport, replan_interval_s)
         self._forecast: Forecast | None = None
         self._is_forecast_stale = True
         self._slow_expiry_time = 0.0
@@ -122,20 +118,13 @@ class PlacementService:
             return replace(self._forecast, meets_slo=False)
         return self._forecast
 
-    def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
+    def _handle_liveness_change(self, node: str, _is_alive: bool) -> None:
         site = self._neighborhood.topology.get_site(self._node_config.get_node(node).site)
         if site in self._neighborhood.group:
-            if not self._can_ignore_site(site.name):
-                self._replan_event.set()
-            if not is_alive:
-                self._flap_detector.record_failure(node)
+            self._replan_event.set()
         if site.name in self._peer_table.peers or site in self._neighborhood.get_peer_sites():
             self._schedule_peer_update()
             self._refresh_event.set()
-
-    def _can_ignore_site(self, site: str) -> bool:
-        """Return whether `site` is flapping, and this node needs no repair of coverage."""
-        return site in self._flap_detector.find_flapping_sites() and self.get_forecast() is not None
 
     def _schedule_peer_update(self) -> None:
         if self._is_running and self._peer_update is None:
@@ -174,9 +163,7 @@ class PlacementService:
             queue_delays_s=self._telemetry.queue_delays_s,
         )
 
-    async def _apply_assignment(self, coordinator: str, encoded_mask: bytes) -> bool:
-        if self._can_ignore_site(self._node_config.get_node(coordinator).site):
-            return False
+    async def _apply_assignment(self, _coordinator: str, encoded_mask: bytes) -> bool:
         is_applied = self._is_running and await self._loader.apply_assignment(
             decode_mask(encoded_mask, self._model_config),
             is_charged=self._neighborhood.topology.emulate_links,

@@ -70,8 +70,6 @@ class Telemetry:
 
     def _smooth_queue_delays(self, excesses_s: dict[str, float], elapsed_s: float) -> None:
         smoothed_s = {}
-        # A slow site can be declared dead for a moment, which must not reset its delay.
-        excesses_s = dict.fromkeys(self.queue_delays_s, 0.0) | excesses_s
         for site, excess_s in excesses_s.items():
             # The lesser of two consecutive samples ignores a single stall.
             sample_s = min(excess_s, self._last_excesses_s.get(site, 0.0))

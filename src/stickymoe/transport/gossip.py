@@ -6,7 +6,8 @@ entries that a node handles is bounded. Urgent values have a higher bound.
 
 Liveness. As in link-state routing, each node floods the list of its neighbors that are up. A
 neighbor is alive if its link is up, and any other node if a path of such links leads to it. A
-stable cluster therefore floods nothing, and no node has to refute a suspicion.
+stable cluster therefore floods nothing, and no node has to refute a suspicion. A node's own report
+that it is slow is flooded in the same way.
 """
 
 import math
@@ -24,7 +25,7 @@ from stickymoe.transport.neighbor import (
     Neighbor,
 )
 
-_LINKS_TOPIC = "_links"
+_LINKS_TOPIC, _SLOW_TOPIC = _LIVENESS_TOPICS = "_links", "_slow"
 _FLOODS_PER_TOPIC_PER_S = 40
 _URGENT_FLOODS_PER_TOPIC_PER_S = 250
 _WATCH_INTERVAL_TICKS = 8
@@ -39,6 +40,7 @@ class GossipCore:
     def __init__(self, name: str, first_version: int, rng: random.Random) -> None:
         self.name = name
         self.alive_nodes = {name}
+        self.slow_nodes: set[str] = set()
         self._version = first_version
         self._rng = rng
         self._nodes = frozenset([name])
@@ -49,6 +51,7 @@ class GossipCore:
         self._last_flood_ticks: dict[str, float] = {}
         self._urgent_topics: set[str] = set()
         self._links: dict[str, frozenset[str]] = {}
+        self._reported_slow_nodes: set[str] = set()
         self._connected_nodes = {name}
         self._unreachable_nodes: set[str] = set()
         self._is_liveness_stale = False
@@ -76,6 +79,9 @@ class GossipCore:
     def get_value(self, topic: str, node: str) -> bytes | None:
         entry = self._latest_entries.get((node, topic))
         return None if entry is None else entry.value
+
+    def set_slow(self, is_slow: bool) -> None:
+        self.publish(_SLOW_TOPIC, b"1" if is_slow else b"")
 
     def set_reachable(self, node: str, is_reachable: bool) -> None:
         """Record the transport's direct observation, which overrides the other nodes' reports."""
@@ -138,7 +144,7 @@ class GossipCore:
         )
 
     def update_liveness(self) -> set[str]:
-        """Recompute `alive_nodes` and return the nodes that entered or left it."""
+        """Recompute `alive_nodes` and `slow_nodes`. Return the nodes that entered or left one."""
         if not self._is_liveness_stale:
             return set()
         self.publish(_LINKS_TOPIC, msgspec.msgpack.encode(sorted(self._get_up_neighbors())))
@@ -146,9 +152,10 @@ class GossipCore:
         self._connected_nodes = self._find_connected_nodes()
         failed_nodes = {name for name, neighbor in self._neighbors.items() if neighbor.has_failed}
         failed_nodes |= self._unreachable_nodes
-        previous_nodes = self.alive_nodes
+        previous_alive_nodes, previous_slow_nodes = self.alive_nodes, self.slow_nodes
         self.alive_nodes = (self._connected_nodes & self._nodes) - failed_nodes
-        return self.alive_nodes ^ previous_nodes
+        self.slow_nodes = self._reported_slow_nodes & self.alive_nodes
+        return (self.alive_nodes ^ previous_alive_nodes) | (self.slow_nodes ^ previous_slow_nodes)
 
     def create_heartbeats(self) -> list[tuple[str, Heartbeat]]:
         """Return the heartbeats that are due, each with the name of its receiver."""
@@ -196,7 +203,7 @@ class GossipCore:
         elapsed_s = (self._tick - self._last_flood_ticks[topic]) * HEARTBEAT_INTERVAL_S
         if is_flooded or elapsed_s < len(self._nodes) / floods_per_s:
             return False
-        if topic != _LINKS_TOPIC:
+        if topic not in _LIVENESS_TOPICS:
             self._last_flood_ticks[topic] = self._tick
         self._urgent_topics.discard(topic)
         self._flood_entry(entry)
@@ -204,7 +211,7 @@ class GossipCore:
 
     def _flood_entry(self, entry: Entry) -> None:
         key = entry.node, entry.topic
-        is_urgent = entry.topic == _LINKS_TOPIC or key not in self._flooded_entries
+        is_urgent = entry.topic in _LIVENESS_TOPICS or key not in self._flooded_entries
         self._flooded_entries[key] = entry
         for neighbor in self._neighbors.values():
             neighbor.flooded_entries[key] = entry
@@ -219,7 +226,11 @@ class GossipCore:
         self._latest_entries[key] = entry
         if entry.topic == _LINKS_TOPIC:
             self._links[entry.node] = _decode_names(entry.value)
-            self._is_liveness_stale = True
+        elif entry.topic == _SLOW_TOPIC and entry.value:
+            self._reported_slow_nodes.add(entry.node)
+        elif entry.topic == _SLOW_TOPIC:
+            self._reported_slow_nodes.discard(entry.node)
+        self._is_liveness_stale |= entry.topic in _LIVENESS_TOPICS
         return True
 
     def _find_connected_nodes(self) -> set[str]:

@@ -55,6 +55,7 @@ class Membership:
     async def start(self) -> None:
         self._transport.register_notification(_HEARTBEAT, self._receive_heartbeat)
         self._transport.subscribe_reachability(self._set_reachable)
+        self._core.set_slow(False)  # Replaces the report of an earlier process.
         self._advance_tick()
 
     async def close(self) -> None:
@@ -65,6 +66,18 @@ class Membership:
     def is_alive(self, node: str) -> bool:
         """Return whether `node` is running and reachable. False until its first heartbeat."""
         return node in self._core.alive_nodes
+
+    def is_slow(self, node: str) -> bool:
+        """Return whether `node` is alive, and reports that it is starved of CPU time."""
+        return node in self._core.slow_nodes
+
+    def is_available(self, node: str) -> bool:
+        """Return whether `node` should be given work that another node can do."""
+        return self.is_alive(node) and not self.is_slow(node)
+
+    def set_slow(self, is_slow: bool) -> None:
+        self._core.set_slow(is_slow)
+        self._flush_output()
 
     def get_rtt_s(self, node: str) -> float:
         """Return the measured round-trip time to `node`, or else the topology's."""
@@ -97,7 +110,7 @@ class Membership:
         return value
 
     def subscribe_liveness(self, callback: Callable[[str, bool], None]) -> None:
-        """Call `callback(node, is_alive)` after each change of `is_alive(node)`."""
+        """Call `callback(node, is_alive)` after each change of `is_alive` or `is_slow`."""
         self._liveness_callbacks.append(callback)
 
     def _advance_tick(self) -> None:
@@ -132,7 +145,8 @@ class Membership:
             return
         for node in sorted(self._core.update_liveness()):
             is_alive = self.is_alive(node)
-            logger.info("peer liveness changed", extra={"peer": node, "is_alive": is_alive})
+            fields = {"peer": node, "is_alive": is_alive, "is_slow": self.is_slow(node)}
+            logger.info("peer liveness changed", extra=fields)
             for callback in self._liveness_callbacks:
                 asyncio.get_running_loop().call_soon(callback, node, is_alive)
         for node, heartbeat in self._core.create_heartbeats():

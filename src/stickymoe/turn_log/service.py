@@ -251,7 +251,7 @@ class TurnLog:
             )
 
     def _get_distance(self, node: str) -> tuple[bool, float]:
-        if not self._membership.is_alive(node):
+        if not self._membership.is_available(node):
             return True, 0.0
         return False, self._membership.get_rtt_s(node)
 

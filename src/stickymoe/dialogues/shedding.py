@@ -1,0 +1,43 @@
+"""Ends the turns of a node that has become slow, so that they are retried at other nodes."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+from stickymoe.errors import UnavailableError
+from stickymoe.transport.membership import Membership
+
+
+class TurnShedder:
+    def __init__(self, node_name: str, membership: Membership) -> None:
+        self._node_name = node_name
+        self._membership = membership
+        self._timeouts: set[asyncio.Timeout] = set()
+        membership.subscribe_liveness(self._shed_turns_if_slow)
+
+    @property
+    def is_shedding(self) -> bool:
+        return self._membership.is_slow(self._node_name)
+
+    def create_error(self) -> UnavailableError:
+        return UnavailableError(f"node {self._node_name} is slow: retry at another site")
+
+    @contextlib.asynccontextmanager
+    async def guard_turn(self) -> AsyncIterator[None]:
+        """Raise UnavailableError if this node is slow, or becomes slow inside the block."""
+        if self.is_shedding:
+            raise self.create_error()
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._timeouts.add(timeout)
+                yield
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+            raise self.create_error() from None
+        finally:
+            self._timeouts.discard(timeout)
+
+    def _shed_turns_if_slow(self, _node: str, _is_alive: bool) -> None:
+        while self._timeouts and self.is_shedding:
+            self._timeouts.pop().reschedule(0)

@@ -1,0 +1,202 @@
+"""Decides whether this node is slow: starved of CPU time while its peers are not.
+
+A node's *speed* is the fraction of its cores that it gets while it tries to use all of them.
+Overload does not lower it, and a machine that is shared by all nodes lowers theirs alike. See
+journal/slow-sites.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from stickymoe.native.compiler import kernel
+from stickymoe.native.libc import get_monotonic_ns
+from stickymoe.tasks import TaskSet
+from stickymoe.ticks import get_aligned_delay_s
+from stickymoe.transport.membership import Membership
+from stickymoe.transport.rpc import Method
+from stickymoe.transport.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+SLOW_RATIO, RECOVERY_RATIO = 3.0, 2.0
+"""How many times faster its peers must be for a node to become slow, and to stay slow."""
+RECOVERY_CHECK_COUNT = 8
+RECOVERY_CHECK_INTERVAL_S = 1.0
+MIN_BACKOFF_S, MAX_BACKOFF_S = 1.0, 32.0
+"""After a false alarm. It doubles while alarms recur, as they do on a shared machine."""
+
+_SAMPLE_INTERVAL_S = 0.25
+_MIN_SYMPTOM_DURATION_S = 0.7
+_MAX_TIMER_DELAY_S = 0.003
+# Three periods of a cgroup's CPU quota.
+_PROBE_DURATION_NS = 300_000_000
+_COMPARED_PEER_COUNT, _MIN_FASTER_PEER_COUNT = 4, 2
+_ANSWER_TIMEOUT_S = 5.0
+
+# One iteration of a starved event loop can take a second. A call would take two more than these.
+_CHECK_SPEED: Method[float, None] = Method("speed.check", float, type(None))
+_ANSWER_CHECK: Method[bool, None] = Method("speed.answer", bool, type(None))
+
+
+@kernel
+def _spin(duration_ns: int) -> None:
+    deadline_ns = get_monotonic_ns() + duration_ns
+    while get_monotonic_ns() < deadline_ns:
+        pass
+
+
+class CpuMeter:
+    """Measures the process's CPU time, as a fraction of `core_count` cores."""
+
+    def __init__(self, core_count: int) -> None:
+        self._core_count = min(core_count, len(os.sched_getaffinity(0)))
+        self._executor = ThreadPoolExecutor(self._core_count, "speed-probe")
+        _spin(0)
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def read_clocks(self) -> tuple[float, float]:
+        return time.monotonic(), time.process_time()
+
+    def get_usage(self, start_clocks: tuple[float, float]) -> float:
+        """Return the fraction that was used since `start_clocks`, a lower bound of the speed."""
+        wall_s, cpu_s = self.read_clocks()
+        return (cpu_s - start_clocks[1]) / (wall_s - start_clocks[0]) / self._core_count
+
+    def measure_speed(self) -> float:
+        """Spin on every core. The node's other threads compete, but their CPU time counts too."""
+        probes = [self._executor.submit(self._run_probe) for _ in range(self._core_count)]
+        return max(probe.result() for probe in probes)
+
+    def _run_probe(self) -> float:
+        start_clocks = self.read_clocks()
+        _spin(_PROBE_DURATION_NS)
+        return self.get_usage(start_clocks)
+
+
+class SpeedMonitor:
+    """Sets this node's slow flag in `membership`. Construct it before `transport.start()`."""
+
+    def __init__(self, transport: Transport, membership: Membership, meter: CpuMeter) -> None:
+        self._transport, self._membership, self._meter = transport, membership, meter
+        self._usage, self._speed = 0.0, 1.0
+        self._tasks = TaskSet()
+        self._answers: dict[str, bool | None] = {}
+        self._verdict_event = asyncio.Event()
+        transport.register_notification(_CHECK_SPEED, self._receive_check)
+        transport.register_notification(_ANSWER_CHECK, self._record_answer)
+
+    async def start(self) -> None:
+        self._tasks.spawn_task(self._monitor_speed())
+
+    async def close(self) -> None:
+        await self._tasks.cancel_tasks()
+        self._meter.close()
+
+    async def _monitor_speed(self) -> None:
+        while True:
+            await self._wait_for_slowness()
+            logger.warning("node is slow", extra={"speed": round(self._speed, 3)})
+            self._membership.set_slow(True)
+            await self._wait_for_recovery()
+            logger.info("node is no longer slow")
+            self._membership.set_slow(False)
+
+    async def _wait_for_slowness(self) -> None:
+        backoff_s = MIN_BACKOFF_S
+        while True:
+            start_time = time.monotonic()
+            await self._wait_for_symptom()
+            if time.monotonic() - start_time > MAX_BACKOFF_S:
+                backoff_s = MIN_BACKOFF_S
+            if await self._confirm_slowness():
+                return
+            logger.info("speed check passed", extra={"speed": round(self._speed, 3)})
+            await self._sample_for(backoff_s)
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    async def _wait_for_symptom(self) -> None:
+        """Return once timers have been late for a while, although the process is not busy."""
+        start_time = time.monotonic()
+        while time.monotonic() - start_time < _MIN_SYMPTOM_DURATION_S:
+            if await self._take_sample() < _MAX_TIMER_DELAY_S or self._usage >= 1 / SLOW_RATIO:
+                start_time = time.monotonic()
+
+    async def _sample_for(self, duration_s: float) -> None:
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline:
+            await self._take_sample()
+
+    async def _take_sample(self) -> float:
+        """Update `_usage` over one interval. Return the error of the interval's timer.
+
+        The timer fires early after a long iteration, because the event loop caches its clock.
+        """
+        start_clocks, delay_s = self._meter.read_clocks(), get_aligned_delay_s(_SAMPLE_INTERVAL_S)
+        await asyncio.sleep(delay_s)
+        self._usage = self._meter.get_usage(start_clocks)
+        return abs(time.monotonic() - start_clocks[0] - delay_s)
+
+    async def _confirm_slowness(self) -> bool:
+        """Probe again afterwards: a stall of a shared machine may end before the peers' probes.
+
+        That probe blocks the event loop, for less than one iteration of a starved loop takes.
+        """
+        is_slower = await self._is_slower_than_peers(SLOW_RATIO)
+        return is_slower and self._meter.measure_speed() < 1 / SLOW_RATIO
+
+    async def _wait_for_recovery(self) -> None:
+        fast_count = 0
+        while fast_count < RECOVERY_CHECK_COUNT:
+            await asyncio.sleep(RECOVERY_CHECK_INTERVAL_S)
+            fast_count = 0 if await self._is_slower_than_peers(RECOVERY_RATIO) else fast_count + 1
+
+    async def _is_slower_than_peers(self, ratio: float) -> bool:
+        """The peers must not be starved themselves."""
+        self._speed = await asyncio.to_thread(self._meter.measure_speed)
+        peer_speed = max(ratio * self._speed, 1 / SLOW_RATIO)
+        if peer_speed >= 1:
+            return False
+        self._answers = dict.fromkeys(self._select_peers())
+        self._verdict_event.clear()
+        for node in self._answers:
+            self._transport.send_notification(node, _CHECK_SPEED, peer_speed)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ANSWER_TIMEOUT_S):
+                await self._verdict_event.wait()
+        return self._has_faster_peers()
+
+    def _has_faster_peers(self) -> bool:
+        return list(self._answers.values()).count(True) >= _MIN_FASTER_PEER_COUNT
+
+    def _record_answer(self, peer: str, is_faster: bool) -> None:
+        if peer in self._answers:
+            self._answers[peer] = is_faster
+            if self._has_faster_peers() or None not in self._answers.values():
+                self._verdict_event.set()
+
+    def _select_peers(self) -> list[str]:
+        """Return one available node of each of the nearest other sites."""
+        config = self._transport.config
+        nodes = {
+            node.site: node.name
+            for node in config.nodes
+            if node.site != config.address.site and self._membership.is_available(node.name)
+        }
+        sites = sorted(nodes, key=lambda site: self._transport.get_link_state(site).rtt_ns)
+        return [nodes[site] for site in sites[:_COMPARED_PEER_COUNT]]
+
+    def _receive_check(self, peer: str, speed: float) -> None:
+        self._tasks.spawn_task(self._answer_check(peer, speed))
+
+    async def _answer_check(self, peer: str, speed: float) -> None:
+        """A busy node answers from its usage, because a probe would delay its turns."""
+        is_faster = (
+            self._usage >= speed or await asyncio.to_thread(self._meter.measure_speed) >= speed
+        )
+        self._transport.send_notification(peer, _ANSWER_CHECK, is_faster)

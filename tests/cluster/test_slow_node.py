@@ -1,0 +1,70 @@
+"""A node that is starved of CPU time hands its work to the others, and returns when it recovers."""
+
+import asyncio
+import os
+from pathlib import Path
+
+import pytest
+
+from stickymoe.bench.throttle import throttle_processes
+from stickymoe.client import NodeClient, create_session
+from stickymoe.errors import UnavailableError
+from stickymoe.schema import TurnRequest
+from tests.support.cluster import run_cluster
+from tests.support.commands import assert_equal_to_reference
+from tests.support.configs import create_topology
+
+REQUEST = TurnRequest(message="Tell me about tides.", max_tokens=20, ignore_eos=True)
+SITE_FIELDS = {"expert_slots": 512, "max_experts_per_layer": 32}
+"""Any three such sites hold the model, and no two do."""
+SLOW_MESSAGE = "node is slow"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_cluster(tmp_path, create_topology(4, SITE_FIELDS)) as cluster:
+        yield cluster
+
+
+def throttle_on_one_cpu(*nodes):
+    """Each thread spends CPU time on each signal. On many CPUs, that exceeds a tenth of one."""
+    cpu_ids = {max(os.sched_getaffinity(0))}
+    for node in nodes:
+        for thread in Path(f"/proc/{node.pid}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), cpu_ids)
+    return throttle_processes(node.pid for node in nodes)
+
+
+async def wait_for_health(node, expected):
+    async with asyncio.timeout(120):
+        while await node.is_ready() != expected:
+            await asyncio.sleep(0.2)
+
+
+async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(cluster):
+    slow_site, *other_sites = cluster.sites
+    async with (
+        create_session() as session,
+        cluster.connect(slow_site) as slow_client,
+        cluster.connect(*other_sites) as client,
+    ):
+        node = NodeClient(session, cluster.get_node(slow_site).url, cluster.api_key)
+        assert (await slow_client.put_turn("moved", 0, REQUEST)).home == slow_site
+        with throttle_on_one_cpu(cluster.get_node(slow_site)):
+            await wait_for_health(node, expected=False)
+            assert (await cluster.get_status(slow_site))["state"] == "slow"
+            with pytest.raises(UnavailableError, match="is slow"):
+                await node.put_turn("moved", 1, REQUEST)
+            new_home = (await client.put_turn("moved", 1, REQUEST)).home
+            assert new_home != slow_site
+        await wait_for_health(node, expected=True)
+        assert (await slow_client.put_turn("moved", 2, REQUEST)).home == new_home
+        assert_equal_to_reference([await client.get_dialogue("moved")])
+    assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in other_sites)
+
+
+async def test_no_node_is_slow_when_all_are_throttled(cluster):
+    with throttle_on_one_cpu(*cluster.nodes):
+        async with cluster.connect() as client:
+            await asyncio.gather(client.put_turn("throttled", 0, REQUEST), asyncio.sleep(6))
+    assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in cluster.sites)

@@ -1,0 +1,139 @@
+import contextlib
+import threading
+
+import pytest
+
+from stickymoe.transport import speed_monitor
+from stickymoe.transport.speed_monitor import CpuMeter, SpeedMonitor
+from tests.support.configs import create_topology
+from tests.support.transports import start_memberships, start_services, start_transports
+from tests.support.waiting import wait_until
+
+FIRST = "edge-1-0"
+CHECK_COUNT = 3 * speed_monitor.RECOVERY_CHECK_COUNT
+
+
+class FakeMeter(CpuMeter):
+    def __init__(self):
+        super().__init__(1)
+        self.speed, self.usage = 1.0, 0.0
+        self.next_speeds = []
+        self.sample_count = self.probe_count = 0
+
+    def get_usage(self, _start_clocks):
+        self.sample_count += 1
+        return self.usage
+
+    def measure_speed(self):
+        self.probe_count += 1
+        return self.next_speeds.pop(0) if self.next_speeds else self.speed
+
+    async def wait_for_probes(self, count):
+        expected_count = self.probe_count + count
+        await wait_until(lambda: self.probe_count >= expected_count)
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    """Yield four nodes' meters and views, and the list of nodes that the last view saw as slow."""
+    monkeypatch.setattr(speed_monitor, "_MAX_TIMER_DELAY_S", -1)
+    monkeypatch.setattr(speed_monitor, "_MIN_SYMPTOM_DURATION_S", 0.02)
+    monkeypatch.setattr(speed_monitor, "get_aligned_delay_s", lambda _interval_s: 0.01)
+    monkeypatch.setattr(speed_monitor, "_ANSWER_TIMEOUT_S", 1.0)
+    for name in ("MIN_BACKOFF_S", "MAX_BACKOFF_S", "RECOVERY_CHECK_INTERVAL_S"):
+        monkeypatch.setattr(speed_monitor, name, 0.01)
+    async with (
+        start_transports(tmp_path, create_topology(4)) as transports,
+        start_memberships(transports) as views,
+    ):
+        meters, slow_nodes = [FakeMeter() for _ in views], []
+
+        def record_change(node, _is_alive):
+            if views[-1].is_slow(node):
+                slow_nodes.append(node)
+
+        views[-1].subscribe_liveness(record_change)
+        async with start_services(list(map(SpeedMonitor, transports, views, meters))):
+            yield meters, views, slow_nodes
+
+
+async def test_slow_node_is_known_to_all_until_it_has_clearly_recovered(cluster):
+    meters, views, slow_nodes = cluster
+    meters[0].speed = 0.1
+    await wait_until(lambda: all(view.is_slow(FIRST) for view in views))
+    assert all(view.is_alive(FIRST) and not view.is_available(FIRST) for view in views)
+    meters[0].next_speeds = [1.0] * (speed_monitor.RECOVERY_CHECK_COUNT - 1)
+    meters[0].speed = 0.4
+    await meters[0].wait_for_probes(CHECK_COUNT)
+    assert views[0].is_slow(FIRST)
+    meters[0].speed = 0.6
+    await wait_until(lambda: all(view.is_available(FIRST) for view in views))
+    assert slow_nodes == [FIRST]
+
+
+@pytest.mark.parametrize(
+    "speeds",
+    [
+        (0.4, 1, 1, 1),
+        (0.05, 0.05, 0.05, 0.05),
+        (0.2, 0.5, 0.5, 0.5),
+        (0.1, 0.1, 0.1, 1),
+        (0.01, 0.2, 0.2, 0.2),
+    ],
+    ids=["noisy-machine", "all-starved", "all-noisy", "one-faster-peer", "unevenly-starved"],
+)
+async def test_node_is_not_slow_unless_two_peers_are_far_faster(cluster, speeds):
+    meters, _, slow_nodes = cluster
+    for meter, speed in zip(meters, speeds, strict=True):
+        meter.speed = speed
+    await meters[0].wait_for_probes(CHECK_COUNT)
+    assert slow_nodes == []
+
+
+async def test_a_stall_that_ends_during_the_comparison_is_ignored(cluster):
+    meters, _, slow_nodes = cluster
+    for meter in meters[1:]:
+        meter.usage, meter.sample_count = 0.9, 0
+    await wait_until(lambda: all(meter.sample_count > CHECK_COUNT for meter in meters[1:]))
+    meters[0].next_speeds = [0.01, 1.0] * CHECK_COUNT
+    await wait_until(lambda: not meters[0].next_speeds)
+    assert slow_nodes == []
+
+
+async def test_busy_node_is_never_probed(cluster):
+    meters, views, _ = cluster
+    busy_meter = meters[1]
+    busy_meter.usage, busy_meter.sample_count = 0.9, 0
+    await wait_until(lambda: busy_meter.sample_count > CHECK_COUNT)
+    probe_count, meters[0].speed = busy_meter.probe_count, 0.1
+    await wait_until(lambda: views[0].is_slow(FIRST))
+    assert busy_meter.probe_count == probe_count
+
+
+async def test_node_is_no_longer_slow_once_its_faster_peers_are_gone(cluster):
+    meters, views, _ = cluster
+    meters[0].speed = 0.1
+    await wait_until(lambda: views[0].is_slow(FIRST))
+    for view in views[1:3]:
+        await view.close()
+    await wait_until(lambda: not views[0].is_slow(FIRST))
+
+
+def test_a_thread_that_holds_the_gil_does_not_lower_the_speed():
+    stop_event = threading.Event()
+
+    def hold_gil():
+        while not stop_event.is_set():
+            pass
+
+    def measure_best_speed():
+        return max(meter.measure_speed() for _ in range(3))
+
+    with contextlib.closing(CpuMeter(8)) as meter:
+        idle_speed = measure_best_speed()
+        thread = threading.Thread(target=hold_gil)
+        thread.start()
+        busy_speed = measure_best_speed()
+        stop_event.set()
+        thread.join()
+    assert busy_speed > idle_speed / speed_monitor.SLOW_RATIO
