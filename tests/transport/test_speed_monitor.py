@@ -1,4 +1,3 @@
-import contextlib
 import threading
 
 import pytest
@@ -40,7 +39,12 @@ async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(speed_monitor, "_MIN_SYMPTOM_DURATION_S", 0.02)
     monkeypatch.setattr(speed_monitor, "get_aligned_delay_s", lambda _interval_s: 0.01)
     monkeypatch.setattr(speed_monitor, "_ANSWER_TIMEOUT_S", 1.0)
-    for name in ("MIN_BACKOFF_S", "MAX_BACKOFF_S", "RECOVERY_CHECK_INTERVAL_S"):
+    for name in (
+        "MIN_BACKOFF_S",
+        "MAX_BACKOFF_S",
+        "RECOVERY_CHECK_INTERVAL_S",
+        "SLOW_CHECK_INTERVAL_S",
+    ):
         monkeypatch.setattr(speed_monitor, name, 0.01)
     async with (
         start_transports(tmp_path, create_topology(4)) as transports,
@@ -129,11 +133,10 @@ def test_a_thread_that_holds_the_gil_does_not_lower_the_speed():
     def measure_best_speed():
         return max(meter.measure_speed() for _ in range(3))
 
-    with contextlib.closing(CpuMeter(8)) as meter:
-        idle_speed = measure_best_speed()
-        thread = threading.Thread(target=hold_gil)
-        thread.start()
-        busy_speed = measure_best_speed()
-        stop_event.set()
-        thread.join()
+    meter, thread = CpuMeter(8), threading.Thread(target=hold_gil)
+    idle_speed = measure_best_speed()
+    thread.start()
+    busy_speed = measure_best_speed()
+    stop_event.set()
+    thread.join()
     assert busy_speed > idle_speed / speed_monitor.SLOW_RATIO

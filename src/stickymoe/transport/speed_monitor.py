@@ -25,7 +25,8 @@ logger = logging.getLogger(__name__)
 SLOW_RATIO, RECOVERY_RATIO = 3.0, 2.0
 """How many times faster its peers must be for a node to become slow, and to stay slow."""
 RECOVERY_CHECK_COUNT = 8
-RECOVERY_CHECK_INTERVAL_S = 1.0
+RECOVERY_CHECK_INTERVAL_S, SLOW_CHECK_INTERVAL_S = 1.0, 8.0
+"""After a passed and a failed check. A failed one makes lightly loaded peers spin too."""
 MIN_BACKOFF_S, MAX_BACKOFF_S = 1.0, 32.0
 """After a false alarm. It doubles while alarms recur, as they do on a shared machine."""
 
@@ -56,9 +57,6 @@ class CpuMeter:
         self._core_count = min(core_count, len(os.sched_getaffinity(0)))
         self._executor = ThreadPoolExecutor(self._core_count, "speed-probe")
         _spin(0)
-
-    def close(self) -> None:
-        self._executor.shutdown(wait=False, cancel_futures=True)
 
     def read_clocks(self) -> tuple[float, float]:
         return time.monotonic(), time.process_time()
@@ -96,7 +94,6 @@ class SpeedMonitor:
 
     async def close(self) -> None:
         await self._tasks.cancel_tasks()
-        self._meter.close()
 
     async def _monitor_speed(self) -> None:
         while True:
@@ -153,7 +150,7 @@ class SpeedMonitor:
     async def _wait_for_recovery(self) -> None:
         fast_count = 0
         while fast_count < RECOVERY_CHECK_COUNT:
-            await asyncio.sleep(RECOVERY_CHECK_INTERVAL_S)
+            await asyncio.sleep(RECOVERY_CHECK_INTERVAL_S if fast_count else SLOW_CHECK_INTERVAL_S)
             fast_count = 0 if await self._is_slower_than_peers(RECOVERY_RATIO) else fast_count + 1
 
     async def _is_slower_than_peers(self, ratio: float) -> bool:
