@@ -73,7 +73,8 @@ class Coordinator:
         """Repair or improve the placement. Return False if the round should be retried soon."""
         if not self._neighborhood.is_coordinator():
             self._live_since.clear()
-            self._delayed_sites, self._logged_sites = frozenset(), ()
+            self._delayed_sites = frozenset()
+            self._planned_sites = self._logged_sites = ()
             return True
         excluded_sites = self._choose_excluded_sites()
         reports = await self._collect_reports(excluded_sites)
@@ -98,6 +99,8 @@ class Coordinator:
             self._plan_target, sites, reports, has_backup, move_count
         )
         if move_count > 0:
+            if not self._is_converged:
+                logger.info("placement search finished", extra={"sites": list(reports)})
             self._is_converged, self._planned_popularity = True, self._popularity
         masks = {node: r.served for nodes in reports.values() for node, r in nodes.items()}
         is_complete = await self._move_experts(sites, problem, current, target, masks)
