@@ -61,9 +61,9 @@ def test_single_stall_and_uniform_slowdown_are_ignored(telemetry, dispatcher):
 
 def test_queue_delay_of_a_slow_site_decays_slowly(telemetry, dispatcher):
     record_latencies(telemetry, dispatcher, [0.04, 0.004, 0.02], sample_count=5)
-    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=60)
+    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=20)
     assert telemetry.queue_delays_s.keys() == {"edge-2"}
-    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=60)
+    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=20)
     assert telemetry.queue_delays_s == {}
 
 

@@ -12,8 +12,8 @@ from stickymoe.placement.neighborhood import Neighborhood
 _COUNT_HALF_LIFE_S = 20.0
 # Queueing only adds to a round trip, so a link's own is the minimum of this many samples.
 _RTT_SAMPLE_COUNT = 8
-# A slow site stops receiving calls and then looks fast, so its delay decays slowly.
-_QUEUE_RISE_HALF_LIFE_S, _QUEUE_DECAY_HALF_LIFE_S = 5.0, 60.0
+# A delayed site stops receiving calls and may then look fast, so its delay decays slowly.
+_QUEUE_RISE_HALF_LIFE_S, _QUEUE_DECAY_HALF_LIFE_S = 5.0, 20.0
 # Deadbands, within which scheduling noise leaves the placement and the forecast unchanged.
 _MIN_RTT_DEVIATION_S = 0.002
 _MIN_QUEUE_DELAY_S = 0.004
