@@ -1,8 +1,6 @@
 """A node that is starved of CPU time hands its work to the others, and returns when it recovers."""
 
 import asyncio
-import os
-from pathlib import Path
 
 import pytest
 
@@ -26,15 +24,6 @@ def cluster(tmp_path):
         yield cluster
 
 
-def throttle_on_one_cpu(*nodes):
-    """Each thread spends CPU time on each signal. On many CPUs, that exceeds a tenth of one."""
-    cpu_ids = {max(os.sched_getaffinity(0))}
-    for node in nodes:
-        for thread in Path(f"/proc/{node.pid}/task").iterdir():
-            os.sched_setaffinity(int(thread.name), cpu_ids)
-    return throttle_processes(node.pid for node in nodes)
-
-
 async def wait_for_health(node, expected):
     async with asyncio.timeout(120):
         while await node.is_ready() != expected:
@@ -50,7 +39,7 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
     ):
         node = NodeClient(session, cluster.get_node(slow_site).url, cluster.api_key)
         assert (await slow_client.put_turn("moved", 0, REQUEST)).home == slow_site
-        with throttle_on_one_cpu(cluster.get_node(slow_site)):
+        with throttle_processes([cluster.get_node(slow_site).pid]):
             await wait_for_health(node, expected=False)
             assert (await cluster.get_status(slow_site))["state"] == "slow"
             with pytest.raises(UnavailableError, match="is slow"):
@@ -64,7 +53,7 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
 
 
 async def test_no_node_is_slow_when_all_are_throttled(cluster):
-    with throttle_on_one_cpu(*cluster.nodes):
+    with throttle_processes(node.pid for node in cluster.nodes):
         async with cluster.connect() as client:
             await asyncio.gather(client.put_turn("throttled", 0, REQUEST), asyncio.sleep(6))
     assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in cluster.sites)

@@ -33,8 +33,12 @@ MIN_BACKOFF_S, MAX_BACKOFF_S = 1.0, 32.0
 _SAMPLE_INTERVAL_S = 0.25
 _MIN_SYMPTOM_DURATION_S = 0.7
 _MAX_TIMER_DELAY_S = 0.003
+_BUSY_USAGE = 0.5
 # Three periods of a cgroup's CPU quota.
 _PROBE_DURATION_NS = 300_000_000
+_MIN_INTERRUPTION_NS = 50_000
+# A probe and a worker.
+_THREADS_PER_CORE = 2
 _COMPARED_PEER_COUNT, _MIN_FASTER_PEER_COUNT = 4, 2
 _ANSWER_TIMEOUT_S = 5.0
 
@@ -44,10 +48,15 @@ _ANSWER_CHECK: Method[bool, None] = Method("speed.answer", bool, type(None))
 
 
 @kernel
-def _spin(duration_ns: int) -> None:
-    deadline_ns = get_monotonic_ns() + duration_ns
-    while get_monotonic_ns() < deadline_ns:
-        pass
+def _spin(duration_ns: int) -> float:
+    """Return the fraction of `duration_ns` in which this thread ran."""
+    start_ns = now_ns = get_monotonic_ns()
+    running_ns = 0
+    while now_ns - start_ns < duration_ns:
+        previous_ns, now_ns = now_ns, get_monotonic_ns()
+        if now_ns - previous_ns < _MIN_INTERRUPTION_NS:
+            running_ns += now_ns - previous_ns
+    return running_ns / (now_ns - start_ns)
 
 
 class CpuMeter:
@@ -56,13 +65,13 @@ class CpuMeter:
     def __init__(self, core_count: int) -> None:
         self._core_count = min(core_count, len(os.sched_getaffinity(0)))
         self._executor = ThreadPoolExecutor(self._core_count, "speed-probe")
-        _spin(0)
+        _spin(1)
 
     def read_clocks(self) -> tuple[float, float]:
         return time.monotonic(), time.process_time()
 
     def get_usage(self, start_clocks: tuple[float, float]) -> float:
-        """Return the fraction that was used since `start_clocks`, a lower bound of the speed."""
+        """Return the fraction that was used since `start_clocks`."""
         wall_s, cpu_s = self.read_clocks()
         return (cpu_s - start_clocks[1]) / (wall_s - start_clocks[0]) / self._core_count
 
@@ -72,9 +81,10 @@ class CpuMeter:
         return max(probe.result() for probe in probes)
 
     def _run_probe(self) -> float:
+        """CPU time alone is too high: it includes stop signals' handling, and may include steal."""
         start_clocks = self.read_clocks()
-        _spin(_PROBE_DURATION_NS)
-        return self.get_usage(start_clocks)
+        running_fraction = _spin(_PROBE_DURATION_NS)
+        return min(self.get_usage(start_clocks), _THREADS_PER_CORE * running_fraction)
 
 
 class SpeedMonitor:
@@ -121,7 +131,7 @@ class SpeedMonitor:
         """Return once timers have been late for a while, although the process is not busy."""
         start_time = time.monotonic()
         while time.monotonic() - start_time < _MIN_SYMPTOM_DURATION_S:
-            if await self._take_sample() < _MAX_TIMER_DELAY_S or self._usage >= 1 / SLOW_RATIO:
+            if await self._take_sample() < _MAX_TIMER_DELAY_S or self._usage >= _BUSY_USAGE:
                 start_time = time.monotonic()
 
     async def _sample_for(self, duration_s: float) -> None:
@@ -193,7 +203,6 @@ class SpeedMonitor:
 
     async def _answer_check(self, peer: str, speed: float) -> None:
         """A busy node answers from its usage, because a probe would delay its turns."""
-        is_faster = (
-            self._usage >= speed or await asyncio.to_thread(self._meter.measure_speed) >= speed
-        )
+        is_faster = self._usage >= max(speed, _BUSY_USAGE)
+        is_faster = is_faster or await asyncio.to_thread(self._meter.measure_speed) >= speed
         self._transport.send_notification(peer, _ANSWER_CHECK, is_faster)
