@@ -211,3 +211,12 @@ async def test_invalid_segment_is_refused(tmp_path, request_fields):
         request = SegmentRequest(1, *request_fields)
         with pytest.raises(InvalidRequestError):
             await home.transport.call_stream(peer.name, COMPUTE_SEGMENT, request, print)
+
+
+async def test_offer_of_a_removed_peer_is_dropped_before_the_next_refresh(tmp_path):
+    async with start_engines(tmp_path) as (home, removed, other):
+        client = home.engine.segment_client
+        await client.refresh_offers()
+        assert {peer.name for peer in client.list_peers()} == {removed.name, other.name}
+        home.engine.dispatcher.set_peer_experts(removed.name, None)
+        assert [peer.name for peer in client.list_peers()] == [other.name]

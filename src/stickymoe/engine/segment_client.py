@@ -21,6 +21,7 @@ from stickymoe.engine.segment_messages import (
 )
 from stickymoe.errors import ServiceError
 from stickymoe.experts.dispatcher import ExpertDispatcher
+from stickymoe.experts.state import NO_PEER
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.transport import Transport
 
@@ -59,7 +60,11 @@ class SegmentClient:
         if time.monotonic() >= self._refresh_s:
             self._refresh_s = time.monotonic() + _REFRESH_INTERVAL_S
             self._tasks.spawn_task(self.refresh_offers())
-        return list(map(self._discount_offer, self._peers.values()))
+        return [
+            self._discount_offer(peer)
+            for peer in self._peers.values()
+            if self._dispatcher.get_peer_index(peer.name) != NO_PEER  # It may be lost or slow.
+        ]
 
     async def refresh_offers(self) -> None:
         nodes = self._dispatcher.list_nearest_peers()[:_MAX_PEER_COUNT]
