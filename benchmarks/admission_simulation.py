@@ -32,8 +32,8 @@ from stickymoe.engine.overload import OverloadGate
 from stickymoe.model.registry import load_model
 
 COHORT_FLOORS_S = (0.156, 0.068, 0.117, 0.087, 0.118, 0.08, 0.096, 0.098, 0.064, 0.11, 0.096)
-LATE_PROBABILITY_BY_COMPUTE_S = (0.07, 0.11, 0.14, 0.18), (0.017, 0.027, 0.06, 0.1)
-LATE_PROBABILITY_BY_GAP_S = (0.095, 0.11, 0.125), (0, 0.1, 0.5)
+LATE_PROBABILITY_BY_COMPUTE_S = (0.07, 0.11, 0.14, 0.18), (0.017, 0.025, 0.045, 0.07)
+LATE_PROBABILITY_BY_GAP_S = (0.095, 0.11, 0.125), (0, 0.03, 0.3)
 LATE_HANDOVER_PROBABILITY = 0.4
 MAX_LEASED_FRACTION = 0.95
 MAX_MOVABLE_CONTEXT_TOKENS, MAX_MOVABLE_MESSAGE_TOKENS = 8700, 256
@@ -61,8 +61,15 @@ class Node:
         self._leased_tokens = self._compute_s = self._decoded_count = self._noise = 0.0
         self._running: list[tuple[float, int, Slot]] = []
 
-    def get_pressure(self) -> float:
-        return max(self.limiter.get_pressure(), self.get_memory_pressure())
+    def get_pressure(self, now_s: float) -> float:
+        return self.get_pressure_with_margin(self.gate.get_margin(now_s))
+
+    def get_pressure_with_margin(self, margin: float) -> float:
+        return max(self.limiter.get_pressure(margin), self.get_memory_pressure())
+
+    def get_reported_pressure(self, now_s: float) -> float:
+        min_pressure = 1 if self.gate.has_backlog(now_s) else self.limiter.get_gap_ratio()
+        return max(self.get_pressure(now_s), min(min_pressure, NEARLY_FULL_PRESSURE))
 
     def get_memory_pressure(self) -> float:
         return self._leased_tokens / self.memory_tokens / MAX_LEASED_FRACTION
@@ -76,17 +83,16 @@ class Node:
         end_count = self._decoded_count + slot.turn.shape.reply_tokens
         heapq.heappush(self._running, (end_count, slot.turn.seed, slot))
 
-    def advance_time(self, now_s: float, rng: random.Random) -> Iterator[Slot]:
+    def advance_time(self, rng: random.Random) -> Iterator[Slot]:
         """Decode for one sample interval, and yield the slots whose turns have ended."""
         self._noise = 0.8 * self._noise + rng.gauss(0, 0.04)
         gap_s = max(0.42 * self._cohort_floor_s + 0.33 * self._compute_s, 0.48 * self._compute_s)
         self._gap_s = gap_s = gap_s * math.exp(self._noise)
         wait_s = 1.2 * self._cohort_floor_s
         monitor = SimpleNamespace(
-            token_gap_s=gap_s, pass_s=2.1 * gap_s, expert_wait_s=wait_s, slow_gap_fraction=0
+            token_gap_s=gap_s, pass_s=2.1 * gap_s, expert_wait_s=wait_s, slow_gap_fraction=0, decode_utilization=0.42 + 2.4 * self._compute_s
         )
-        waiting_ratio = self.gate.count_waiting_clients(now_s) / max(len(self._running), 32)
-        self.limiter.record_sample(monitor, waiting_ratio)
+        self.limiter.record_sample(monitor)
         self._decoded_count += SAMPLE_INTERVAL_S / gap_s
         while self._running and self._running[0][0] <= self._decoded_count:
             slot = heapq.heappop(self._running)[2]
@@ -134,12 +140,12 @@ class Simulation:
                 self._reports = {
                     name: selection.LoadReport(
                         2,
-                        pressure=max(node.get_pressure(), node.limiter.get_min_reported_pressure()),
+                        pressure=node.get_reported_pressure(self._time_s)
                     )
                     for name, node in self._nodes.items()
                 }
             for node in self._nodes.values():
-                for slot in node.advance_time(self._time_s, self._rng):
+                for slot in node.advance_time(self._rng):
                     node.gate.record_end(str(id(slot.turn.dialogue)), self._time_s)
                     self._finish_turn(slot)
             while self._requests and self._requests[0][0] <= self._time_s:
@@ -161,7 +167,8 @@ class Simulation:
     def _serve_request(self, slot: Slot) -> None:
         key = str(self._rng.random() if self._arguments.no_priority else id(slot.turn.dialogue))
         for node in filter(None, (self._find_handover_target(slot, key), slot.home)):
-            if node.gate.try_admit(key, node.get_pressure(), self._time_s):
+            retry_after_s = node.gate.request_admission(key, node.get_pressure_with_margin, self._time_s)
+            if retry_after_s is None:
                 slot.is_late = self._rng.random() < node.get_late_probability()
                 if node is not slot.home:
                     slot.is_late |= self._rng.random() < LATE_HANDOVER_PROBABILITY
@@ -171,7 +178,7 @@ class Simulation:
                 return
         if self._time_s < slot.due_s + self._schedule.get_busy_timeout_s():
             slot.outcome = "busy"
-            delay_s = math.ceil(slot.home.gate.get_retry_after_s()) * self._rng.uniform(1.01, 1.25)
+            delay_s = math.ceil(retry_after_s) * self._rng.uniform(1.01, 1.25)
             self._send_request(slot, self._time_s + delay_s)
         else:
             self.records.append((slot.due_s, "busy"))
@@ -180,7 +187,7 @@ class Simulation:
             self._send_request(slot, slot.due_s)
 
     def _find_handover_target(self, slot: Slot, key: str) -> Node | None:
-        pressure = slot.home.get_pressure()
+        pressure = slot.home.get_pressure(self._time_s)
         is_movable = (
             slot.turn.prompt_tokens <= MAX_MOVABLE_CONTEXT_TOKENS
             and slot.turn.shape.message_tokens <= MAX_MOVABLE_MESSAGE_TOKENS
@@ -191,7 +198,7 @@ class Simulation:
         limit = selection.get_handover_limit(pressure)
         name = selection.select_handover_target(key, limit, self._reports, lambda _node: 0)
         target = self._nodes.get(name)
-        return target if target and target.get_pressure() <= limit else None
+        return target if target and target.get_pressure(self._time_s) <= limit else None
 
     def _finish_turn(self, slot: Slot) -> None:
         turn = slot.turn

@@ -13,7 +13,7 @@ MEAN_TURN_LOAD_S = 0.0003
 MEAN_REPLY_TOKENS = 350
 
 
-def create_monitor(token_gap_s, pass_s, expert_wait_s, slow_gap_fraction=0.0):
+def create_monitor(token_gap_s, pass_s, expert_wait_s, slow_gap_fraction=0.0, decode_utilization=0.8):
     return SimpleNamespace(**locals())
 
 
@@ -34,9 +34,7 @@ def simulate_node(limiter, requests_per_s, seed, network_gap_s=0.07, max_smooth_
         turns = [(load, count - decoded_count) for load, count in turns if count > decoded_count]
         limiter.load_s = sum(load for load, _ in turns)
         slow_fraction = max(0, gaps_s[-1] / max_smooth_gap_s - 1)
-        limiter.record_sample(
-            create_monitor(gaps_s[-1], gaps_s[-1], network_gap_s, slow_fraction), 0
-        )
+        limiter.record_sample(create_monitor(gaps_s[-1], gaps_s[-1], network_gap_s, slow_fraction))
     return gaps_s, np.mean(refusals)
 
 
@@ -57,7 +55,7 @@ def test_nothing_is_refused_below_capacity_after_an_overload(seed):
 def test_a_lightly_loaded_node_on_a_slow_network_neither_refuses_nor_attracts_turns():
     limiter = DecodeLimiter()
     assert simulate_node(limiter, 0.2, 0, network_gap_s=0.4)[1] == 0
-    assert limiter.get_min_reported_pressure() == NEARLY_FULL_PRESSURE
+    assert limiter.get_gap_ratio() >= NEARLY_FULL_PRESSURE
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -72,30 +70,25 @@ def test_a_stall_of_one_second_refuses_nothing():
     for monitor in [create_monitor(0.09, 0.19, 0.11, 0.002)] * 400 + [
         create_monitor(1, 1, 0, 1)
     ] * 4:
-        limiter.record_sample(monitor, 0)
+        limiter.record_sample(monitor)
     assert limiter.get_pressure() < 1
 
 
-def test_only_many_waiting_clients_add_a_margin_and_it_expires():
+@pytest.mark.parametrize(("expert_wait_s", "utilization", "is_full"), [(0.11, 0.8, True), (0.16, 0.8, False), (0.11, 0.6, False)])
+def test_a_margin_fills_only_a_node_whose_gaps_depend_on_its_load(expert_wait_s, utilization, is_full):
     limiter = DecodeLimiter()
     limiter.load_s = 0.04
-
-    def get_pressure_after(sample_count, waiting_ratio):
-        for _ in range(sample_count):
-            limiter.record_sample(create_monitor(0.1, 0.19, 0.11), waiting_ratio)
-        return limiter.get_pressure()
-
-    expected = pytest.approx(0.1 / TARGET_TOKEN_GAP_S)
-    assert get_pressure_after(400, 0.1) == expected
-    assert get_pressure_after(1, 0.5) > 1
-    assert get_pressure_after(500, 0) == expected
+    for _ in range(400):
+        limiter.record_sample(create_monitor(0.1, 0.19, expert_wait_s, decode_utilization=utilization))
+    assert limiter.get_pressure() == pytest.approx(0.1 / TARGET_TOKEN_GAP_S)
+    assert (limiter.get_pressure(margin=0.3) > 1) == is_full
 
 
 def test_long_passes_that_yield_several_tokens_leave_headroom():
     limiter = DecodeLimiter()
     limiter.load_s = 0.04
     for _ in range(400):
-        limiter.record_sample(create_monitor(token_gap_s=0.11, pass_s=0.19, expert_wait_s=0.11), 0)
+        limiter.record_sample(create_monitor(token_gap_s=0.11, pass_s=0.19, expert_wait_s=0.11))
     assert limiter.get_pressure() == pytest.approx(0.11 / TARGET_TOKEN_GAP_S)
     limiter.load_s *= 2
     assert limiter.get_pressure() > 1

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from stickymoe.engine.allocation import MAX_NUM_SEQS
 from stickymoe.engine.costs import TurnCosts
 from stickymoe.engine.decode_limiter import DecodeLimiter
-from stickymoe.engine.interface import EngineLoad, GenerationRequest
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE, EngineLoad, GenerationRequest
 from stickymoe.engine.load_monitor import LoadMonitor
 from stickymoe.engine.overload import OverloadGate
 from stickymoe.engine.prefill_planning import PrefillClass, PrefillPlan, PrefillPlanner
@@ -22,7 +22,6 @@ from stickymoe.model.config import ModelConfig
 _MAX_BACKGROUND_BACKLOG_S = 4.0
 _TOKEN_OVERHEAD_S = 0.0005
 """Frames, cold weights and streaming. Without it, many short contexts would count as no load."""
-_MIN_REFERENCE_TURN_COUNT = 32
 _MAX_LEASED_FRACTION = 0.95
 _MAX_LEASED_FRACTION_FOR_REBUILD = 0.75
 """A rebuild holds its lease for seconds before it decodes, and is late in any case."""
@@ -93,36 +92,42 @@ class AdmissionController:
         self._gate.record_end(reservation.cache_key, time.monotonic())
 
     def record_sample(self) -> None:
-        waiting_count = self._gate.count_waiting_clients(time.monotonic())
-        waiting_ratio = waiting_count / max(self.running_count, _MIN_REFERENCE_TURN_COUNT)
-        self._limiter.record_sample(self._monitor, waiting_ratio)
+        self._limiter.record_sample(self._monitor)
 
     def get_load(self) -> EngineLoad:
-        pressure, _ = self._find_scarcest_resource(is_rebuild=False)
+        now_s = time.monotonic()
+        pressure, _ = self._find_scarcest_resource(False, self._gate.get_margin(now_s))
+        # A node that is slow because of the network, or has a backlog, has no room for peers.
+        min_pressure = 1.0 if self._gate.has_backlog(now_s) else self._limiter.get_gap_ratio()
         return EngineLoad(
             utilization=self._monitor.utilization,
             decode_utilization=self._monitor.decode_utilization,
             running_count=self.running_count,
             prefill_backlog_s=self._planner.get_backlog_s(*PrefillClass),
             is_overloaded=pressure > 1,
-            pressure=max(pressure, self._limiter.get_min_reported_pressure()),
+            pressure=max(pressure, min(min_pressure, NEARLY_FULL_PRESSURE)),
             memory_pressure=self._get_leased_fraction() / _MAX_LEASED_FRACTION,
         )
 
     def _check_capacity(self, key: str, is_rebuild: bool) -> None:
-        pressure, resource = self._find_scarcest_resource(is_rebuild)
-        if not self._gate.try_admit(key, pressure, time.monotonic()):
+        def get_pressure(margin: float) -> float:
+            return self._find_scarcest_resource(is_rebuild, margin)[0]
+
+        now_s = time.monotonic()
+        retry_after_s = self._gate.request_admission(key, get_pressure, now_s, is_rebuild)
+        if retry_after_s is not None:
+            _, resource = self._find_scarcest_resource(is_rebuild, self._gate.get_margin(now_s))
             raise BusyError(
                 f"the home's {resource} is at capacity with {self.running_count} running turns",
-                self._gate.get_retry_after_s(),
+                retry_after_s,
             )
 
-    def _find_scarcest_resource(self, is_rebuild: bool) -> tuple[float, str]:
+    def _find_scarcest_resource(self, is_rebuild: bool, margin: float) -> tuple[float, str]:
         if self.running_count == 0:
             return 0.0, "compute"
         memory_limit = _MAX_LEASED_FRACTION_FOR_REBUILD if is_rebuild else _MAX_LEASED_FRACTION
         return max(
-            (self._limiter.get_pressure(), "compute"),
+            (self._limiter.get_pressure(margin), "compute"),
             ((self.running_count + 1) / MAX_NUM_SEQS, "compute"),
             (
                 self._get_leased_fraction() / memory_limit,

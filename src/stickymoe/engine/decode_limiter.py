@@ -12,7 +12,6 @@ import math
 
 import numpy as np
 
-from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
 
 TARGET_TOKEN_GAP_S = 0.122
@@ -29,11 +28,8 @@ _MAX_SAMPLED_SLOW_GAP_FRACTION = 2.5 * TARGET_SLOW_GAP_FRACTION
 # Refusals do not shorten the wait for experts, so a pass may always compute for this long.
 _MIN_COMPUTE_S = 0.035
 _MIN_LIMIT_S, _MAX_LIMIT_S = 0.025, 0.15
-# A refused turn is as bad as a slow one, so the first refusals start near the SLO. Once many
-# clients wait anyway, the admitted turns get a margin.
-_MAX_OVERLOAD_MARGIN = 0.25
-_OVERLOAD_WAITING_RATIOS = (0.15, 0.3)
-_MARGIN_DURATION_S = 15.0
+# Refusals do little for a node with idle cores, so a margin grows from 0 over these utilizations.
+_MARGIN_UTILIZATIONS = (0.5, 0.8)
 
 
 class DecodeLimiter:
@@ -42,13 +38,10 @@ class DecodeLimiter:
     def __init__(self) -> None:
         self.load_s = 0.0
         self._mean_load_s = self._mean_gap_s = self._mean_compute_s = self._slow_fraction = 0.0
-        self._margin = 0.0
+        self._utilization = 0.0
 
-    def record_sample(self, monitor: LoadMonitor, waiting_ratio: float) -> None:
-        """Call every `SAMPLE_INTERVAL_S`. `waiting_ratio` is refused clients per running turn."""
-        margin = np.interp(waiting_ratio, _OVERLOAD_WAITING_RATIOS, (0, _MAX_OVERLOAD_MARGIN))
-        decay = _MAX_OVERLOAD_MARGIN * SAMPLE_INTERVAL_S / _MARGIN_DURATION_S
-        self._margin = max(float(margin), self._margin - decay)
+    def record_sample(self, monitor: LoadMonitor) -> None:
+        """Call every `SAMPLE_INTERVAL_S`."""
         weight = SAMPLE_INTERVAL_S / _TIME_CONSTANT_S
         token_gap_s = min(monitor.token_gap_s, _MAX_SAMPLED_GAP_S)
         slow_fraction = min(monitor.slow_gap_fraction, _MAX_SAMPLED_SLOW_GAP_FRACTION)
@@ -57,20 +50,21 @@ class DecodeLimiter:
         self._mean_gap_s += weight * (token_gap_s - self._mean_gap_s)
         self._slow_fraction += weight * (slow_fraction - self._slow_fraction)
         self._mean_compute_s += weight * (compute_s - self._mean_compute_s)
+        self._utilization += weight * (monitor.decode_utilization - self._utilization)
 
-    def get_pressure(self) -> float:
-        """Return the forecast token gaps relative to their targets. Above 1, the node is full."""
-        gap_ratio = self._get_gap_ratio() * (1 + self._margin)
-        measured = min(gap_ratio, self._mean_compute_s / _MIN_COMPUTE_S)
+    def get_pressure(self, margin: float = 0.0) -> float:
+        """Return the forecast token gaps relative to their targets. Above 1, the node is full.
+
+        `margin` is the fraction by which the gaps of a busy node count as longer.
+        """
+        margin = float(np.interp(self._utilization, _MARGIN_UTILIZATIONS, (0, margin)))
+        measured = min(self.get_gap_ratio() * (1 + margin), self._mean_compute_s / _MIN_COMPUTE_S)
         growth = (self.load_s - self._mean_load_s) / max(self._mean_load_s, _MIN_LIMIT_S)
         forecast = measured * (1 + _LOAD_ELASTICITY * growth)
         return min(max(forecast, self.load_s / _MAX_LIMIT_S), self.load_s / _MIN_LIMIT_S)
 
-    def get_min_reported_pressure(self) -> float:
-        """A node that is slow because of the network, or was just overloaded, has no room."""
-        return min(math.inf if self._margin else self._get_gap_ratio(), NEARLY_FULL_PRESSURE)
-
-    def _get_gap_ratio(self) -> float:
+    def get_gap_ratio(self) -> float:
+        """Return the measured gaps relative to their targets, whatever their cause."""
         return max(
             self._mean_gap_s / TARGET_TOKEN_GAP_S,
             math.pow(self._slow_fraction / TARGET_SLOW_GAP_FRACTION, _SLOW_GAP_EXPONENT),
