@@ -7,7 +7,7 @@ from stickymoe.engine.pacing import (
     TICK_NS,
     choose_buffer_ns,
     collect_updates,
-    is_reply_starting,
+    is_pass_urgent,
     mark_updated,
 )
 from stickymoe.engine.state import FINISHED_LENGTH, RUNNING, EngineStatistics, Scheduler, Sequence
@@ -66,10 +66,25 @@ def test_only_a_busy_home_holds_tokens(running_count, released_count):
 
 
 @pytest.mark.parametrize(
-    ("length", "released_length", "expected"), [(3, 1, True), (4, 1, False), (6, 6, False)]
+    ("length", "held_count", "cohort_count", "waiting_count", "expected"),
+    [
+        (5, 3, 0, 0, True),
+        (5, 4, 0, 0, False),
+        (5, 3, 4, 8, True),
+        (100, 3, 3, 7, True),
+        (100, 4, 0, 0, False),
+        (100, 0, 4, 0, False),
+        (100, 0, 0, 8, False),
+    ],
 )
-def test_a_new_reply_joins_a_cohort_once_it_holds_three_tokens(length, released_length, expected):
+def test_a_low_buffer_gets_an_urgent_pass_within_limits_that_spare_new_replies(
+    length, held_count, cohort_count, waiting_count, expected
+):
     scheduler = create_scheduler(choose_buffer_ns(99, is_far=False))
-    scheduler.max_cohort_count = 4
-    sequence = Sequence(released_length=released_length)
-    assert is_reply_starting(scheduler, sequence, length) == expected
+    scheduler.set_fields(
+        max_cohort_count=4,
+        urgent_cohort_count=cohort_count,
+        urgent_sequences=create_index_list(8, range(waiting_count)),
+    )
+    sequence = Sequence(released_length=length - held_count)
+    assert is_pass_urgent(scheduler, sequence, length) == expected

@@ -49,7 +49,7 @@ def create_scheduler(
         kv_layer_bytes=kv_pool.strides[0],
         sequences=allocate_array(Sequence, MAX_NUM_SEQS),
         prefill_sequences=create_index_list(MAX_NUM_SEQS),
-        starting_sequences=create_index_list(MAX_NUM_SEQS),
+        urgent_sequences=create_index_list(MAX_NUM_SEQS),
         decode_sequences=create_index_list(MAX_NUM_SEQS),
         updated_sequences=create_index_list(MAX_NUM_SEQS),
         max_cohort_size=1,

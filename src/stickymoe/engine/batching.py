@@ -1,6 +1,6 @@
 """Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
 
-from stickymoe.engine.pacing import is_reply_starting, mark_updated
+from stickymoe.engine.pacing import is_pass_urgent, mark_updated
 from stickymoe.engine.state import (
     FINISHED_LENGTH,
     FINISHED_STOPPED,
@@ -19,7 +19,7 @@ from stickymoe.native.index_list import IndexList, append_index, pop_index, remo
 from stickymoe.native.libc import copy_elements, zero_elements
 
 _PASS_BUDGET_NS = 200_000_000
-_STARTING_LEAD_NS = 2_000_000_000
+_URGENT_LEAD_NS = 2_000_000_000
 _MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_PIPELINED_CHUNKS = 48
 """Beyond this many chunks on the node, a sequence gets one chunk at a time."""
@@ -32,7 +32,7 @@ def finish_sequence(scheduler: Scheduler, sequence: Sequence, status: int) -> No
     if sequence.status == RUNNING:
         sequence.status = status
         remove_index(scheduler.prefill_sequences, sequence.index)
-        remove_index(scheduler.starting_sequences, sequence.index)
+        remove_index(scheduler.urgent_sequences, sequence.index)
         remove_index(scheduler.decode_sequences, sequence.index)
         mark_updated(scheduler, sequence)
 
@@ -107,7 +107,7 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
 
 
 @kernel
-def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_starting: bool) -> None:
+def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> None:
     """Take up to `max_cohort_size` sequences from the front of `waiting`."""
     sequence_count = min(waiting.count, scheduler.max_cohort_size)
     batch = _create_batch(scheduler, 0, True)
@@ -116,26 +116,27 @@ def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_starting: bool) -
         _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - (sequence_count - 1 - position))
     waiting.count -= sequence_count
     copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
-    batch.is_starting = is_starting
+    batch.is_urgent = is_urgent
     batch.layer_budget_ns = _PASS_BUDGET_NS // scheduler.decoder.num_layers
-    batch.deadline_ns = scheduler.exchange.now_ns - is_starting * _STARTING_LEAD_NS
-    scheduler.cohort_count += not is_starting
+    batch.deadline_ns = scheduler.exchange.now_ns - is_urgent * _URGENT_LEAD_NS
+    scheduler.cohort_count += not is_urgent
+    scheduler.urgent_cohort_count += is_urgent
 
 
 @kernel
 def create_cohorts(scheduler: Scheduler) -> None:
     """Start the next pass of the waiting sequences, in at most `max_cohort_count` cohorts.
 
-    A sequence joins the next cohort that finishes. One that is starting cannot hide that wait or a
-    long pass in its jitter buffer, so it travels apart and ahead of all other work.
+    A sequence joins the next cohort that finishes. One whose jitter buffer is nearly empty cannot
+    hide that wait or a long pass, so it travels apart and ahead of all other work.
     """
     while scheduler.free_batches.count > 0:
-        is_starting = scheduler.starting_sequences.count > 0
-        waiting = scheduler.starting_sequences if is_starting else scheduler.decode_sequences
-        has_room = is_starting or scheduler.cohort_count < scheduler.max_cohort_count
+        is_urgent = scheduler.urgent_sequences.count > 0
+        waiting = scheduler.urgent_sequences if is_urgent else scheduler.decode_sequences
+        has_room = is_urgent or scheduler.cohort_count < scheduler.max_cohort_count
         if waiting.count == 0 or not has_room:
             return
-        _start_cohort(scheduler, waiting, is_starting)
+        _start_cohort(scheduler, waiting, is_urgent)
 
 
 @kernel
@@ -151,8 +152,8 @@ def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
     elif sequence.length == sequence.max_length:
         finish_sequence(scheduler, sequence, FINISHED_LENGTH)
     else:
-        is_starting = is_reply_starting(scheduler, sequence, sequence.length)
-        waiting = scheduler.starting_sequences if is_starting else scheduler.decode_sequences
+        is_urgent = is_pass_urgent(scheduler, sequence, sequence.length)
+        waiting = scheduler.urgent_sequences if is_urgent else scheduler.decode_sequences
         append_index(waiting, sequence.index)
         mark_updated(scheduler, sequence)
 
@@ -185,7 +186,8 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
         row_index = find_sequence_end(batch, row_index)
         sequence_count += 1
     if batch.experts.is_decode:
-        scheduler.cohort_count -= not batch.is_starting
+        scheduler.cohort_count -= not batch.is_urgent
+        scheduler.urgent_cohort_count -= batch.is_urgent
         scheduler.statistics.decode_batches += 1
         scheduler.statistics.decode_rows += sequence_count
         scheduler.statistics.drafted_tokens += row_count - sequence_count

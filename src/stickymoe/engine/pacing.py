@@ -19,8 +19,12 @@ UPDATE_FIELD_COUNT = 3
 _PHASE_TOLERANCE_NS = 1_000_000
 _BUFFER_NS = 800_000_000
 _MIN_TOKENS_PER_TICK = 0.75
-_STARTING_LEVEL, _MAX_STARTING_TOKENS = 0.3, 6
-"""Three held tokens outlast a cohort's pass. A pass alone sends nearly a cohort's frames."""
+_MIN_HELD_TOKENS = 4
+"""These outlast a cohort's pass and a prefill."""
+# An urgent pass sends nearly a cohort's frames, and under overload every buffer is low. So only the
+# first tokens of a reply get one without a limit (journal/batching.md).
+_STARTING_TOKEN_COUNT = 8
+_MAX_URGENT_COHORTS, _MAX_URGENT_SEQUENCES = 4, 8
 _MIN_PACED_SEQUENCES = 8
 
 
@@ -39,12 +43,14 @@ def get_buffer_level(scheduler: Scheduler, sequence: Sequence, length: int) -> f
 
 
 @kernel
-def is_reply_starting(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
-    """Whether a new reply, at `length`, needs passes of its own to fill its buffer."""
-    return (
-        scheduler.max_cohort_count > 1
-        and length - sequence.prompt_length < _MAX_STARTING_TOKENS
-        and get_buffer_level(scheduler, sequence, length) < _STARTING_LEVEL
+def is_pass_urgent(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
+    """Whether a reply, at `length`, gets a pass ahead of the cohorts to fill its buffer."""
+    is_paced = scheduler.buffer_ns > 0 and scheduler.max_cohort_count > 1
+    if not is_paced or length - sequence.released_length >= _MIN_HELD_TOKENS:
+        return False
+    return length - sequence.prompt_length < _STARTING_TOKEN_COUNT or (
+        scheduler.urgent_cohort_count < _MAX_URGENT_COHORTS
+        and scheduler.urgent_sequences.count < _MAX_URGENT_SEQUENCES
     )
 
 

@@ -58,8 +58,8 @@ class Batch(Struct):
     hidden_states: Pointer[np.float32]
     queries: Pointer[np.uint8]
     attention_outputs: Pointer[np.uint8]
-    is_starting: bool
-    """Whether a cohort is of `starting_sequences`, and so outside `cohort_count`."""
+    is_urgent: bool
+    """Whether a cohort is of `urgent_sequences`, and so outside `cohort_count`."""
     stage: int
     claimed_row_count: int
     finished_row_count: int
@@ -113,7 +113,8 @@ class Scheduler(Struct):
     sequences: Pointer[Sequence]
     prefill_sequences: IndexList
     """Sequences with prompt tokens that are not in a chunk yet."""
-    starting_sequences: IndexList
+    urgent_sequences: IndexList
+    """Sequences whose jitter buffer is nearly empty, and whose next pass starts at once."""
     decode_sequences: IndexList
     """Sequences that wait for a cohort."""
     updated_sequences: IndexList
@@ -131,6 +132,7 @@ class Scheduler(Struct):
     prefill_batch_count: int
     cohort_count: int
     max_cohort_count: int
+    urgent_cohort_count: int
     worker_count: int
 
     update_fd: int

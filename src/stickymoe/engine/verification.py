@@ -6,7 +6,7 @@ path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequ
 """
 
 from stickymoe.engine.drafting import draft_from_table, learn_from_rows
-from stickymoe.engine.pacing import get_buffer_level, is_reply_starting
+from stickymoe.engine.pacing import get_buffer_level, is_pass_urgent
 from stickymoe.engine.prompt_lookup import draft_from_prompt
 from stickymoe.engine.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.attention import attend_rows
@@ -104,7 +104,7 @@ def _choose_threshold(scheduler: Scheduler, sequence: Sequence, position: int) -
     threshold = drafter.min_probability + position * drafter.min_probability_per_position
     min_ratio = min((position + _ROW_COST_POSITIONS) / _REFILL_COST_POSITIONS, _MAX_REFILL_RATIO)
     ratio = min(max(get_buffer_level(scheduler, sequence, length) ** 2, min_ratio), 1.0)
-    if is_reply_starting(scheduler, sequence, length):
+    if is_pass_urgent(scheduler, sequence, length):
         ratio = 0.0
     return threshold * max(ratio, drafter.refill_ratio)
 
