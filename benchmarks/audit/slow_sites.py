@@ -38,7 +38,7 @@ SCENARIOS = (
     (("starve", "coordinator"), ("pause", "member")),
 )
 PLACEMENT_MESSAGE = "changing placement"
-PLANNED_SITES_MESSAGE = "planned sites changed"
+RETURN_MESSAGES = ("planned sites changed", "placement search finished")
 EXCLUSION_TIMEOUT_S = 60.0
 # A queue delay decays with a half-life of 60 s, so this covers any delay up to 100 ms.
 RETURN_TIMEOUT_S = 420.0
@@ -105,18 +105,22 @@ class SlowSiteRound:
         await self._injector.revert_fault(fault)
 
     async def _check_return(self, site: str) -> None:
-        """Wait until the whole group is planned again, and no coordinator calls `site` slow."""
+        """Wait until a search covers the whole group, and no coordinator calls `site` slow."""
         deadline = time.monotonic() + RETURN_TIMEOUT_S
         while time.monotonic() < deadline:
             forecast = (await self._cluster.get_status(site))["forecast"]
-            changes = self._read_log_entries(PLANNED_SITES_MESSAGE)
-            latest = max(changes, key=lambda entry: entry["time"], default={"sites": []})
-            if forecast and forecast["meets_slo"] and set(latest["sites"]) == set(self._group):
+            is_planned = all(map(self._is_last_entry_whole_group, RETURN_MESSAGES))
+            if forecast and forecast["meets_slo"] and is_planned:
                 self._coverage["excluded sites that returned"] += 1
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
         detail = f"not in the plan, or still slow, {RETURN_TIMEOUT_S:g} s after its slowdown ended"
         self._injector.findings.append(Finding("stalled", site, detail))
+
+    def _is_last_entry_whole_group(self, message: str) -> bool:
+        entries = self._read_log_entries(message)
+        latest = max(entries, key=lambda entry: entry["time"], default={"sites": []})
+        return set(latest["sites"]) == set(self._group)
 
     def _choose_site(self, role: str, slow_site: str) -> str:
         if role == "member":
