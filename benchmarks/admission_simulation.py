@@ -90,7 +90,11 @@ class Node:
         self._gap_s = gap_s = gap_s * math.exp(self._noise)
         wait_s = 1.2 * self._cohort_floor_s
         monitor = SimpleNamespace(
-            token_gap_s=gap_s, pass_s=2.1 * gap_s, expert_wait_s=wait_s, slow_gap_fraction=0, decode_utilization=0.42 + 2.4 * self._compute_s
+            token_gap_s=gap_s,
+            pass_s=2.1 * gap_s,
+            expert_wait_s=wait_s,
+            slow_gap_fraction=0,
+            decode_utilization=0.42 + 2.4 * self._compute_s,
         )
         self.limiter.record_sample(monitor)
         self._decoded_count += SAMPLE_INTERVAL_S / gap_s
@@ -138,10 +142,7 @@ class Simulation:
             self._time_s += SAMPLE_INTERVAL_S
             if sample_index % SAMPLES_PER_REPORT == 0 and not self._arguments.no_handover:
                 self._reports = {
-                    name: selection.LoadReport(
-                        2,
-                        pressure=node.get_reported_pressure(self._time_s)
-                    )
+                    name: selection.LoadReport(2, pressure=node.get_reported_pressure(self._time_s))
                     for name, node in self._nodes.items()
                 }
             for node in self._nodes.values():
@@ -167,7 +168,9 @@ class Simulation:
     def _serve_request(self, slot: Slot) -> None:
         key = str(self._rng.random() if self._arguments.no_priority else id(slot.turn.dialogue))
         for node in filter(None, (self._find_handover_target(slot, key), slot.home)):
-            retry_after_s = node.gate.request_admission(key, node.get_pressure_with_margin, self._time_s)
+            retry_after_s = node.gate.request_admission(
+                key, node.get_pressure_with_margin, self._time_s
+            )
             if retry_after_s is None:
                 slot.is_late = self._rng.random() < node.get_late_probability()
                 if node is not slot.home:

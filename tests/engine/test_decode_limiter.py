@@ -13,7 +13,9 @@ MEAN_TURN_LOAD_S = 0.0003
 MEAN_REPLY_TOKENS = 350
 
 
-def create_monitor(token_gap_s, pass_s, expert_wait_s, slow_gap_fraction=0.0, decode_utilization=0.8):
+def create_monitor(
+    token_gap_s, pass_s, expert_wait_s, slow_gap_fraction=0.0, decode_utilization=0.8
+):
     return SimpleNamespace(**locals())
 
 
@@ -74,12 +76,19 @@ def test_a_stall_of_one_second_refuses_nothing():
     assert limiter.get_pressure() < 1
 
 
-@pytest.mark.parametrize(("expert_wait_s", "utilization", "is_full"), [(0.11, 0.8, True), (0.16, 0.8, False), (0.11, 0.6, False)])
-def test_a_margin_fills_only_a_node_whose_gaps_depend_on_its_load(expert_wait_s, utilization, is_full):
+@pytest.mark.parametrize(
+    ("expert_wait_s", "utilization", "is_full"),
+    [(0.11, 0.8, True), (0.16, 0.8, False), (0.11, 0.6, False)],
+)
+def test_a_margin_fills_only_a_node_whose_gaps_depend_on_its_load(
+    expert_wait_s, utilization, is_full
+):
     limiter = DecodeLimiter()
     limiter.load_s = 0.04
     for _ in range(400):
-        limiter.record_sample(create_monitor(0.1, 0.19, expert_wait_s, decode_utilization=utilization))
+        limiter.record_sample(
+            create_monitor(0.1, 0.19, expert_wait_s, decode_utilization=utilization)
+        )
     assert limiter.get_pressure() == pytest.approx(0.1 / TARGET_TOKEN_GAP_S)
     assert (limiter.get_pressure(margin=0.3) > 1) == is_full
 

@@ -8,9 +8,9 @@ late. The size of a turn plays no part, so long dialogues are not starved.
     back-to-back    follows its predecessor at once, so it had queued at its client
     retry           was refused, or queued behind a turn that was: it has missed the SLO already
 
-Refused first attempts fill a leaky bucket. While it is nearly full, the overload is *sustained*: the
-node keeps a margin on its token gaps, and refuses back-to-back turns. Retries wait for longer, in a
-*holdoff*. After a surge the node thus finishes its running turns before the clients' backlog.
+Refused first attempts fill a leaky bucket. While it is nearly full, the overload is *sustained*:
+the node keeps a margin on its token gaps, and refuses back-to-back turns. Retries wait for longer,
+in a *holdoff*. After a surge the node thus finishes its running turns before the clients' backlog.
 """
 
 import math
@@ -85,7 +85,11 @@ class OverloadGate:
         return _GAP_MARGIN * self._is_overload_sustained(now_s)
 
     def request_admission(
-        self, key: str, get_pressure: Callable[[float], float], now_s: float, is_rebuild: bool = False
+        self,
+        key: str,
+        get_pressure: Callable[[float], float],
+        now_s: float,
+        is_rebuild: bool = False,
     ) -> float | None:
         """Return None if the dialogue `key` may start a turn, or else its `Retry-After`.
 
