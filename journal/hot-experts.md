@@ -36,8 +36,8 @@ healthy site may have been excluded there.
 displaced dialogues' rebuilds. In the run with 52%, the slow site was excluded in time, but the *other* metro's
 waits rose to 60 ms over their floors, and the cluster began to refuse; steal only partly explains that.
 
-Not fixed: a slow home that is not declared dead keeps its dialogues, with first tokens of about 5 s, and a slow entry
-node answers its own clients after 2 s to over a minute. Only 31-92% of the displaced dialogues had a first token in 15 s.
+A slow home still kept its dialogues, with first tokens of about 5 s, and a slow entry node answered its own clients after
+2 s to over a minute. Only 31-92% of the displaced dialogues had a first token in 15 s. [slow-sites.md](slow-sites.md) continues from here.
 
 ## On two metros
 

@@ -1,0 +1,84 @@
+# Slow sites
+
+## Problem
+
+`slow-site-workload.toml` stops one edge site for 9 ms of every 10. Such a node still sends most
+heartbeats, so it kept its dialogues and its clients. [Earlier work](hot-experts.md#a-slow-site-looked-like-slow-links)
+only moved its experts, after about 20 s. In run 1 below, its own dialogues had 5 s first tokens,
+and a refusal took 2.7 s at the median.
+
+The cause is the node's event loop. It needs about a sixth of a core, and shares a tenth of two with the
+workers. One iteration then takes 0.7-1.1 s, judging by the spacing of its log lines.
+
+## Options
+
+| Design | Finding |
+| --- | --- |
+| Peers judge by the queue delay of expert calls | Exists, and takes 20 s. It cannot tell starvation from overload or a noisy machine, so it must not move dialogues or refuse clients. Kept for the placement only |
+| A site that fails twice is excluded (the flap detector) | Deleted. Each node had a private 120 s memory, and a site that never misses a heartbeat twice stays in use |
+| A node judges by its event loop's lag | Not built: an overloaded node lags too |
+| **A node measures the CPU time that it can get, and compares it with its peers'** | Chosen. Overload does not lower it, and a shared machine lowers all alike |
+| Copy caches from the slow home | Not built. The displaced dialogues' turns need about 3 caches per second, of 5 MB on average, through the starved event loop. The median rebuild waits only 1.4 s |
+| The slow node keeps relaying for its clients | Not built: relaying is a large part of that loop's work. Each client instead loses one first attempt |
+
+The verdict is one flag, flooded like a change of liveness. Everything else is the existing handling of a
+site's loss, with one exception: a slow site keeps serving experts if its group needs the slots.
+[docs/transport.md](../docs/transport.md#slow-nodes) has the conditions.
+
+## Runs
+
+`two-metros.toml` at 176 dialogues per core on four 8-vCPU machines and a generator, laid out as in the
+[capacity runs](capacity-on-vms.md#second-round), with 200 s windows and `--drain 30`. *Others* are the turns of dialogues that were homed
+elsewhere, without and with the slow site's own clients; the target is 90%. *15 s* is the share of displaced
+dialogues with a first token by then. *Steal* is the worst machine's mean, in CPUs. Each row is one run with
+its own seed and slow site, so differences of a point or two mean nothing.
+
+| Run | Code | Slow site | Found after | Others | With its clients | 15 s | p95 wait | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 09fe74b, before | edge-a3 | | 94.1% | 92.0% | **70.2%** | 60.7 s | Not read |
+| 2 | Two rounds of calls to peers | edge-b5 | 9.3 s | **76.1%** | **75.3%** | **58.8%** | 129.6 s | 0.3-0.5 |
+| 3 | One round of calls; minority delays ignored | edge-b2 | 26.8 s | 94.9% | 92.8% | **88.7%** | 22.5 s | 0.1 |
+| 4 | Notifications | edge-a4 | 3.1 s | 95.7% | 94.8% | 100% | 4.9 s | 0.6 |
+| 5 | 95b0552: the probe counts its running time | edge-a3 | 3.2 s | 98.2% | 96.3% | 100% | 4.0 s | 0.1 |
+
+Run 2 reused run 1's population after a restart of every node; the others had fresh ones. All 17,904 turns
+of run 4's population were verified. The other runs were not.
+
+- **The clear gain is in the displaced dialogues' wait.** Runs 1 and 5 slowed the same site on the same machines, and
+  the others gained 4 points. No run of the final code had a badly disturbed machine.
+- **Run 2 was overloaded before its fault.** The other metro's homes waited 35-65 ms over their floors.
+- **The return.** After run 4, the site was in the plan again 10.6 s after the throttle ended. The next 70 s
+  were 98.2% good, with no rebuild. Checks are now rarer, so this takes up to 20 s.
+- A slow node's 503 took about 50 ms at the median in run 4, and 0.4 s at p95.
+
+## What failed
+
+- **The check ran on the loop that it was checking.** Each `await` cost an iteration, and the first version had about 20.
+  In run 3 the calls to peers timed out, and a 10 s backoff followed. Peers are now asked by
+  notifications, the last probe blocks the loop, and the backoff starts at 1 s.
+- **A ratio alone is not enough.** With all four nodes of a test throttled, one measured 0.037 by chance and
+  became slow. The peers must now have a third of their cores, and the node is probed again after their answers.
+- **CPU time overstates the speed.** Each of a node's 11 threads spent 3% of a CPU on the stop signals. A
+  one-core node at a tenth of its speed measured 0.13-0.45, and in an audit was found late or never. The probe
+  now also counts the time in which its own thread ran, and measures 0.08-0.16.
+
+## Placement
+
+None of these changes was measured alone under load.
+
+- **Planning for noise made a metro slower.** In run 2 the metro without the fault loaded 893 and 638 experts,
+  and the floors of two homes rose from 106 and 93 to 129 and 121 ms. One of its machines was losing CPU. The likely cause is
+  that a queue delay of 4 ms at any one node entered the plan, and stayed for minutes. Only delays that most of the group
+  measures now do. The later runs' plans had under 70 loads, except for the repair and the return.
+- **Plans that never started.** Four sites of 384 slots hold exactly one copy, so no expert can move. The planner
+  no longer searches then. Exchanging experts through the backup group was not built: offline, for each of the ten
+  edge sites' loss, a thorough search found nothing 1% better than the repair.
+- **Two coordinators.** A member that had lost the coordinator twice in 120 s took it for a flapping site, which
+  no other node did. Two short partitions reproduce this at 09fe74b, and no longer do.
+- **A site that was excluded for its queue delay** returns sooner: the delay's half-life fell from 60 to 20 s.
+  An audit round that stops a site for 20 ms of every 35 took 261 s before, and 143-147 s in three rounds after.
+
+## Audits
+
+`--plan slow-sites` on `one-group.toml`, locally, with its scenarios changed so that ten rounds use the tenfold
+throttle. Before the probe counted its running time, 38,507 turns with 22 faults had no violation.
