@@ -9,6 +9,7 @@ from tests.support.commands import assert_equal_to_reference, run_command
 from tests.support.configs import create_topology
 
 NEXT_REQUEST = TurnRequest(message="and then?", max_tokens=16, ignore_eos=True)
+GOSSIP_DELAY_S = 2.0
 
 
 async def wait_for_cache_usage(cluster, sites, predicate):
@@ -68,3 +69,20 @@ async def test_drain_after_a_restart_moves_the_recovered_caches(tmp_path):
             dialogues = [await client.get_dialogue(name) for name in dialogue_ids]
     assert all(turn.usage.cached_tokens > 1200 for turn in turns)
     assert_equal_to_reference(dialogues)
+
+
+async def test_a_turn_that_a_stopping_home_redirects_loads_its_cache_from_it(tmp_path):
+    filler_request = TurnRequest(message="x", max_tokens=20_000, ignore_eos=True)
+    with run_cluster(tmp_path, create_topology(4)) as cluster:
+        async with cluster.connect("edge-1") as client, cluster.connect("edge-2") as other_client:
+            first = await client.put_turn("a", 0, TurnRequest(message="abc " * 300, max_tokens=8))
+            filler = asyncio.create_task(client.put_turn("filler", 0, filler_request))
+            await wait_for_cache_usage(cluster, ["edge-1"], lambda usage: usage["lease_count"])
+            stop_task = asyncio.create_task(cluster.stop("edge-1"))
+            await asyncio.sleep(GOSSIP_DELAY_S)
+            second = await other_client.put_turn("a", 1, NEXT_REQUEST)
+            filler.cancel()
+            await stop_task
+            dialogue = await other_client.get_dialogue("a")
+    assert first.home == "edge-1" != second.home and second.usage.cached_tokens > 1200
+    assert_equal_to_reference([dialogue])
