@@ -383,6 +383,23 @@ source change only adds the log entry, and alters no state or decision of the co
 The entry was then moved there (9165611). One round with seed 113309 had 6,954 turns, one excluded site that
 returned and no violation. That round was run by the change's author, and the mutations were not repeated.
 
+**A later review found that check still less strict than the first.** It applied both predicates to the logs of four
+real coordinators in one process, after a delayed site had recovered:
+
+| Coordinator | First check | With 9165611 |
+| --- | --- | --- |
+| Unmodified | Rejected: no expert moved, as in run F | Passed |
+| Omits the site in `_plan_target` | Rejected | Rejected |
+| Lists the site, but never has a search budget again | Rejected | **Passed** |
+
+The entry is logged in the first round after the return, whose budget is 0. The check now also requires the latest
+`placement search finished` entry to name the whole group; the last mutation never logs one. It still does not show
+that the planned moves were applied, and neither did the first check. One round with seed 124501 had 2,213 turns, one
+site that returned and no violation. It was run by the change's author.
+
+Since then the slowdown uses the load generator's `throttle_processes`, with the same intervals, and the expert limits
+are checked by the same function as in the benchmarks. Neither shares code with the server.
+
 **`Retry-After` up to 25 s (f0fcae7): no effect on correctness was found.**
 
 - Memory is bounded: one key per dialogue refused in the last 37.5 s, instead of 10 s.
