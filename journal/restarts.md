@@ -14,10 +14,10 @@ after the last one ended. Steal is the worst of the four machines, in percent of
 
 | Run | Before it | Commit | Window, s | Good | Late first token | Slow gaps | Rebuilds | Tokens per pass | CPU ms per token | Steal |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | Fresh | 09fe74b | 300 | 97.0% | 2.7% | 0.3% | 1 | 2.19 | 1.20 | STEAL1 |
+| 1 | Fresh | 09fe74b | 300 | 97.0% | 2.7% | 0.3% | 1 | 2.19 | 1.20 | 26 |
 | 2 | Restart | 09fe74b | 300 | 95.5% | 3.4% | 1.0% | 2 | 2.10 | 1.22 | 23 |
 | 3 | Restart | 1288b85 | 300 | 94.5% | 3.9% | 1.6% | 16 | 2.04 | 1.29 | 25 |
-| 4 | Nothing | 1288b85 | 180 | 95.7% | 3.2% | 1.1% | 0 | 2.06 | 1.27 | STEAL4 |
+| 4 | Nothing | 1288b85 | 180 | 95.7% | 3.2% | 1.1% | 0 | 2.06 | 1.27 | 15 |
 | 5 | Restart, and three [single restarts](#a-rolling-restart) | 5c1b74c | 480 | 94.2% | 2.2% | 0.8% | 54 | 1.99 | 1.24 | 16 |
 
 ## Why later runs are worse

@@ -93,3 +93,37 @@ def test_memory_pressure_counts_leases_but_not_compute():
     reserve_until_busy(controller, create_request("long", 30_000), 29_999)
     load = controller.get_load()
     assert load.pressure > 1 and load.memory_pressure == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize("leased_fraction", [0.5, 0.8], ids=["backlog", "memory"])
+def test_refused_rebuilds_wait_longer_as_they_pile_up_but_signal_no_overload(leased_fraction):
+    controller = create_controller(leased_fraction)
+    rebuild = dataclasses.replace(create_request("key", 20_000), new_token_count=100)
+    reserve_until_busy(controller, rebuild, 0)
+    pressure, delays_s = controller.get_load().pressure, []
+    for number in range(200):
+        with pytest.raises(BusyError) as refusal:
+            controller.reserve(dataclasses.replace(rebuild, cache_key=str(number)), 0)
+        delays_s.append(refusal.value.retry_after_s)
+    assert (delays_s[5], delays_s[-1]) == (1, 10)
+    assert controller.get_load().pressure == pressure
+    controller.reserve(rebuild, 19_899)
+
+
+@pytest.mark.parametrize(
+    ("token_count", "is_rationed", "expected_class"),
+    [
+        (3000, False, PrefillClass.INTERACTIVE),
+        (3000, True, PrefillClass.SHORT),
+        (1000, True, PrefillClass.INTERACTIVE),
+    ],
+)
+def test_only_a_tiny_rebuild_precedes_decode_while_others_are_refused(
+    token_count, is_rationed, expected_class
+):
+    controller = create_controller()
+    if is_rationed:
+        long_rebuild = dataclasses.replace(create_request("long", 30_000), new_token_count=100)
+        reserve_until_busy(controller, long_rebuild, 0)
+    rebuild = dataclasses.replace(create_request("key", token_count), new_token_count=100)
+    assert controller.reserve(rebuild, 0).prefill.prefill_class is expected_class

@@ -92,13 +92,6 @@ def test_the_holdoff_grows_with_the_duration_of_the_overload(duration_s, expecte
     assert is_admitted(gate, "0", 0.8, duration_s + expected_s)
 
 
-def test_refused_rebuilds_add_no_margin():
-    gate = OverloadGate()
-    for index in range(20):
-        assert gate.request_admission(str(index), lambda _margin: 1.1, 0, is_rebuild=True)
-    assert gate.get_margin(0) == 0
-
-
 def test_a_few_refusals_add_no_margin():
     assert create_overloaded_gate(4).get_margin(0) == 0
 

@@ -1,7 +1,7 @@
 """Decides whether a node takes a turn.
 
 Each class of background prefill has a backlog limit. `OverloadGate` limits the pressure on decode
-time and KV memory.
+time and KV memory. Rebuilds are rationed apart: their refusals are no sign of overload.
 """
 
 import time
@@ -13,7 +13,7 @@ from stickymoe.engine.costs import TurnCosts
 from stickymoe.engine.decode_limiter import DecodeLimiter
 from stickymoe.engine.interface import NEARLY_FULL_PRESSURE, EngineLoad, GenerationRequest
 from stickymoe.engine.load_monitor import LoadMonitor
-from stickymoe.engine.overload import OverloadGate
+from stickymoe.engine.overload import OverloadGate, RebuildWaiters
 from stickymoe.engine.prefill_planning import PrefillClass, PrefillPlan, PrefillPlanner
 from stickymoe.errors import BusyError
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
@@ -53,14 +53,14 @@ class AdmissionController:
         self._limiter = DecodeLimiter()
         self.running_count = 0
         self._gate = OverloadGate()
+        self._rebuild_waiters = RebuildWaiters()
 
     def reserve(self, request: GenerationRequest, num_cached_tokens: int) -> Reservation:
         """Admit the turn, or raise `BusyError`."""
         prompt_length = len(request.prompt_token_ids)
         is_rebuild = num_cached_tokens < prompt_length - request.new_token_count - MAX_BATCH_ROWS
-        self._check_capacity(request.cache_key, is_rebuild)
-        prefill = self._planner.plan_turn(request, num_cached_tokens, may_use_peers=True)
-        self._check_backlog(prefill, request)
+        admit = self._admit_rebuild if is_rebuild else self._admit_warm_turn
+        prefill = admit(request, num_cached_tokens)
         token_s = self._costs.estimate_decode_token_s(prompt_length) + _TOKEN_OVERHEAD_S
         decode_pass_s = token_s / self._core_count
         reservation = Reservation(request.cache_key, prefill, decode_pass_s)
@@ -109,18 +109,38 @@ class AdmissionController:
             memory_pressure=self._get_leased_fraction() / _MAX_LEASED_FRACTION,
         )
 
-    def _check_capacity(self, key: str, is_rebuild: bool) -> None:
+    def _admit_warm_turn(self, request: GenerationRequest, num_cached_tokens: int) -> PrefillPlan:
         def get_pressure(margin: float) -> float:
-            return self._find_scarcest_resource(is_rebuild, margin)[0]
+            return self._find_scarcest_resource(False, margin)[0]
 
         now_s = time.monotonic()
-        retry_after_s = self._gate.request_admission(key, get_pressure, now_s, is_rebuild)
+        retry_after_s = self._gate.request_admission(request.cache_key, get_pressure, now_s)
         if retry_after_s is not None:
-            _, resource = self._find_scarcest_resource(is_rebuild, self._gate.get_margin(now_s))
-            raise BusyError(
-                f"the home's {resource} is at capacity with {self.running_count} running turns",
-                retry_after_s,
-            )
+            _, resource = self._find_scarcest_resource(False, self._gate.get_margin(now_s))
+            raise BusyError(self._describe_shortage(resource), retry_after_s)
+        prefill = self._planner.plan_turn(request, num_cached_tokens, may_use_peers=True)
+        self._check_backlog(prefill, request)
+        return prefill
+
+    def _admit_rebuild(self, request: GenerationRequest, num_cached_tokens: int) -> PrefillPlan:
+        now_s = time.monotonic()
+        if self._rebuild_waiters.has_clients(now_s):
+            prefill = self._planner.plan_rationed_rebuild(request, num_cached_tokens)
+        else:
+            prefill = self._planner.plan_turn(request, num_cached_tokens, may_use_peers=True)
+        self._rebuild_waiters.remove_client(request.cache_key, now_s)
+        pressure, resource = self._find_scarcest_resource(True, self._gate.get_margin(now_s))
+        try:
+            if pressure > 1:
+                raise BusyError(self._describe_shortage(resource))
+            self._check_backlog(prefill, request)
+        except BusyError as error:
+            error.retry_after_s = self._rebuild_waiters.add_client(request.cache_key, now_s)
+            raise
+        return prefill
+
+    def _describe_shortage(self, resource: str) -> str:
+        return f"the home's {resource} is at capacity with {self.running_count} running turns"
 
     def _find_scarcest_resource(self, is_rebuild: bool, margin: float) -> tuple[float, str]:
         if self.running_count == 0:

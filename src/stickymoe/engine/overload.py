@@ -85,16 +85,11 @@ class OverloadGate:
         return _GAP_MARGIN * self._is_overload_sustained(now_s)
 
     def request_admission(
-        self,
-        key: str,
-        get_pressure: Callable[[float], float],
-        now_s: float,
-        is_rebuild: bool = False,
+        self, key: str, get_pressure: Callable[[float], float], now_s: float
     ) -> float | None:
         """Return None if the dialogue `key` may start a turn, or else its `Retry-After`.
 
-        `get_pressure` takes a margin on the token gaps. A rebuild has a lower limit on memory, so
-        its refusal is no sign of overload.
+        `get_pressure` takes a margin on the token gaps.
         """
         is_back_to_back = self._ended_keys.discard(key, now_s)
         is_retry = self._refused_keys.discard(key, now_s)
@@ -109,7 +104,7 @@ class OverloadGate:
             is_held_off = self._is_overload_sustained(now_s)
             limit = _HOLDOFF_PRESSURE_LIMIT if is_held_off else _BACK_TO_BACK_PRESSURE_LIMIT
         if get_pressure(margin) > limit:
-            if not (is_retry or is_back_to_back or is_rebuild):
+            if not (is_retry or is_back_to_back):
                 self._fill_bucket(now_s)
             return self._record_refusal(key, is_retry, now_s)
         self._first_attempt_count = 0 if is_retry else self._first_attempt_count + 1
@@ -141,3 +136,22 @@ class OverloadGate:
         delay_s = min(max(self._refused_keys.count_keys(now_s) / _RETRIES_PER_S, 1), max_delay_s)
         self._refused_keys.add(key, now_s, max(_REFUSAL_TTL_FACTOR * delay_s, _MIN_REFUSAL_TTL_S))
         return delay_s
+
+
+class RebuildWaiters:
+    """Counts the clients whose rebuilds were refused, to keep their retries near a fixed rate."""
+
+    def __init__(self) -> None:
+        self._keys = _ExpiringKeys()
+
+    def has_clients(self, now_s: float) -> bool:
+        return self._keys.count_keys(now_s) > 0
+
+    def add_client(self, key: str, now_s: float) -> float:
+        """Return the client's `Retry-After`."""
+        self._keys.add(key, now_s, _REFUSAL_TTL_FACTOR * _MAX_FIRST_RETRY_AFTER_S)
+        delay_s = self._keys.count_keys(now_s) / _RETRIES_PER_S
+        return min(max(delay_s, 1), _MAX_FIRST_RETRY_AFTER_S)
+
+    def remove_client(self, key: str, now_s: float) -> None:
+        self._keys.discard(key, now_s)

@@ -31,6 +31,7 @@ _MAX_LEAD_S, _LEAD_LOSS_PER_DOUBLING_S, _SMALL_PROMPT_S = 1.5, 0.25, 0.03
 """An interactive prefill precedes decode by a lead that falls with the work of its whole prompt."""
 _MAX_INTERACTIVE_PREFILL_S = 0.26
 _MAX_INTERACTIVE_BACKLOG_S = 0.5
+_MAX_RATIONED_INTERACTIVE_WORK_S = 0.12
 _MAX_SHORT_PREFILL_S = 2.0
 _CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
 _MIN_CHUNK_ROWS = 16
@@ -89,6 +90,15 @@ class PrefillPlanner:
         if segments and plan.prefill_class is not PrefillClass.INTERACTIVE:
             return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user)
         return plan
+
+    def plan_rationed_rebuild(
+        self, request: GenerationRequest, num_cached_tokens: int
+    ) -> PrefillPlan:
+        """Use no peers and, unless the rebuild is tiny, only spare time."""
+        prompt_length = len(request.prompt_token_ids)
+        work_s = self._costs.estimate_prefill_s(num_cached_tokens, prompt_length)
+        is_urgent = request.new_token_count > 0 and work_s < _MAX_RATIONED_INTERACTIVE_WORK_S
+        return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user=is_urgent)
 
     def plan_range(
         self,
