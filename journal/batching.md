@@ -158,3 +158,31 @@ The chosen row saves a sixth of the writes and about 4% of the CPU time, for 0.2
 turns. Passes took 165-172 ms; longer ones were not tried. The "never" row is also the first evidence
 that these passes are needed at all. The experiment kept the draft threshold's own limits at five and
 twelve tokens, whereas the code uses one pair of limits for both.
+
+## Urgent passes in mid-reply
+
+In a surge, 5.4% of the admitted turns had slow gaps: 15% of replies under 120 tokens, and under 1% of those over 500.
+The median miss was one stall of about a quarter of a second. A reply left its own passes with three tokens, or 375 ms of
+pacing, and then met passes of 190-250 ms and other turns' prefills. Replies whose drafts were mostly rejected never
+filled their buffer at all: those with a mean gap over 110 ms were 5% of the turns of a steady run, and half of its misses.
+
+So any reply with a low buffer may now have an urgent pass, within limits. The options rotated every 30 s, for 480 s, on
+`two-metros.toml` at 220 dialogues per core. Each row has 3,000-4,700 turns; none was verified.
+
+| Machines | Held tokens below | Without limit for the first | Urgent cohorts, sequences | Slow gaps, % | Late first token, % | Passes per s | CPU ms per token |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Quiet | 3 (before) | 6 | None | 3.28 | 3.7 | 30.0 | 1.116 |
+| | 5 | 12 | None | 1.94 | 4.0 | 35.1 | 1.137 |
+| | 3 | 6 | 3, 6 | 1.75 | 3.0 | 31.9 | 1.107 |
+| | **4** | **8** | **4, 8** | **0.70** | 3.1 | 34.8 | 1.124 |
+| Slow, and overloaded | 3 (before) | 6 | None | 7.63 | 6.0 | 27.9 | 1.373 |
+| | 5 | 12 | None | 7.95 | 6.1 | 33.1 | 1.401 |
+| | 3 | 6 | 3, 6 | 3.59 | 5.9 | 29.9 | 1.390 |
+| | **4** | **8** | **4, 8** | 4.68 | 5.3 | 32.5 | 1.366 |
+| The first again, later | **4** | **8** | **4, 8** | 1.25 | 3.8 | 34.8 | 1.124 |
+| | 4 | 6 | 6, 12 | 1.66 | 3.8 | 35.8 | 1.099 |
+| | 5 | 8 | 4, 8 | 2.45 | 4.5 | 36.8 | 1.136 |
+| | 6 | 8 | 4, 16 | 2.29 | 5.1 | 39.7 | 1.165 |
+
+I expected a longer start to be the cure. It gained less than urgent passes in mid-reply, for more passes. Above four
+tokens the urgent cohorts are always full, so the replies that need them wait, and prefills wait behind them.

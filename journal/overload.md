@@ -142,3 +142,49 @@ dismissed it as 2% of the CPU time.
 With the timeout, refusals end in time (0.5%), but the turns that users send again keep the load a quarter above its base, at
 about the capacity, and 4.7% are held up. Without it, about 6,500 turns are queued at the clients when the surge ends. The
 spare capacity is 10-20 turns per second, so no admission policy could clear them in under five minutes.
+
+## Recovery after a surge
+
+A further run of 09fe74b with the timeout was 73.5% good 30-60 s after the surge. Its time series had four causes.
+
+**Refusals were garbage.** Slow refusals came in clusters: one node at a time stopped for 200-400 ms, the most popular
+entry site every 26 s. Each refusal left about 90 objects in a reference cycle, from the stored exception through its
+traceback back to the turn, with the request and its context. On a local cluster a collection of 50,000 such objects took
+90-180 ms. With the cycles broken, a node collected once in about eight minutes, for 60-130 ms. The
+[earlier suspicion](batching.md) was right, and raising the collector's threshold had only made the pauses longer.
+
+**Replies ran out of buffered tokens.** See [urgent passes](batching.md#urgent-passes-in-mid-reply).
+
+**Retries were forgotten.** All refusals shared one lifetime, which shrank with the number of waiting clients. A client
+that had been told 25 s came back as a first attempt, was admitted, and held up its next turn. And a node without a margin
+took its peers' retries as handovers. In the simulation, an expiry time per refusal, together with no handovers to a node
+with a backlog, cut held-up turns from 5% to under 1%.
+
+**The surge does not end when its schedule does.** A reply takes 33 s at 95 ms per token, and the surge's interval is
+31 s. So even dialogues that are never refused fall behind, and send 15-20 back-to-back turns a second for another minute.
+The load in the judged window is 42-46 turns per second, against 36 before: about the capacity. The server also doubles its
+running turns during the surge, which is a backlog of its own. The window thus asks for the SLO at capacity, with no
+room for held-up turns.
+
+`admission_simulation` was fitted to that run, and reproduced it (80-85% good, 5% held up, 5-9% handed over). Its throughput
+is about 15% too high, and its curve of late turns changed once during these trials, so it only ranked options.
+
+| Simulated option, three seeds | Good 30-60 s after | Held up | The same after a 15 s surge, clients retry for ever |
+| --- | --- | --- | --- |
+| 09fe74b | 84.5% | 4.7% | 91.8% |
+| A margin from arrivals over completions | 81.7% | 5.5% | 89.4% |
+| + a holdoff of 30 s | 81.5% | 5.3% | 89.8% |
+| + no back-to-back turns while any clients wait | 90.6% | 3.7% | **82.4%** |
+| A leaky bucket of refused first attempts, expiry per refusal, no handover to a backlog | 88.5% | 0.9% | 92.9% |
+| + a first `Retry-After` of at most 10 s | 91.1% | 1.0% | 93.6% |
+| + a higher gain, a margin of 35%, and no back-to-back turns while it applies | 94.0% | 1.0% | 92.0% |
+
+The second and third rows gained nothing because retries were still forgotten or handed over. Real runs then corrected two details:
+
+- A margin that lasted as long as the holdoff refused 15-20 turns a second for 20 s after the surge, and their retries held up 3.3%
+  of the window (90.0% good, after a restart). It now ends 7 s after the refusals.
+- On slow machines the margin sustained itself: homes with 40 turns and 65% utilization refused, because their *peers* were slow
+  (60.6% and 58.6% good, at 1.3-1.4 CPU ms per token). It now grows with utilization. That change was not measured alone.
+
+Clients that were refused count as retries, so late in a long surge few *first* attempts are refused, and the margin is often
+off. On slow machines a fifth of the admitted turns then had slow gaps. That is not fixed.
