@@ -104,6 +104,14 @@ async def test_a_stall_that_ends_during_the_comparison_is_ignored(cluster):
     assert slow_nodes == []
 
 
+async def test_last_probe_corrects_a_first_one_that_was_too_high(cluster):
+    meters, views, _ = cluster
+    meters[0].measure_speed = lambda: (
+        0.1 if threading.current_thread() is threading.main_thread() else 0.4
+    )
+    await wait_until(lambda: views[0].is_slow(FIRST))
+
+
 async def test_busy_node_is_never_probed(cluster):
     meters, views, _ = cluster
     busy_meter = meters[1]
@@ -139,4 +147,4 @@ def test_a_thread_that_holds_the_gil_does_not_lower_the_speed():
     busy_speed = measure_best_speed()
     stop_event.set()
     thread.join()
-    assert busy_speed > idle_speed / speed_monitor.SLOW_RATIO
+    assert busy_speed > idle_speed / speed_monitor.PEER_SPEED_RATIO

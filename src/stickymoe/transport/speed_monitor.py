@@ -22,8 +22,10 @@ from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
 
-SLOW_RATIO, RECOVERY_RATIO = 3.0, 2.0
-"""How many times faster its peers must be for a node to become slow, and to stay slow."""
+SLOW_SPEED, RECOVERED_SPEED = 0.25, 0.5
+PEER_SPEED_RATIO = 3.0
+MIN_PEER_SPEED, MAX_PEER_SPEED = 1 / 3, PEER_SPEED_RATIO * SLOW_SPEED
+"""Bounds of the speed that a slow node's peers must show. They must not be starved themselves."""
 RECOVERY_CHECK_COUNT = 8
 RECOVERY_CHECK_INTERVAL_S, SLOW_CHECK_INTERVAL_S = 1.0, 8.0
 """After a passed and a failed check. A failed one makes lightly loaded peers spin too."""
@@ -77,8 +79,8 @@ class CpuMeter:
 
     def measure_speed(self) -> float:
         """Spin on every core. The node's other threads compete, but their CPU time counts too."""
-        probes = [self._executor.submit(self._run_probe) for _ in range(self._core_count)]
-        return max(probe.result() for probe in probes)
+        probes = [self._executor.submit(self._run_probe) for _ in range(self._core_count - 1)]
+        return max([self._run_probe(), *(probe.result() for probe in probes)])
 
     def _run_probe(self) -> float:
         """CPU time alone is too high: it includes stop signals' handling, and may include steal."""
@@ -152,23 +154,25 @@ class SpeedMonitor:
     async def _confirm_slowness(self) -> bool:
         """Probe again afterwards: a stall of a shared machine may end before the peers' probes.
 
-        That probe blocks the event loop, for less than one iteration of a starved loop takes.
+        That probe blocks the event loop, for less than one iteration of a starved loop takes. It
+        is also the more exact: another thread runs on until the main one has handled a SIGSTOP.
         """
-        is_slower = await self._is_slower_than_peers(SLOW_RATIO)
-        return is_slower and self._meter.measure_speed() < 1 / SLOW_RATIO
+        if not await self._is_slower_than_peers():
+            return False
+        self._speed = self._meter.measure_speed()
+        return self._speed < SLOW_SPEED
 
     async def _wait_for_recovery(self) -> None:
         fast_count = 0
         while fast_count < RECOVERY_CHECK_COUNT:
             await asyncio.sleep(RECOVERY_CHECK_INTERVAL_S if fast_count else SLOW_CHECK_INTERVAL_S)
-            fast_count = 0 if await self._is_slower_than_peers(RECOVERY_RATIO) else fast_count + 1
+            fast_count = 0 if await self._is_slower_than_peers() else fast_count + 1
 
-    async def _is_slower_than_peers(self, ratio: float) -> bool:
-        """The peers must not be starved themselves."""
+    async def _is_slower_than_peers(self) -> bool:
         self._speed = await asyncio.to_thread(self._meter.measure_speed)
-        peer_speed = max(ratio * self._speed, 1 / SLOW_RATIO)
-        if peer_speed >= 1:
+        if self._speed >= RECOVERED_SPEED:
             return False
+        peer_speed = min(max(PEER_SPEED_RATIO * self._speed, MIN_PEER_SPEED), MAX_PEER_SPEED)
         self._answers = dict.fromkeys(self._select_peers())
         self._verdict_event.clear()
         for node in self._answers:
