@@ -19,8 +19,10 @@ import uvloop
 
 from benchmarks.audit.log_repairs import plan_log_repair_rounds
 from benchmarks.audit.record import Fault
+from benchmarks.audit.restarts import plan_restart_rounds
 from benchmarks.audit.rounds import plan_rounds
 from benchmarks.audit.runner import AuditOptions, Report, audit_local_cluster, audit_running_cluster
+from benchmarks.audit.shedding import plan_shedding_rounds
 from benchmarks.audit.slow_sites import plan_slow_site_rounds
 from stickymoe.cluster.process import raise_open_file_limit
 from stickymoe.config.cluster_file import load_cluster_file
@@ -28,6 +30,7 @@ from stickymoe.config.topology import load_topology
 from stickymoe.errors import UsageError
 
 MAX_PRINTED_FINDINGS = 20
+PLAN_NAMES = ("faults", "slow-sites", "shedding", "restarts", "log-repairs")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_argument = parser.add_argument
     add_argument("--topology", type=Path, default=Path(__file__).with_name("topology.toml"))
-    add_argument("--plan", choices=["faults", "slow-sites", "log-repairs"], default="faults")
+    add_argument("--plan", choices=PLAN_NAMES, default="faults")
     add_argument("--pin", action="store_true", help="give each node its own CPUs, if enough exist")
     add_argument("--turns", type=int, default=20_000, help="minimum number of completed turns")
     add_argument("--rounds", type=int, help="run only the first ROUNDS rounds of faults")
@@ -77,6 +80,8 @@ async def run_audit(arguments: argparse.Namespace, output_directory: Path) -> Re
     planners: dict[str, Callable[[random.Random], list[list[Fault]]]] = {
         "faults": partial(plan_rounds, max_context_tokens=topology.max_context_tokens),
         "slow-sites": plan_slow_site_rounds,
+        "shedding": plan_shedding_rounds,
+        "restarts": plan_restart_rounds,
         "log-repairs": plan_log_repair_rounds,
     }
     rounds = planners[arguments.plan](random.Random(options.seed))

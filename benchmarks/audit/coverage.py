@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import re
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +19,7 @@ from benchmarks.audit.nodes import CORRUPTION_MESSAGE, check_expert_limits
 from benchmarks.audit.record import Fault, Finding, Operation
 from benchmarks.audit.slow_sites import PLACEMENT_MESSAGE
 from benchmarks.audit.tenants import list_first_completions
+from benchmarks.audit.throttling import DUTY_CYCLES_S
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.config.topology import Topology
@@ -36,7 +40,11 @@ STATUS_COUNTERS = {
     "turn_counts": ("handovers", "home_failures"),
     "kv_cache": ("loaded_bytes", "failed_loads", "failed_writes"),
 }
+SLOW_MESSAGE = "node is slow"
 LOG_MESSAGES = (
+    SLOW_MESSAGE,
+    "speed check passed",
+    "recovered caches classified",
     CORRUPTION_MESSAGE,
     "turn log was copied without its damaged rows",
     "turn log copy failed",
@@ -115,6 +123,23 @@ def _count_pinned_cpus(pid: int) -> int:
 def count_log_messages(cluster: RunningCluster) -> dict[str, int]:
     text = "".join(map(cluster.read_log, cluster.sites))
     return {f"logged: {message}": text.count(message) for message in LOG_MESSAGES}
+
+
+def count_unexpected_slow_nodes(cluster: RunningCluster, faults: Sequence[Fault]) -> int:
+    """This is no violation by itself: other processes on the machine may starve a node."""
+    clock_offset_s = time.time() - time.monotonic()
+    slowdowns = [fault for fault in faults if fault.action in DUTY_CYCLES_S]
+    count = 0
+    for site in cluster.sites:
+        for line in cluster.read_log(site).splitlines():
+            if f'"{SLOW_MESSAGE}"' in line and line.endswith("}"):
+                log_time = datetime.fromisoformat(json.loads(line)["time"])
+                time_s = log_time.timestamp() - clock_offset_s
+                count += not any(
+                    site in fault.sites and fault.start_s <= time_s <= fault.end_s
+                    for fault in slowdowns
+                )
+    return count
 
 
 def count_responses(operations: Sequence[Operation], faults: Sequence[Fault]) -> Counter[str]:

@@ -86,6 +86,12 @@ def list_completions(operations: Sequence[Operation]) -> list[Operation]:
     return [item for item in operations if item.event and item.dialogue_key not in deleted_keys]
 
 
+def list_deleted_keys(operations: Iterable[Operation]) -> set[str]:
+    return {
+        item.dialogue_key for item in operations if (item.method, item.outcome) == ("DELETE", "ok")
+    }
+
+
 def check_site_disk(
     site: str, disk: SiteDisk, completions: Iterable[Operation], was_corrupted: bool
 ) -> Iterator[Finding]:
@@ -102,9 +108,7 @@ def check_all_disks(
 ) -> Iterator[Finding]:
     """Check a stopped cluster whose nodes had all caught up after the last operation."""
     completions = list_completions(operations)
-    deleted_keys = {
-        item.dialogue_key for item in operations if (item.method, item.outcome) == ("DELETE", "ok")
-    }
+    deleted_keys = list_deleted_keys(operations)
     for site, disk in disks.items():
         yield from check_site_disk(site, disk, completions, site in corrupted_sites)
         for dialogue_key in deleted_keys & disk.keys_with_text:

@@ -15,8 +15,13 @@ import msgspec
 
 from benchmarks.audit.checker import check_dialogue, group_by_dialogue
 from benchmarks.audit.clients import OUTSIDER_TENANT, DialogueClient
-from benchmarks.audit.coverage import count_log_messages, count_responses, sample_nodes
-from benchmarks.audit.disks import check_all_disks, list_completions
+from benchmarks.audit.coverage import (
+    count_log_messages,
+    count_responses,
+    count_unexpected_slow_nodes,
+    sample_nodes,
+)
+from benchmarks.audit.disks import check_all_disks, list_completions, list_deleted_keys
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.load import generate_load
 from benchmarks.audit.log_repairs import DAMAGE_ACTION, LogRepairRound
@@ -26,9 +31,13 @@ from benchmarks.audit.proxy import LinkProxy, run_link_proxy
 from benchmarks.audit.record import Fault, Finding, Operation, write_json_lines
 from benchmarks.audit.recorder import Recorder, open_recorder
 from benchmarks.audit.replies import check_replies
+from benchmarks.audit.restarts import RESTART_ACTIONS, RestartRound
 from benchmarks.audit.rounds import RoundRunner
-from benchmarks.audit.slow_sites import DUTY_CYCLES_S, SlowSiteRound
+from benchmarks.audit.shedding import SHEDDING_FAULT, SheddingRound
+from benchmarks.audit.slow_sites import SlowSiteRound
+from benchmarks.audit.spill_files import check_caches_are_purged, find_spilled_caches
 from benchmarks.audit.tenants import check_tenant_isolation
+from benchmarks.audit.throttling import DUTY_CYCLES_S
 from stickymoe.bench.concurrency import run_bounded
 from stickymoe.client import NodeClient, create_session
 from stickymoe.cluster.keys import KeyEditor
@@ -99,10 +108,14 @@ async def audit_local_cluster(
                     while len(recorder.completed_turns) < options.min_turn_count:
                         await asyncio.sleep(0.1)
                 findings = injector.findings + await check_nodes_are_idle(cluster)
+                deleted_keys = list_deleted_keys(recorder.operations)
+                caches = await find_spilled_caches(cluster.nodes, deleted_keys)
+                coverage["caches of deleted dialogues before the last restart"] = len(caches)
                 # The final reads must come from the disks, not from a home's memory.
                 await injector.revert_fault(Fault("cluster_restart", "all", "", (*cluster.sites,)))
                 await cluster.wait_until_caught_up()
                 await read_all_dialogues(recorder, rng)
+                findings += await check_caches_are_purged(cluster.nodes, deleted_keys)
         cluster.kill(*cluster.sites)
         operations, _ = convert_posts(recorder.operations)
         completions = list_completions(operations)
@@ -110,6 +123,9 @@ async def audit_local_cluster(
         findings += check_all_disks(disks, operations, injector.corrupted_sites)
         findings += check_node_logs(cluster, injector.corrupted_sites)
         coverage.update(count_log_messages(cluster))
+        coverage["nodes that became slow without a slowdown"] = count_unexpected_slow_nodes(
+            cluster, injector.faults
+        )
     return _create_report(recorder, injector.faults, findings, coverage, options)
 
 
@@ -184,7 +200,11 @@ async def _run_round(
     coverage: Counter[str],
     faults: Sequence[Fault],
 ) -> None:
-    if faults[0].action in DUTY_CYCLES_S:
+    if (faults[0].action, faults[0].role, faults[0].phase) == SHEDDING_FAULT:
+        await SheddingRound(injector, recorder, rng, coverage).run_faults(faults)
+    elif faults[0].action in RESTART_ACTIONS:
+        await RestartRound(injector, recorder, rng, coverage).run_faults(faults)
+    elif faults[0].action in DUTY_CYCLES_S:
         await SlowSiteRound(topology, injector, recorder, rng, coverage).run_faults(faults)
     elif faults[0].action == DAMAGE_ACTION:
         await LogRepairRound(injector, recorder, rng, coverage).run_faults(faults)

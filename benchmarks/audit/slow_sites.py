@@ -1,29 +1,23 @@
 """Slows a site until the placement excludes it, adds a second fault, and awaits its return."""
 
 import asyncio
-import contextlib
 import json
-import multiprocessing
 import random
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from datetime import UTC, datetime
-from multiprocessing.connection import Connection
 from typing import Any
 
 from benchmarks.audit.clients import DialogueClient
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.record import Fault, Finding
 from benchmarks.audit.recorder import Recorder
-from stickymoe.bench.throttle import throttle_processes
+from benchmarks.audit.throttling import throttle_sites
 from stickymoe.config.topology import Topology
 from stickymoe.model.registry import load_model
 from stickymoe.placement.groups import partition_sites
 
-# The seconds for which a site runs and is stopped, in turn. `slow` only delays its expert calls,
-# whereas `starve` also makes it miss heartbeats.
-DUTY_CYCLES_S = {"slow": (0.015, 0.02), "starve": (0.001, 0.009)}
 # Each round's slowdown, and the fault during the exclusion, as (action, role).
 SCENARIOS = (
     (("slow", "member"),),
@@ -40,7 +34,7 @@ SCENARIOS = (
 PLACEMENT_MESSAGE = "changing placement"
 RETURN_MESSAGES = ("planned sites changed", "placement search finished")
 EXCLUSION_TIMEOUT_S = 60.0
-# A queue delay decays with a half-life of 60 s, so this covers any delay up to 100 ms.
+# A queue delay decays with a half-life of 20 s, and the search that follows may take minutes.
 RETURN_TIMEOUT_S = 420.0
 # Covers both the transfer of the slow site's experts and the time after it.
 MAX_SECOND_FAULT_DELAY_S = 3.0
@@ -84,10 +78,11 @@ class SlowSiteRound:
         probe = DialogueClient(self._recorder, self._rng)
         probe.entry_node = self._cluster.get_node(site).name
         await probe.run_turn()
-        async with self._slow_site(slowdown):
+        async with throttle_sites(self._injector, slowdown):
             is_excluded = await self._wait_for_exclusion()
             outcome = f"excluded {self._describe_cause(site)}" if is_excluded else "not excluded"
             self._coverage[f"{slowdown.action} {slowdown.role}: {outcome}"] += 1
+            self._start_time = datetime.now(UTC)  # An earlier search is no evidence of a return.
             for fault in second_faults:
                 fault.sites = (self._choose_site(fault.role, site),)
                 fault.observed_phase = fault.phase if is_excluded else slowdown.phase
@@ -130,28 +125,11 @@ class SlowSiteRound:
     def _describe_cause(self, site: str) -> str:
         nodes = self._cluster.local.get_node_names(site)
         entries = self._read_log_entries("peer liveness changed")
-        has_failed = any(entry["peer"] in nodes and not entry["is_alive"] for entry in entries)
+        entries = [entry for entry in entries if entry["peer"] in nodes]
+        if any(entry["is_slow"] for entry in entries):
+            return "as a slow node"
+        has_failed = any(not entry["is_alive"] for entry in entries)
         return "after missed heartbeats" if has_failed else "for its queue delay"
-
-    @contextlib.asynccontextmanager
-    async def _slow_site(self, fault: Fault) -> AsyncIterator[None]:
-        """Uses a process, because the clients' hold on the GIL would stretch the duty cycle."""
-        pids = [node.pid for node in self._cluster.nodes if node.site in fault.sites]
-        context = multiprocessing.get_context("spawn")
-        control, child_control = context.Pipe()
-        arguments = (pids, *DUTY_CYCLES_S[fault.action], child_control)
-        process = context.Process(target=_throttle_until_closed, args=arguments)
-        process.start()
-        child_control.close()
-        try:
-            await asyncio.to_thread(control.recv)
-            fault.start_s = time.monotonic()
-            self._injector.faults.append(fault)
-            yield
-        finally:
-            control.close()
-            await asyncio.to_thread(process.join)
-            fault.end_s = time.monotonic()
 
     async def _wait_for_exclusion(self) -> bool:
         """Return whether a plan leaves a site out within `EXCLUSION_TIMEOUT_S`."""
@@ -164,17 +142,9 @@ class SlowSiteRound:
         return False
 
     def _read_log_entries(self, message: str) -> list[dict[str, Any]]:
-        """Return the group's entries with `message` since the round's start."""
+        """Return the group's entries with `message` since the round's start or its exclusion."""
         lines = (line for site in self._group for line in self._cluster.read_log(site).splitlines())
         entries = (json.loads(line) for line in lines if message in line and line.endswith("}"))
         return [
             item for item in entries if datetime.fromisoformat(item["time"]) >= self._start_time
         ]
-
-
-def _throttle_until_closed(
-    pids: Sequence[int], run_s: float, stop_s: float, control: Connection
-) -> None:
-    with throttle_processes(pids, run_s, stop_s):
-        control.send(None)
-        control.poll(timeout=None)

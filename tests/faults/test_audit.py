@@ -13,6 +13,7 @@ from benchmarks.audit.injector import DATA_LOSS_ACTIONS, SITE_ACTIONS
 from benchmarks.audit.log_repairs import DAMAGE_ACTION
 from benchmarks.audit.nodes import MESSAGE_TEXT_PATTERN, check_expert_limits
 from benchmarks.audit.record import Fault
+from benchmarks.audit.restarts import RESTART_ACTIONS
 from benchmarks.audit.rounds import (
     LONG_PREFILL,
     LONG_PREFILL_ACTIONS,
@@ -67,6 +68,16 @@ async def test_repaired_log_keeps_every_turn_after_a_kill_during_its_copy(tmp_pa
     assert report.findings == []
     assert report.coverage["logged: turn log is corrupt"] > 0
     assert report.coverage["repaired logs checked for every turn"] == 1
+
+
+async def test_promises_hold_through_drains_and_restarts(tmp_path):
+    topology = create_topology(4, {"kv_memory_mib": 8}, {"rtt_ms": 2}, max_context_tokens=4096)
+    options = AuditOptions(tmp_path, seed=1, client_count=8, think_s=0.5)
+    rounds = [[Fault(action, "home", "load")] for action in RESTART_ACTIONS]
+    report = await audit_local_cluster(topology, rounds, options)
+    assert report.findings == []
+    assert report.coverage["drained dialogues"] > 0
+    assert report.coverage["caches of deleted dialogues at a stopped node"] > 0
 
 
 @pytest.mark.parametrize(
