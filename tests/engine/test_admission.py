@@ -126,4 +126,6 @@ def test_only_a_tiny_rebuild_precedes_decode_while_others_are_refused(
         long_rebuild = dataclasses.replace(create_request("long", 30_000), new_token_count=100)
         reserve_until_busy(controller, long_rebuild, 0)
     rebuild = dataclasses.replace(create_request("key", token_count), new_token_count=100)
-    assert controller.reserve(rebuild, 0).prefill.prefill_class is expected_class
+    plan = controller.reserve(rebuild, 0).prefill
+    assert plan.prefill_class is expected_class
+    assert (plan.schedule.max_pipelined_chunks == 4) == (expected_class is PrefillClass.SHORT)

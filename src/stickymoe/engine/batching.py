@@ -21,8 +21,6 @@ from stickymoe.native.libc import copy_elements, zero_elements
 _PASS_BUDGET_NS = 200_000_000
 _URGENT_LEAD_NS = 2_000_000_000
 _MAX_CHUNKS_PER_SEQUENCE = 16
-_MAX_PIPELINED_CHUNKS = 48
-"""Beyond this many chunks on the node, a sequence gets one chunk at a time."""
 _MAX_CHUNKS = 128
 
 
@@ -89,7 +87,7 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
         if scheduler.free_batches.count == 0 or scheduler.prefill_batch_count >= _MAX_CHUNKS:
             return
         sequence = scheduler.sequences[scheduler.prefill_sequences.values[position]]
-        may_pipeline = scheduler.prefill_batch_count < _MAX_PIPELINED_CHUNKS
+        may_pipeline = scheduler.prefill_batch_count < sequence.max_pipelined_chunks
         if sequence.batch_count >= (_MAX_CHUNKS_PER_SEQUENCE if may_pipeline else 1):
             position += 1
             continue

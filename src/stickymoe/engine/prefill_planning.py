@@ -10,7 +10,7 @@ import enum
 import math
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from stickymoe.engine.costs import TurnCosts
@@ -35,6 +35,8 @@ _MAX_RATIONED_INTERACTIVE_WORK_S = 0.12
 _MAX_SHORT_PREFILL_S = 2.0
 _CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
 _MIN_CHUNK_ROWS = 16
+_MAX_PIPELINED_CHUNKS, _MAX_PIPELINED_RATIONED_CHUNKS = 48, 4
+"""Each chunk in flight delays other turns' expert calls, and takes a slot from their prompts."""
 
 
 class PrefillSchedule(NamedTuple):
@@ -45,6 +47,7 @@ class PrefillSchedule(NamedTuple):
     deadline_ns: int
     chunk_budget_ns: int
     layer_budget_ns: int
+    max_pipelined_chunks: int = _MAX_PIPELINED_CHUNKS
 
 
 @dataclass(frozen=True, eq=False)
@@ -98,7 +101,11 @@ class PrefillPlanner:
         prompt_length = len(request.prompt_token_ids)
         work_s = self._costs.estimate_prefill_s(num_cached_tokens, prompt_length)
         is_urgent = request.new_token_count > 0 and work_s < _MAX_RATIONED_INTERACTIVE_WORK_S
-        return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user=is_urgent)
+        plan = self.plan_range(num_cached_tokens, prompt_length, has_waiting_user=is_urgent)
+        if plan.prefill_class is PrefillClass.INTERACTIVE:
+            return plan
+        schedule = plan.schedule._replace(max_pipelined_chunks=_MAX_PIPELINED_RATIONED_CHUNKS)
+        return replace(plan, schedule=schedule)
 
     def plan_range(
         self,

@@ -37,6 +37,8 @@ class Sequence(Struct):
     chunk_row_count: int
     deadline_ns: int
     """When the next prefill chunk should finish its first layer."""
+    max_pipelined_chunks: int
+    """With this many prefill chunks on the node, the sequence gets one chunk at a time."""
     chunk_budget_ns: int
     layer_budget_ns: int
     is_updated: bool
