@@ -45,10 +45,12 @@ Run 2 reused run 1's population after a restart of every node; the others had fr
 of run 4's population were verified. The other runs were not.
 
 - **The clear gain is in the displaced dialogues' wait.** Runs 1 and 5 slowed the same site on the same machines, and
-  the others gained 4 points. No run of the final code had a badly disturbed machine.
+  the others gained 4 points. Neither run 4 nor run 5 had a badly disturbed machine.
 - **Run 2 was overloaded before its fault.** The other metro's homes waited 35-65 ms over their floors.
 - **The return.** After run 4, the site was in the plan again 10.6 s after the throttle ended. The next 70 s
   were 98.2% good, with no rebuild. Checks are now rarer, so this takes up to 20 s.
+- **A site-loss run at 192 per core is void.** A machine with three sites was lost 30 s into the window, before the
+  planned fault. With four sites gone, 28% of the others' turns were good.
 - A slow node's 503 took about 50 ms at the median in run 4, and 0.4 s at p95.
 
 ## What failed
@@ -58,9 +60,11 @@ of run 4's population were verified. The other runs were not.
   notifications, the last probe blocks the loop, and the backoff starts at 1 s.
 - **A ratio alone is not enough.** With all four nodes of a test throttled, one measured 0.037 by chance and
   became slow. The peers must now have a third of their cores, and the node is probed again after their answers.
-- **CPU time overstates the speed.** Each of a node's 11 threads spent 3% of a CPU on the stop signals. A
-  one-core node at a tenth of its speed measured 0.13-0.45, and in an audit was found late or never. The probe
-  now also counts the time in which its own thread ran, and measures 0.08-0.16.
+- **A probe in another thread overstates the speed.** A one-core node at a tenth of its speed measured up to 0.45, and was
+  found slow late or never. The first guess was the CPU time of the stop signals, 3% for each of 11 threads. Bounding the
+  speed by the probe's own running time cured unpinned nodes (0.08-0.16), but not pinned ones. There a thread runs
+  on until the main thread has been scheduled to handle the signal: 0.39-0.42, against 0.09 on the main thread. The deciding
+  probe therefore runs there. This came after run 5.
 
 ## Placement
 
@@ -80,5 +84,11 @@ None of these changes was measured alone under load.
 
 ## Audits
 
-`--plan slow-sites` on `one-group.toml`, locally, with its scenarios changed so that ten rounds use the tenfold
-throttle. Before the probe counted its running time, 38,507 turns with 22 faults had no violation.
+`--plan slow-sites` on `one-group.toml`, with pinned one-core nodes on a busy shared machine. Its scenarios were changed
+to use the tenfold throttle, most with a second fault. No run had a violation.
+
+| Probe | Turns | Faults | Throttled nodes |
+| --- | --- | --- | --- |
+| CPU time | 38,507 | 22 | Often found only at a later check, or not at all |
+| Bounded by its running time | 20,015 | 18 | 9 of 10 found, 3 at the first check |
+| **On the main thread** | 20,021 | 16 | 9 of 9 found, all at the first check |
