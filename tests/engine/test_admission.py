@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from stickymoe.engine.admission import AdmissionController
+from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.engine.prefill_planning import PrefillClass, PrefillPlanner
 from stickymoe.engine.prefill_split import PrefillNode
 from stickymoe.errors import BusyError
@@ -129,3 +130,50 @@ def test_only_a_tiny_rebuild_precedes_decode_while_others_are_refused(
     plan = controller.reserve(rebuild, 0).prefill
     assert plan.prefill_class is expected_class
     assert (plan.schedule.max_pipelined_chunks == 4) == (expected_class is PrefillClass.SHORT)
+
+    assert controller.reserve(rebuild, 0).prefill.prefill_class is expected_class
+
+
+def record_gaps(controller, token_gap_s, expert_wait_s):
+    vars(controller._monitor).update(
+        token_gap_s=token_gap_s,
+        pass_s=0.19,
+        expert_wait_s=expert_wait_s,
+        slow_gap_fraction=0.0,
+        decode_utilization=0.8,
+    )
+    for _ in range(400):
+        controller.record_sample()
+
+
+def test_an_idle_node_on_a_slow_network_neither_refuses_nor_attracts_turns():
+    controller = create_controller()
+    record_gaps(controller, token_gap_s=0.4, expert_wait_s=0.19)
+    load = controller.get_load()
+    assert (load.pressure, load.is_overloaded) == (NEARLY_FULL_PRESSURE, False)
+
+
+def refuse_turns(controller, count):
+    for number in range(count):
+        with pytest.raises(BusyError):
+            controller.reserve(create_request(f"refused-{number}", 10), 0)
+
+
+def test_an_idle_node_with_a_backlog_of_refused_clients_attracts_no_turns():
+    controller = create_controller()
+    reservations = reserve_until_busy(controller, create_request("long", 30_000), 29_999)
+    refuse_turns(controller, 20)
+    for reservation in reservations:
+        controller.release(reservation)
+    assert controller.get_load().pressure == NEARLY_FULL_PRESSURE
+
+
+def test_a_sustained_overload_adds_a_margin_to_the_token_gaps():
+    controller = create_controller()
+    reservations = reserve_until_busy(controller, create_request("long", 30_000), 29_999)
+    for reservation in reservations[len(reservations) // 3 :]:
+        controller.release(reservation)
+    record_gaps(controller, token_gap_s=0.13, expert_wait_s=0.11)
+    refuse_turns(controller, 20)
+    record_gaps(controller, token_gap_s=0.1, expert_wait_s=0.11)
+    assert controller.get_load().is_overloaded

@@ -70,7 +70,8 @@ def test_only_a_busy_home_holds_tokens(running_count, released_count):
     [
         (5, 3, 0, 0, True),
         (5, 4, 0, 0, False),
-        (5, 3, 4, 8, True),
+        (7, 3, 4, 8, True),
+        (8, 3, 4, 8, False),
         (100, 3, 3, 7, True),
         (100, 4, 0, 0, False),
         (100, 0, 4, 0, False),
