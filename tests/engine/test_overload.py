@@ -115,3 +115,10 @@ def test_in_a_surge_a_turn_that_queued_behind_a_retry_yields_like_one(waiting_co
     assert is_admitted(gate, "0", 0.8, 7)
     gate.record_end("0", 8)
     assert is_admitted(gate, "0", 0.9, 8.1) == expected
+
+
+@pytest.mark.parametrize(("waiting_count", "expected"), [(1, True), (20, False)])
+def test_a_backlog_of_retries_keeps_a_margin_after_the_holdoff(waiting_count, expected):
+    gate = create_overloaded_gate(waiting_count)
+    retry_after_s = gate.request_admission("0", lambda margin: 0.8 * (1 + margin), 8)
+    assert (retry_after_s is None) == expected
