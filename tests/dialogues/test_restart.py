@@ -173,3 +173,18 @@ async def test_a_restarted_node_reports_its_utilization_within_seconds(cluster, 
     monkeypatch.setattr(FakeEngine, "get_load", lambda _engine: load)
     await restart_node(cluster, node)
     assert node.dialogues.balancer.report.utilization == pytest.approx(0.6)
+
+
+@pytest.mark.parametrize("is_adoption_refused", [False, True])
+async def test_a_copy_without_an_adoption_expires(cluster, monkeypatch, is_adoption_refused):
+    monkeypatch.setattr(drain, "ADOPTION_TIMEOUT_S", 0.5)
+    source, target, _ = cluster.nodes
+    await source.put_turn("d", 0)
+    assert await source.copier.send_cache(target.config.name, "alice/d")
+    if is_adoption_refused:
+        target.dialogues.balancer.set_draining(True)
+        request = AdoptRequest("alice/d", recomputes_cache=False)
+        with pytest.raises(BusyError):
+            await source.transport.call_stream(target.config.name, ADOPT, request, lambda _: None)
+    await wait_until(lambda: not target.engine.caches)
+    assert source.engine.caches

@@ -70,7 +70,10 @@ class FakeCopier:
         self._node, self._cluster = node, cluster
 
     async def send_cache(self, peer, key):
-        return self._copy_cache(self._node, self._find_node(peer), key)
+        target = self._find_node(peer)
+        is_copied = self._copy_cache(self._node, target, key)
+        target.copier.on_received(key)
+        return is_copied
 
     async def fetch_cache(self, peer, key, is_standby=False):
         self._node.caches.set_standby(key, is_standby)

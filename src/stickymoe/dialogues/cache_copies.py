@@ -1,5 +1,6 @@
 """How the dialogue layer lists KV caches and copies them between nodes, and what a copy costs."""
 
+from collections.abc import Callable
 from typing import Protocol
 
 from stickymoe.config.node_config import NodeConfig
@@ -23,6 +24,8 @@ class LocalCaches(Protocol):
 
 class CacheCopier(Protocol):
     """`kv_cache.transfer.CacheTransfer` describes the methods."""
+
+    on_received: Callable[[str], None]
 
     async def send_cache(self, peer: str, key: str) -> bool: ...
 

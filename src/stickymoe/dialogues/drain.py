@@ -23,6 +23,8 @@ MAX_CONCURRENT_MOVES = 4
 # A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
 # this many, the target computes what it lacks.
 MAX_COPY_ATTEMPTS = 3
+# A deletion purges only the nodes that the log names, so a copy without an adoption must expire.
+ADOPTION_TIMEOUT_S = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +63,8 @@ class Drainer:
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._moving_keys: set[str] = set()
         self._moved_count = 0
+        self._expiry_timers: dict[str, asyncio.TimerHandle] = {}
+        copier.on_received = self._schedule_expiry
         transport.register_stream(ADOPT, self._serve_adopt)
 
     def set_draining(self, is_draining: bool) -> None:
@@ -122,6 +126,27 @@ class Drainer:
         return False
 
     async def _serve_adopt(self, peer: str, request: AdoptRequest, _send: ItemCallback) -> None:
+        self._cancel_expiry(request.key)
+        try:
+            await self._adopt_dialogue(peer, request)
+        except BaseException:
+            self._schedule_expiry(request.key)
+            raise
+
+    def _schedule_expiry(self, key: str) -> None:
+        self._cancel_expiry(key)
+        loop = asyncio.get_running_loop()
+        self._expiry_timers[key] = loop.call_later(ADOPTION_TIMEOUT_S, self._expire_copy, key)
+
+    def _cancel_expiry(self, key: str) -> None:
+        if timer := self._expiry_timers.pop(key, None):
+            timer.cancel()
+
+    def _expire_copy(self, key: str) -> None:
+        del self._expiry_timers[key]
+        self._home.schedule_release(key)
+
+    async def _adopt_dialogue(self, peer: str, request: AdoptRequest) -> None:
         view = self._home.open_view(request.key)
         await view.read()
         if request.recomputes_cache and view.payloads and view.home == peer:
