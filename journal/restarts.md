@@ -67,6 +67,9 @@ Two more faults were found by reading the code, and have tests but no measured g
 - A drain scattered dialogues almost evenly, so a rolling drain would leave the restarted sites nearly empty and pile
   their load on the last ones. It now fills the nodes with the least committed load.
 
+An audit then found that a drain's copy stayed at its target if the adoption never followed, where no deletion would purge
+it. Such a copy now expires after 30 s, if the target can then read the log.
+
 ## A rolling restart
 
 Run 5, one site at a time, under load. Both drained sites had been restarted earlier.
@@ -84,3 +87,9 @@ concurrency was not tried. During the first drain, turns that entered at other s
 What remains is the site as an *entry*: about 135 turns per restart failed their first attempt, because the load generator
 sends to a site until that fails. A stopping node refuses connections for up to 20 s while it relays its streams, and
 needs 8-11 s more to write its caches and start. A load balancer that removes the site first avoids that.
+
+`benchmarks.kv_cache_drain`, once on the shared Zen 4 machine at 44dce97: the 1 GB drain took 21.0 s, and all 32,016 tokens
+were cached at the new home. Other streams' p95 gap was 90.1 ms before it and 87.4 ms during it.
+
+All 16,011 histories of these runs and of the two [past the disk budget](kv-eviction.md#past-both-budgets) were checked, with no
+violation. Of their 132,722 replies, 8,661 were compared with the reference, and none differed.
