@@ -78,3 +78,10 @@ async def test_restarted_node_is_not_slow(cluster):
     await wait_until(lambda: not other.membership.is_alive(node.config.name))
     await node.start()
     await wait_until(lambda: other.membership.is_available(node.config.name))
+
+
+async def test_a_slow_entry_node_replays_a_saved_turn(cluster):
+    home, entry, _ = cluster.nodes
+    expected = await home.put_turn("d", 0)
+    await set_slow(cluster, entry)
+    assert (await entry.put_turn("d", 0)).reply == expected.reply

@@ -81,8 +81,7 @@ class HttpServer:
     async def _get_health(self, _request: web.Request) -> web.Response:
         if not self._node.is_ready():
             raise UnavailableError(f"node {self._config.name} has not yet reached every expert")
-        if self._dialogues.shedder.is_shedding:
-            raise self._dialogues.shedder.create_error()
+        self._dialogues.shedder.raise_if_shedding()
         return create_json_response({"status": "ok"})
 
 

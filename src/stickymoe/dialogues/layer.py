@@ -61,7 +61,7 @@ class DialogueLayer:
         )
         self._deleter = DialogueDeleter(self.home, self.balancer, transport)
         self.retention = RetentionSweeper(turn_log, self._deleter, transport, membership)
-        self.service = DialogueService(self.home, self._router, self._deleter)
+        self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
         self.drainer = Drainer(self.home, self.balancer, engine, caches, transport, copier, costs)
 

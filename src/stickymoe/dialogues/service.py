@@ -11,19 +11,23 @@ from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.records import decode_record
 from stickymoe.dialogues.router import TurnRouter
+from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.turn_limiter import TurnLimiter
 from stickymoe.dialogues.turn_statistics import TurnStatistics
-from stickymoe.errors import BusyError, NotFoundError
+from stickymoe.errors import NotFoundError, RetryableError
 from stickymoe.schema import CompleteEvent, Turn, TurnInput
 
 
 class DialogueService:
     """Tenant-scoped operations. Each raises ServiceError, and works at any node."""
 
-    def __init__(self, home: Home, router: TurnRouter, deleter: DialogueDeleter) -> None:
+    def __init__(
+        self, home: Home, router: TurnRouter, deleter: DialogueDeleter, shedder: TurnShedder
+    ) -> None:
         self._home = home
         self._router = router
         self._deleter = deleter
+        self._shedder = shedder
         self._limiters = defaultdict[str, TurnLimiter](TurnLimiter)
         self.statistics = TurnStatistics()
 
@@ -58,8 +62,9 @@ class DialogueService:
     ) -> CompleteEvent:
         limiter = self._limiters[tenant.name]
         try:
+            self._shedder.raise_if_shedding()
             limiter.acquire_turn(tenant, time.monotonic())
-        except BusyError:
+        except RetryableError:
             if (saved := await self._home.read_saved_turn(call)) is None:
                 raise
             sink(saved.reply, saved.usage.completion_tokens)

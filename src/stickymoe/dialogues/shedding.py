@@ -19,14 +19,17 @@ class TurnShedder:
     def is_shedding(self) -> bool:
         return self._membership.is_slow(self._node_name)
 
-    def create_error(self) -> UnavailableError:
+    def _create_error(self) -> UnavailableError:
         return UnavailableError(f"node {self._node_name} is slow: retry at another site")
+
+    def raise_if_shedding(self) -> None:
+        if self.is_shedding:
+            raise self._create_error()
 
     @contextlib.asynccontextmanager
     async def guard_turn(self) -> AsyncIterator[None]:
         """Raise UnavailableError if this node is slow, or becomes slow inside the block."""
-        if self.is_shedding:
-            raise self.create_error()
+        self.raise_if_shedding()
         try:
             async with asyncio.timeout(None) as timeout:
                 self._timeouts.add(timeout)
@@ -34,7 +37,7 @@ class TurnShedder:
         except TimeoutError:
             if not timeout.expired():
                 raise
-            raise self.create_error() from None
+            raise self._create_error() from None
         finally:
             self._timeouts.discard(timeout)
 
