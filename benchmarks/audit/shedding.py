@@ -65,12 +65,18 @@ class SheddingRound(ProbeRound):
         await self._check_recovery(probe, site)
 
     async def _check_slow_entry(self, probe: DialogueClient, site: str) -> None:
-        """A slow node refuses a new turn, and serves other requests."""
+        """A slow node refuses a new turn, and serves replays and other requests."""
         client = DialogueClient(self.recorder, self.rng)
         client.entry_node = node = self.injector.cluster.get_node(site).name
         put = await client.send_request(client.create_request())
         if put.outcome != "unavailable":
             self.add_finding("not_shed", node, f"a new turn has outcome={put.outcome}")
+        replay = await self.recorder.put_turn(
+            node, probe.tenant, probe.dialogue_id, 0, probe.requests[0]
+        )
+        if replay.error_message.startswith(f"node {node} is slow"):
+            self.add_finding("rejected", node, f"a replay got {replay.error_message!r}")
+        self.coverage[f"replay at a slow node: {replay.outcome}"] += 1
         get = await self.recorder.get_dialogue(node, probe.tenant, probe.dialogue_id)
         self.coverage[f"GET at a slow node: {get.outcome}"] += 1
 
