@@ -146,6 +146,20 @@ async def test_drain_repeats_a_failed_copy_and_then_recomputes(
     await assert_moved_with_cache(source, "d")
 
 
+async def test_drain_ends_although_no_target_has_room_for_a_cache(cluster, monkeypatch):
+    source = cluster.nodes[0]
+    await source.put_turn("d", 0)
+
+    async def fail_copy(_peer, _key):
+        return False
+
+    monkeypatch.setattr(source.copier, "send_cache", fail_copy)
+    cluster.configure_engines(refusal=BusyError("full"))
+    assert await drain_node(source) == 1
+    cluster.configure_engines(refusal=None)
+    assert (await source.put_turn("d", 1)).home != source.site
+
+
 async def test_a_draining_node_adopts_no_dialogue(cluster):
     source, target, _ = cluster.nodes
     await source.put_turn("d", 0)

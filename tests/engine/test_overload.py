@@ -58,6 +58,23 @@ def test_retries_progress_while_first_attempts_keep_the_node_full():
     assert not waiting
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_no_retry_is_overtaken_for_long_while_the_node_stays_full(seed):
+    """Ten clients wait at any time, and one admission a second is left for them."""
+    gate, rng, waits_s = OverloadGate(), random.Random(seed), []
+    start_times_s = {}
+    for now_s in range(1000):
+        while len(start_times_s) < 10:
+            key = str(rng.random())
+            assert not is_admitted(gate, key, 1.1, now_s)
+            start_times_s[key] = now_s
+        assert all(is_admitted(gate, f"first-{index}", 0.9, now_s) for index in range(30))
+        for key in rng.sample(list(start_times_s), 10):
+            if is_admitted(gate, key, 0.9, now_s):
+                waits_s.append(now_s - start_times_s.pop(key))
+    assert len(waits_s) == 1000 and max(waits_s) <= 20
+
+
 def test_retry_after_follows_the_number_of_waiting_clients_and_backs_off():
     gate = OverloadGate()
     delays_s = [request_admission(gate, str(index), 2, 0) for index in range(300)]

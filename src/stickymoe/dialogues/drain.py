@@ -21,7 +21,7 @@ from stickymoe.turn_log.service import DialogueLog
 RETRY_INTERVAL_S = 1.0
 MAX_CONCURRENT_MOVES = 4
 # A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
-# this many, the target computes what it lacks.
+# this many, the target computes what it lacks, or adopts the dialogue without it.
 MAX_COPY_ATTEMPTS = 3
 # A deletion purges only the nodes that the log names, so a copy without an adoption must expire.
 ADOPTION_TIMEOUT_S = 30.0
@@ -107,17 +107,28 @@ class Drainer:
         view = self._home.open_view(key)
         await view.read()
         if view.home == self._transport.config.name and not view.is_deleted:
-            target = self._balancer.select_drain_target(key)
-            has_cache = self._caches.has_primary_cache(key)
-            is_copied = has_cache and await self._copy_cache(key, target, view)
-            request = AdoptRequest(key, recomputes_cache=has_cache and not is_copied)
-            await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
+            await self._move_to_target(key, view, self._balancer.select_drain_target(key))
             self._moved_count += 1
         self._home.release(key)
 
-    async def _copy_cache(self, key: str, target: str, view: DialogueLog) -> bool:
-        if not self._costs.is_copy_faster(target, count_context_tokens(view.payloads)):
-            return False
+    async def _move_to_target(self, key: str, view: DialogueLog, target: str) -> None:
+        async def request_adoption(recomputes_cache: bool) -> None:
+            request = AdoptRequest(key, recomputes_cache)
+            await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
+
+        has_cache = self._caches.has_primary_cache(key)
+        is_copy_faster = self._costs.is_copy_faster(target, count_context_tokens(view.payloads))
+        if not (has_cache and is_copy_faster):
+            await request_adoption(recomputes_cache=has_cache)
+        elif await self._copy_cache(key, target):
+            await request_adoption(recomputes_cache=False)
+        else:
+            try:
+                await request_adoption(recomputes_cache=True)
+            except BusyError:  # An overloaded target may never have memory for it.
+                await request_adoption(recomputes_cache=False)
+
+    async def _copy_cache(self, key: str, target: str) -> bool:
         for _ in range(MAX_COPY_ATTEMPTS):
             async with self._copy_locks[target]:  # One copy fills a link, and leases all it needs.
                 if await self._copier.send_cache(target, key):

@@ -21,8 +21,9 @@ _BACK_TO_BACK_INTERVAL_S = 0.5
 _BACK_TO_BACK_PRESSURE_LIMIT = 0.96
 _RETRY_PRESSURE_LIMIT = 0.86
 _HOLDOFF_PRESSURE_LIMIT = 0.6
-_MAX_CONSECUTIVE_FIRST_ATTEMPTS = 30
-"""After this many, one retry competes as a first attempt, so that retries always progress."""
+# After this many other admissions, the retries that have waited nearly as long as the oldest
+# compete as first attempts until one is admitted. So every retry progresses.
+_ADMISSIONS_PER_OLD_RETRY, _OLD_WAIT_FRACTION = 30, 0.75
 
 # The bucket's level is the time until it is empty. It rises above one refusal per this many turns.
 _TURNS_PER_REFUSAL = 6.0
@@ -54,6 +55,9 @@ class _ExpiringKeys:
             self._expiry_times_s.popitem(last=False)
         return len(self._expiry_times_s)
 
+    def has_key(self, key: str, now_s: float) -> bool:
+        return self._expiry_times_s.get(key, -math.inf) >= now_s
+
     def add(self, key: str, now_s: float, ttl_s: float) -> None:
         self.discard(key, now_s)
         self._expiry_times_s[key] = now_s + ttl_s
@@ -73,7 +77,8 @@ class OverloadGate:
         self._late_keys = _ExpiringKeys()
         self._late_ended_keys = _ExpiringKeys()
         self._finished_keys = _ExpiringKeys()
-        self._first_attempt_count = 0
+        self._wait_start_times_s: OrderedDict[str, float] = OrderedDict()
+        self._other_admission_count = 0
         self._overload_start_s = self._bucket_empty_s = self._holdoff_end_s = -math.inf
 
     def has_backlog(self, now_s: float) -> bool:
@@ -91,11 +96,12 @@ class OverloadGate:
 
         `get_pressure` takes a margin on the token gaps.
         """
+        is_old = self._is_old_retry(key, now_s)
         is_back_to_back = self._ended_keys.discard(key, now_s)
         is_retry = self._refused_keys.discard(key, now_s)
         is_retry |= self._late_ended_keys.discard(key, now_s)
         margin, limit = self.get_margin(now_s), 1.0
-        if is_retry and self._first_attempt_count < _MAX_CONSECUTIVE_FIRST_ATTEMPTS:
+        if is_retry and not (is_old and self._other_admission_count >= _ADMISSIONS_PER_OLD_RETRY):
             limit = _RETRY_PRESSURE_LIMIT
             if self.has_backlog(now_s):
                 margin = _GAP_MARGIN
@@ -107,7 +113,8 @@ class OverloadGate:
             if not (is_retry or is_back_to_back):
                 self._fill_bucket(now_s)
             return self._record_refusal(key, is_retry, now_s)
-        self._first_attempt_count = 0 if is_retry else self._first_attempt_count + 1
+        self._other_admission_count = 0 if is_old else self._other_admission_count + 1
+        self._wait_start_times_s.pop(key, None)
         if is_retry:
             self._late_keys.add(key, now_s, _MAX_TURN_DURATION_S)
         return None
@@ -117,6 +124,16 @@ class OverloadGate:
         self._finished_keys.add(key, now_s, _RATE_WINDOW_S)
         if self._late_keys.discard(key, now_s) and self.has_backlog(now_s):
             self._late_ended_keys.add(key, now_s, _BACK_TO_BACK_INTERVAL_S)
+
+    def _is_old_retry(self, key: str, now_s: float) -> bool:
+        start_times_s = self._wait_start_times_s
+        while start_times_s and not self._refused_keys.has_key(next(iter(start_times_s)), now_s):
+            start_times_s.popitem(last=False)
+        if not self._refused_keys.has_key(key, now_s):
+            start_times_s.pop(key, None)
+            return False
+        longest_wait_s = now_s - next(iter(start_times_s.values()))
+        return now_s - start_times_s[key] >= _OLD_WAIT_FRACTION * longest_wait_s
 
     def _is_overload_sustained(self, now_s: float) -> bool:
         return self._bucket_empty_s - now_s > _MIN_SUSTAINED_LEVEL_S
@@ -132,6 +149,7 @@ class OverloadGate:
 
     def _record_refusal(self, key: str, is_retry: bool, now_s: float) -> float:
         """Return the delay that keeps the waiting clients' retries near `_RETRIES_PER_S`."""
+        self._wait_start_times_s.setdefault(key, now_s)
         max_delay_s = _MAX_RETRY_AFTER_S if is_retry else _MAX_FIRST_RETRY_AFTER_S
         delay_s = min(max(self._refused_keys.count_keys(now_s) / _RETRIES_PER_S, 1), max_delay_s)
         self._refused_keys.add(key, now_s, max(_REFUSAL_TTL_FACTOR * delay_s, _MIN_REFUSAL_TTL_S))
