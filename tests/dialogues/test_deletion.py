@@ -39,7 +39,7 @@ async def test_a_home_that_loses_its_slot_to_another(cluster):
     loser, winner, _ = cluster.nodes
     loser.engine.token_limit = 0
     turn = loser.put_turn("d", 0)
-    await wait_until(loser.dialogues.home.list_dialogues)
+    await wait_until(lambda: loser.dialogues.get_status()["active_dialogues"])  # Its takeover.
     await winner.log.open_dialogue(KEY).take_over()
     await winner.put_turn("d", 0)
     loser.engine.token_limit = math.inf
