@@ -157,7 +157,8 @@ async def test_stalled_reader_has_a_bounded_buffer_and_later_gets_the_whole_repl
     node = cluster.nodes[0]
     node.engine.token_limit = 0
     with await open_raw_turn(node, "1.0", 30_000) as client:
-        await wait_until(node.dialogues.home.list_dialogues)  # The log now names this home.
+        # The log now names this home.
+        await wait_until(lambda: node.dialogues.get_status()["active_dialogues"])
         (connection,) = node.server._runner.server.connections
         transport = connection.transport
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
