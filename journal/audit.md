@@ -409,6 +409,77 @@ are checked by the same function as in the benchmarks. Neither shares code with 
   52.5 s later instead of 25 s (the real gate and limiter, with a simulated clock).
 - No client in the repository assumes 6 s.
 
+## The seventh audit
+
+A seventh auditor, who wrote none of the server, covered slow nodes, cache recovery, the drain, the new overload
+gate and urgent passes. **No run had a wrong, lost or doubled turn, or a `busy` for an applied one. Three runs
+failed on liveness, and two of them used the final source.** Every reply of A to L, except H, was compared with
+the reference.
+
+It added `--plan shedding`, `--plan restarts`, a check of every node's spill files for deleted dialogues after the last
+restart, and a count of nodes that became slow without a slowdown. That count was 0 in B to L (not in A or H).
+
+### Runs
+
+One or two clusters ran at a time on a 32-vCPU Zen 4 VM, with `--pin` on 10-14 CPUs each. `OVERLOAD` is `--clients 400
+--think 0.5`, `LARGE` is `large-caches.toml`, and `GROUP` is `one-group.toml` with `--clients 48 --long-clients 1 --think
+1`. Plans other than `faults` had `--turns 0`. Runs with fewer rounds than planned had a `--time-limit`. bd3b5cc has the
+final source, that of a801d4f.
+
+| Run | Commit | Seed | Plan and options | Rounds | Turns | Faults | `busy` | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | f1a0674 | 131401 | `faults LARGE OVERLOAD` | 19/93 | 101,519 | 42 | 48,945 | 0 |
+| B | 245561a | 131402 | `restarts LARGE --clients 160 --think 1` | 13/13 | 19,434 | 18 | 125 | 0 |
+| C | 5a501fa | 131403 | `shedding GROUP` | 7/7 | 10,365 | 13 | 0 | 0 |
+| D | c42caf7 | 131404 | `slow-sites GROUP` | 7/10 | 26,178 | 12 | 0 | 0 |
+| E | c42caf7 | 131405 | `restarts OVERLOAD` | 11/13 | 63,084 | 16 | 115,218 | **4** |
+| G | e628c14 | 131409 | `faults` | 81/81 | 32,085 | 159 | 799 | 0 |
+| H | e628c14 | 131410 | `slow-sites GROUP`, killed when the source changed | 3/10 | | | | Not checked |
+| I | bd3b5cc | 131405 | `restarts OVERLOAD`, after the fixes for E | 13/13 | 47,557 | 18 | 92,940 | **2** |
+| J | bd3b5cc | 131411 | `slow-sites GROUP` | 7/10 | 22,555 | 13 | 0 | 0 |
+| K | bd3b5cc | 131412 | `faults` | 81/81 | 36,564 | 159 | 771 | 0 |
+| L | bd3b5cc | 131413 | `shedding LARGE OVERLOAD` | 2/7 | 38,043 | 4 | 2,249 | **1** |
+
+An OpenAI request that times out is reported twice, as `stalled` and as `rejected`. A further run with added logging
+(seed 131407) reproduced E's drain, and was killed. Two runs without faults (seed 131408, 480 clients, about 36,400
+turns each, no finding) compared the waits under memory overload. The slowest turn of the dialogue API took 177 s at
+09fe74b and 157 s at 49d34ec, and 93 and 54 turns took over 60 s.
+
+### Findings
+
+| Finding | Found by | State |
+| --- | --- | --- |
+| A drain's copy stayed at its target if no adoption followed, and DELETE missed it | Reading, then an in-process test | Fixed in ba9bd51, unless the log is unreadable at the expiry |
+| DELETE misses a home that adopted a dialogue, saved no turn and was replaced | The same | Documented |
+| A replay at a slow entry node got 503 | The same | Fixed in 49d34ec |
+| A drain did not end in 180 s: no target had memory to copy or compute one cache | E; in the reproduction it had 9,124 tokens | Fixed in a801d4f: every drain of I ended. Over a link slower than prefill, a refused computation is still repeated without a limit (not reproduced) |
+| Two short, warm turns got `busy` for 180 s, because retries had no order | E | Fixed in a801d4f: I's slowest short turn of the dialogue API took 83 s |
+| A rebuild of 7,832 tokens, 7.6 of a node's 12 MiB, got `busy` for 181 s | I | **Open,** and listed under "Limits". Rebuilds had no order at 09fe74b either |
+| Under overload, a slow node answered neither a new turn nor a replay in 15 s | L, in one of two rounds | **Open,** and listed under "Limits". Since 49d34ec each refusal there costs a quorum read; whether that is the cause was not tested |
+
+No check was eased, so I and L can fail again. Other observations:
+
+- In L, the starved nodes became slow only after 41 and 52 s, and missed heartbeats meanwhile. J's verification
+  shared the CPUs during the first. Five caches of deleted dialogues were on disks until L's last restart; their cause
+  was not traced. The other runs from B on had none. Caches that are only in memory are not seen.
+- In D, a node that was meant to run 43% of the time measured 0.225 once, and became slow.
+- In A, a rebuild of 11,687 tokens took 130 s, with other tests on the same CPUs.
+- In B, one probe lost its cache in a drain without a second fault. The cause was not traced.
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `test_overload.py` | As strict: it caught five of five mutations. The new margin for retries had no test (5a501fa) |
+| `test_decode_limiter.py` | **Weaker:** removing the floor of the reported pressure, or its cap, passed. Restored in 037e817 |
+| `test_pacing.py` | **Weaker:** 64 starting tokens instead of 8 passed. Restored in 037e817 |
+| The simulated clock in `test_manager.py` | As strict: the original passes on the new code (5 of 5), and both agree on three mutations, of which they catch one |
+| The view count in `test_lifecycle.py` | As strict: it catches an unbounded view cache |
+| The one-hour expiry, the flap detector, the remembered latency | Deleted with their behaviour. `test_restart.py` catches a recovery that drops nothing |
+| The sample counts in `test_telemetry.py`; the waits of a59a3a8 and bd3b5cc | As strict, by reading |
+| The graceful stop in `test_recovery.py` | It now also requires the cache, but no longer covers a new home that has not heard of the stop |
+| The audit's search after a return (b6e1a84) | Stricter. A search before the exclusion could satisfy it, so entries now count from the exclusion |
+
 ## Separate machines
 
 Commit a7a03d5, dialogue API, emulator off: six 4-core VMs with one site each, and 160 clients on a
