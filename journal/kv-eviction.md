@@ -76,8 +76,8 @@ expense of rebuilds. Small chunks gained nothing, and were dropped.
 **A wrong guess.** Shallow gained nothing by itself, so I dropped it too. A 600 s run of apart and spare alone was then 53.1%
 good, and 9-13% of its warm turns had a late first token: more rebuilds now queued, and took the node's chunks. On one metro
 with one core per node, at 100 per core, warm turns were 90, 95 and 91% good with no change, 93, 94 and 92% apart, and 97, 96 and
-96% with shallow too. An earlier such run at 90 per core gave 93 and 92% with no change, and 88 and 96% with all three. **All three
-were kept. That exact code has no run on two metros.**
+96% with shallow too. An earlier such run at 90 per core gave 93 and 92% with no change, and 88 and 96% with all three. All three
+were kept, and that code was [61.7% good](failures-of-scale.md#the-other-scenarios) over 900 s on two metros.
 
 | Good, by the time that a turn was due | 0-120 s | 120-240 | 240-360 | 360-480 | 480-600 | 600-720 | 720-840 | 840-960 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

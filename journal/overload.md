@@ -188,3 +188,9 @@ The second and third rows gained nothing because retries were still forgotten or
 
 Clients that were refused count as retries, so late in a long surge few *first* attempts are refused, and the margin is often
 off. On slow machines a fifth of the admitted turns then had slow gaps. That is not fixed.
+
+**The oldest retries go first.** An [audit](audit.md) under sustained overload had two short turns refused for 180 s, because the
+admission that is reserved for a retry went to whichever came next. It now goes to one that has waited at least three quarters as long as
+the oldest. The same seed then had a longest wait of 83 s. Refused rebuilds still have no order.
+
+The [final runs](failures-of-scale.md#overload) met the recovery target three times in nine.
