@@ -44,6 +44,11 @@ _MIN_REFUSAL_TTL_S, _REFUSAL_TTL_FACTOR = 10.0, 1.5
 _MAX_TURN_DURATION_S = 300.0
 
 
+def _compute_retry_after_s(waiting_count: int, max_delay_s: float) -> float:
+    """Return the delay that keeps the waiting clients' retries near `_RETRIES_PER_S`."""
+    return min(max(waiting_count / _RETRIES_PER_S, 1), max_delay_s)
+
+
 class _ExpiringKeys:
     """An expired key is counted until the keys that were added before it have expired too."""
 
@@ -148,10 +153,10 @@ class OverloadGate:
         self._holdoff_end_s = min(self._bucket_empty_s, now_s + max_holdoff_s)
 
     def _record_refusal(self, key: str, is_retry: bool, now_s: float) -> float:
-        """Return the delay that keeps the waiting clients' retries near `_RETRIES_PER_S`."""
+        """Return the client's `Retry-After`."""
         self._wait_start_times_s.setdefault(key, now_s)
         max_delay_s = _MAX_RETRY_AFTER_S if is_retry else _MAX_FIRST_RETRY_AFTER_S
-        delay_s = min(max(self._refused_keys.count_keys(now_s) / _RETRIES_PER_S, 1), max_delay_s)
+        delay_s = _compute_retry_after_s(self._refused_keys.count_keys(now_s), max_delay_s)
         self._refused_keys.add(key, now_s, max(_REFUSAL_TTL_FACTOR * delay_s, _MIN_REFUSAL_TTL_S))
         return delay_s
 
@@ -168,8 +173,7 @@ class RebuildWaiters:
     def add_client(self, key: str, now_s: float) -> float:
         """Return the client's `Retry-After`."""
         self._keys.add(key, now_s, _REFUSAL_TTL_FACTOR * _MAX_FIRST_RETRY_AFTER_S)
-        delay_s = self._keys.count_keys(now_s) / _RETRIES_PER_S
-        return min(max(delay_s, 1), _MAX_FIRST_RETRY_AFTER_S)
+        return _compute_retry_after_s(self._keys.count_keys(now_s), _MAX_FIRST_RETRY_AFTER_S)
 
     def remove_client(self, key: str, now_s: float) -> None:
         self._keys.discard(key, now_s)
