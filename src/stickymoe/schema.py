@@ -131,6 +131,7 @@ class RebalanceRequest(Struct, frozen=True, forbid_unknown_fields=True):
 
     retiring_sites: tuple[str, ...] = ()
     lost_sites: tuple[str, ...] = ()
+    accept_data_loss: bool = False
 
 
 class ErrorDetail(Struct, frozen=True):
