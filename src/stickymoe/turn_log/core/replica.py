@@ -38,6 +38,7 @@ class Replica:
         self.incarnation = incarnation
         self.store = store
         self._incarnations = {name: incarnation}
+        self.is_fenced = False
         self._index_shard_map()
         self.catching_up = self._held_shards
 
