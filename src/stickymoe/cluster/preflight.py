@@ -53,7 +53,8 @@ def find_free_base_port(topology: Topology) -> int:
 
 def _check_kv_memory(topology: Topology, model: ModelConfig) -> None:
     block_bytes = get_block_bytes(model) * model.num_layers
-    required_bytes = math.ceil(topology.max_context_tokens / BLOCK_SIZE) * block_bytes
+    context_limit = model.get_context_limit(topology.max_context_tokens)
+    required_bytes = math.ceil(context_limit / BLOCK_SIZE) * block_bytes
     site = min(topology.sites, key=lambda site: site.kv_memory_mib)
     if site.kv_memory_mib * MIB >= required_bytes:
         return
@@ -61,6 +62,6 @@ def _check_kv_memory(topology: Topology, model: ModelConfig) -> None:
     alternative = f" or set max_context_tokens = {token_capacity}" if token_capacity else ""
     raise UsageError(
         f"site {site.name!r} has kv_memory_mib = {site.kv_memory_mib}, but one context of "
-        f"{topology.max_context_tokens} tokens of {model.name} needs "
+        f"{context_limit} tokens of {model.name} needs "
         f"{math.ceil(required_bytes / MIB)} MiB: in the topology, raise kv_memory_mib{alternative}"
     )

@@ -31,6 +31,9 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     eos_token_id: int
     rope_theta: float = 1e6
     rms_norm_eps: float = 1e-6
+    extra_end_token_ids: tuple[int, ...] = ()
+    """Sampling reports each of these as `eos_token_id`."""
+    max_context_tokens: int = MAX_CONTEXT_TOKENS
 
     def __post_init__(self) -> None:
         if self.head_dim not in HEAD_DIMS:
@@ -42,6 +45,16 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
         self._check_dimension("num_attention_heads", max_heads, self.num_key_value_heads)
         self._check_dimension("num_experts", MAX_EXPERTS)
         self._check_dimension("num_experts_per_tok", min(self.num_experts, MAX_EXPERTS_PER_TOKEN))
+        self._check_dimension("max_context_tokens", MAX_CONTEXT_TOKENS)
+        for token_id in (self.eos_token_id, *self.extra_end_token_ids):
+            if not 0 <= token_id < self.vocab_size:
+                raise UsageError(
+                    f"model {self.name}: eos_token_id={token_id} is not in [0, {self.vocab_size})"
+                )
+
+    def get_context_limit(self, topology_limit: int) -> int:
+        """Return the context limit under a topology's `max_context_tokens`."""
+        return min(self.max_context_tokens, topology_limit)
 
     def _check_dimension(self, field: str, maximum: int, multiple: int = 1) -> None:
         value = getattr(self, field)

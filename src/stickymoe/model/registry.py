@@ -1,5 +1,7 @@
 """Resolves a model name to a `Model`."""
 
+import msgspec
+
 from stickymoe.model.model import Model, compute_fingerprint
 from stickymoe.model.synthetic import SYNTHETIC_MODELS, SyntheticWeights
 from stickymoe.model.tokenizer import ByteTokenizer
@@ -8,7 +10,9 @@ __all__ = ["Model", "create_synthetic_model", "load_model"]
 
 
 def create_synthetic_model(weights: SyntheticWeights) -> Model:
-    return Model(weights.config, ByteTokenizer(), compute_fingerprint(weights), weights)
+    fields = msgspec.to_builtins(weights)
+    del fields["config"]["extra_end_token_ids"], fields["config"]["max_context_tokens"]
+    return Model(weights.config, ByteTokenizer(), compute_fingerprint(fields), weights)
 
 
 def load_model(name: str) -> Model:

@@ -53,12 +53,20 @@ def find_mass_threshold(masses: Int32Array, top_p: float) -> int:
 
 
 def sample_token(
-    logits: Float32Array, sampling: SamplingParams, position: int, eos_token_id: int
+    logits: Float32Array, sampling: SamplingParams, position: int, *end_token_ids: int
 ) -> int:
-    """Sample from the base-2 logits of the input row at `position`. Ties go to the lowest id."""
+    """Sample from the base-2 logits of the input row at `position`. Ties go to the lowest id.
+
+    Each of `end_token_ids` is returned as the first one, since none of them enters the context.
+    """
     if sampling.ignore_eos:
         logits = logits.copy()
-        logits[eos_token_id] = -np.inf
+        logits[list(end_token_ids)] = -np.inf
+    token_id = _select_token(logits, sampling, position)
+    return end_token_ids[0] if token_id in end_token_ids else token_id
+
+
+def _select_token(logits: Float32Array, sampling: SamplingParams, position: int) -> int:
     temperature = np.float32(sampling.temperature)
     if temperature == 0:
         return int(logits.argmax())
