@@ -59,11 +59,12 @@ class RetentionSweeper:
     async def delete_idle_dialogues(self, retention_s: float) -> None:
         cutoff_s = await self._fetch_confirmed_time() - retention_s
         async for key, payload in self._turn_log.scan_last_payloads():
-            if is_record_key(key) or decode_record(payload).finished_at_s >= cutoff_s:
-                continue
-            view = self._turn_log.open_dialogue(key)
             with contextlib.suppress(RetryableError):  # The next sweep retries this key.
-                self.expired_count += await self._deleter.delete_if_idle(key, view, cutoff_s)
+                if not payload:  # The tombstone of an interrupted deletion, which a read completes.
+                    await self._turn_log.open_dialogue(key).read()
+                elif not is_record_key(key) and decode_record(payload).finished_at_s < cutoff_s:
+                    view = self._turn_log.open_dialogue(key)
+                    self.expired_count += await self._deleter.delete_if_idle(key, view, cutoff_s)
 
     def read_clock(self) -> float:
         return time.time()
