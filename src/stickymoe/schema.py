@@ -72,10 +72,19 @@ class TurnRequest(TurnInput, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     stream: bool = True
 
 
+class ChatFormat(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The settings of a checkpoint that affect a reply, but that its fingerprint does not cover."""
+
+    framing: str = "default"
+    extra_end_token_ids: tuple[TokenId, ...] = ()
+    max_context_tokens: MaxTokens | None = None
+
+
 class Turn(TurnInput, frozen=True, kw_only=True):
     """A turn of `GET /v1/dialogues/{id}`, or of `reference` input, where outputs may be missing.
 
-    `reply_token_ids` is present only if encoding `reply` would give different ids.
+    `reply_token_ids` is present only if encoding `reply` would give different ids, and
+    `chat_format` only if the turn was generated with another one than the model has now.
     """
 
     index: int | None = None
@@ -83,6 +92,7 @@ class Turn(TurnInput, frozen=True, kw_only=True):
     finish_reason: FinishReason | None = None
     state_digest: str | None = None
     reply_token_ids: list[int] | UnsetType = UNSET
+    chat_format: ChatFormat | UnsetType = UNSET
 
 
 class Dialogue(Struct, frozen=True):

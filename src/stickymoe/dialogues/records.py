@@ -12,6 +12,7 @@ from stickymoe.errors import ContextLengthExceededError
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.registry import Model
 from stickymoe.schema import (
+    ChatFormat,
     CompleteEvent,
     FinishReason,
     Turn,
@@ -36,6 +37,7 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     expert_sites: tuple[str, ...] = ()
     finished_at_s: float = math.inf
     """Unix time by the home's clock. A turn without it never expires."""
+    chat_format: ChatFormat = ChatFormat()
 
     def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
         return CompleteEvent(
