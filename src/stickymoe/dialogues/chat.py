@@ -16,7 +16,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
-from stickymoe.dialogues.history_index import HistoryIndex, Position, compute_digest
+from stickymoe.dialogues.history_index import HistoryIndex, Position
+from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.errors import (
     NotFoundError,

@@ -4,12 +4,12 @@ A record holds hashes and a dialogue id, never text. It cannot become wrong, bec
 never change and the id of a deleted dialogue is never reused.
 """
 
-import hashlib
 from collections.abc import Iterable
 
 import msgspec
 
 from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -22,11 +22,6 @@ class Position(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
     dialogue_id: str
     index: int
-
-
-def compute_digest(*values: object) -> str:
-    """Return a collision-resistant hash of `values`, which is also a valid dialogue id."""
-    return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()[:32]
 
 
 class HistoryIndex:
@@ -56,7 +51,7 @@ class HistoryIndex:
     async def claim_idempotency_key(self, tenant: Tenant, key: bytes, request_digest: str) -> bool:
         """Bind `key` to a request. Returns False if it is bound to a different one."""
         payload = request_digest.encode()
-        decided = await self._decide_record(_build_key(tenant, "idempotency-v1", key), payload)
+        decided = await self._decide_record(build_record_key(tenant.name, "idempotency-v1", key), payload)
         return decided in (payload, None)
 
     async def _decide_record(self, key: str, payload: bytes) -> bytes | None:
@@ -75,12 +70,7 @@ class HistoryIndex:
 
 def _build_history_key(tenant: Tenant, system: str | None, history: Iterable[Exchange]) -> str:
     texts = [(exchange.message, exchange.reply) for exchange in history]
-    return _build_key(tenant, "history-v1", system, texts)
-
-
-def _build_key(tenant: Tenant, *values: object) -> str:
-    """No dialogue id contains `#`, so the dialogue API cannot address a record."""
-    return f"{tenant.name}/#{compute_digest(tenant.name, *values)}"
+    return build_record_key(tenant.name, "history-v1", system, texts)
 
 
 def is_record_key(key: str) -> bool:

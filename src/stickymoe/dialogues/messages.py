@@ -20,6 +20,19 @@ class Handover(msgspec.Struct, frozen=True, array_like=True):
     pressure_limit: float
 
 
+class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
+    """Who sent a turn. It is saved with the turn, and never changes the reply."""
+
+    user_keys: tuple[str, ...] = ()
+    """The end users, from `build_user_keys`."""
+    request_id: str = ""
+    """Set for the OpenAI endpoints, where equal requests may come from different conversations."""
+
+    def may_repeat(self, original: "TurnOrigin") -> bool:
+        """Return whether this sender may join or replay an equal turn of `original`."""
+        return self.user_keys == original.user_keys and self.request_id in ("", original.request_id)
+
+
 class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """Asks a node to serve a turn as the home of the dialogue `key`."""
 
@@ -35,6 +48,11 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """The dialogue from which this turn 0 branches. Its home is asked first, to reuse its cache."""
     allows_handover: bool = False
     handover: Handover | None = None
+    parent_token_count: int = 0
+    """The most tokens to reuse from the cache of `parent_key`."""
+    origin: TurnOrigin = TurnOrigin()
+    may_wait: bool = True
+    """If False, another request that is running at `index` is a conflict at once."""
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})

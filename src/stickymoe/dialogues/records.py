@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from stickymoe.dialogues.messages import TurnOrigin
 from stickymoe.errors import ContextLengthExceededError
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.registry import Model
@@ -38,6 +39,7 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     finished_at_s: float = math.inf
     """Unix time by the home's clock. A turn without it never expires."""
     chat_format: ChatFormat = ChatFormat()
+    origin: TurnOrigin = TurnOrigin()
 
     def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
         return CompleteEvent(
@@ -62,6 +64,10 @@ def count_context_tokens(payloads: Sequence[bytes]) -> int:
         return 0
     usage = decode_record(payloads[-1]).usage
     return usage.prompt_tokens + usage.completion_tokens
+
+
+def collect_user_keys(payloads: Sequence[bytes]) -> set[str]:
+    return {key for payload in payloads for key in decode_record(payload).origin.user_keys}
 
 
 def get_idle_s(payloads: Sequence[bytes]) -> float:

@@ -12,7 +12,8 @@ from stickymoe.api.event_stream import encode_event
 from stickymoe.api.openai.messages import Messages, Transcript, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.dialogues.chat import PARAGRAPH_SEPARATOR, PreviousTurn, join_paragraphs
-from stickymoe.dialogues.history_index import Position, compute_digest
+from stickymoe.dialogues.history_index import Position
+from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import CompleteEvent, MaxTokens, TurnInput, Usage
 

@@ -1,0 +1,101 @@
+"""The dialogues of each end user, as a hash trie whose buckets are short logs in the turn log.
+
+A dialogue joins the first bucket on its hash's path that is not full. So no log grows without
+bound, a full bucket is never written again, and the writes for a busy user spread over many logs.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass
+
+import msgspec
+
+from stickymoe.dialogues.record_keys import build_record_key, compute_digest
+from stickymoe.lru import LruCache
+from stickymoe.turn_log.service import DialogueLog, TurnLog
+
+# Both values are part of the stored format.
+BUCKET_CAPACITY = 32
+PATH_DIGITS = "01234567"
+VIEW_CACHE_CAPACITY = 1024
+
+# A dialogue id, or the number of leading dialogues in the bucket that are known to be deleted.
+_decode_entry = msgspec.msgpack.Decoder(str | int).decode
+
+
+def build_user_keys(tenant_name: str, users: Iterable[str | None]) -> tuple[str, ...]:
+    """Return the trie names of the given identifiers. Only these hashes are stored."""
+    return tuple(sorted({build_record_key(tenant_name, "user-v1", user) for user in users if user}))
+
+
+@dataclass(frozen=True)
+class Bucket:
+    path: str
+    view: DialogueLog
+
+    def list_dialogue_ids(self) -> list[str]:
+        return [entry for entry in map(_decode_entry, self.view.payloads) if isinstance(entry, str)]
+
+    def count_erased_dialogues(self) -> int:
+        entries = map(_decode_entry, self.view.payloads)
+        return max((entry for entry in entries if isinstance(entry, int)), default=0)
+
+    async def append_entry(self, entry: str | int) -> None:
+        """Propose `entry` for the next slot, which a concurrent entry may get instead."""
+        await self.view.append(len(self.view.payloads), msgspec.msgpack.encode(entry))
+
+
+class UserIndex:
+    """Each method raises UnavailableError without a quorum."""
+
+    def __init__(self, turn_log: TurnLog) -> None:
+        self._turn_log = turn_log
+        # Writers that share a view do not preempt each other's ballots.
+        self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
+
+    async def add_dialogue(self, user_keys: Iterable[str], dialogue_key: str) -> None:
+        """Idempotent. A turn may be saved only after this returns."""
+        _, _, dialogue_id = dialogue_key.partition("/")
+        await asyncio.gather(*(self._insert_id(user_key, dialogue_id) for user_key in user_keys))
+
+    async def read_buckets(
+        self, user_key: str, start_path: str = ""
+    ) -> AsyncIterator[list[Bucket]]:
+        """Yield groups of siblings, ordered by `get_bucket_order`, from `start_path`'s onward.
+
+        The groups of its ancestors come first.
+        """
+        pending_groups = [[""]]
+        while pending_groups:
+            buckets = [
+                Bucket(path, self._turn_log.open_dialogue(user_key + path))
+                for path in pending_groups.pop()
+            ]
+            await asyncio.gather(*(bucket.view.read() for bucket in buckets))
+            pending_groups += (
+                [bucket.path + digit for digit in PATH_DIGITS]
+                for bucket in reversed(buckets)
+                if len(bucket.list_dialogue_ids()) == BUCKET_CAPACITY
+                and bucket.path >= start_path[:-1][: len(bucket.path)]
+            )
+            yield buckets
+
+    async def _insert_id(self, user_key: str, dialogue_id: str) -> None:
+        remaining_hash = int(compute_digest(dialogue_id), 16)
+        bucket = self._open_shared_bucket(user_key, "")
+        while dialogue_id not in (dialogue_ids := bucket.list_dialogue_ids()):
+            if len(dialogue_ids) < BUCKET_CAPACITY:
+                await bucket.append_entry(dialogue_id)
+            else:
+                remaining_hash, digit = divmod(remaining_hash, len(PATH_DIGITS))
+                bucket = self._open_shared_bucket(user_key, bucket.path + PATH_DIGITS[digit])
+
+    def _open_shared_bucket(self, user_key: str, path: str) -> Bucket:
+        key = user_key + path
+        view = self._views.get(key) or self._turn_log.open_dialogue(key)
+        self._views.put(key, view)
+        return Bucket(path, view)
+
+
+def get_bucket_order(path: str) -> tuple[str, str]:
+    return path[:-1], path
