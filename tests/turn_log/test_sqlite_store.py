@@ -10,6 +10,7 @@ import pytest
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import sqlite_store
+from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     PURGED_HEAD,
@@ -20,11 +21,12 @@ from stickymoe.turn_log.core.records import (
 from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME, LogFile
-from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store
+from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store, verify_store
 from stickymoe.turn_log.sqlite_store import CorruptLogError, translate_errors
 from tests.turn_log.simulation.memory_store import DiskImage, MemoryStore
 
 SHARD_MAP = ShardMap(cluster_id=1, version=0, locations={}, shards={})
+FENCES = {7: {"edge-1-0": Generation(2, 3, 2**62)}, 9: {}}
 
 
 @pytest.fixture
@@ -66,6 +68,38 @@ def test_store_matches_model_across_rollbacks_and_reopening(log_file, seed):
         assert store.digests.shards == model.digests.shards
         assert store.list_heads(get_bucket(key), "", 9) == model.list_heads(get_bucket(key), "", 9)
     store.close()
+
+
+def test_fences_survive_reopening_a_copy_and_a_salvage(log_file):
+    with closing(log_file.open_store()) as store:
+        assert store.fences == {}
+        store.commit_fences({1: {"replaced": Generation()}})
+        store.commit_fences(FENCES)
+    with closing(log_file.open_store()) as store, log_file.open_copy() as copy:
+        installed = log_file.install_copy(store, copy)
+    with closing(installed):
+        assert installed.fences == FENCES
+    log_file.quarantine_file()
+    with closing(log_file.open_store()) as store:
+        assert store.fences == FENCES
+
+
+@pytest.mark.parametrize("statement", ["UPDATE fences SET fences = x'00'", "DELETE FROM fences"])
+def test_damaged_fences_are_structural_damage(log_file, statement):
+    with closing(log_file.open_store()) as store:
+        write_payload(store, "key", b"payload")
+        store.commit_fences(FENCES)
+        expected = dump_logs(store, ["key"])
+        store.connection.execute(statement)
+        store.commit()
+        with pytest.raises(CorruptLogError), translate_errors():
+            list(verify_store(store))
+
+    with closing(log_file.open_store()) as store:
+        assert (dump_logs(store, ["key"]), store.fences) == (expected, {})
+        assert store.has_residue
+        log_file.delete_quarantined_file()
+        assert not store.has_residue
 
 
 def test_commits_use_fsync(log_file):

@@ -78,6 +78,7 @@ class LogFile:
     def install_copy(self, store: SqliteStore, copy: SqliteStore) -> SqliteStore:
         """Close both stores, replace the file atomically with the equal `copy`, and open it."""
         copy.commit_shard_map(store.shard_map)
+        copy.commit_fences(store.fences)
         for closed_store in (copy, store):
             closed_store.truncate_wal()
             closed_store.close()
@@ -87,7 +88,7 @@ class LogFile:
         with ExitStack() as cleanup:
             installed = cleanup.enter_context(closing(SqliteStore(self.path)))
             installed.load_metadata(self._fingerprint)
-            installed.digests = copy.digests
+            installed.digests, installed.fences = copy.digests, copy.fences
             cleanup.pop_all()
         return installed
 
@@ -99,6 +100,7 @@ class LogFile:
             store = cleanup.enter_context(closing(SqliteStore(self.path)))
             self.path.chmod(0o600)
             store.load_metadata(self._fingerprint)
+            store.fences = store.read_fences()
             store.load_digests()
             if store.shard_map == UNKNOWN_SHARD_MAP:
                 store.commit_shard_map(self._create_initial_map())
@@ -116,6 +118,8 @@ class LogFile:
             damaged.load_metadata(self._fingerprint)
             if damaged.shard_map.version >= store.shard_map.version:
                 store.commit_shard_map(damaged.shard_map)
+            with _ignore_damage():
+                store.commit_fences(store.fences or damaged.read_fences())
             for key_count, key in enumerate(_iterate_readable_keys(damaged), 1):
                 _copy_dialogue(damaged, store, key)
                 if key_count % _SALVAGE_KEYS_PER_COMMIT == 0:

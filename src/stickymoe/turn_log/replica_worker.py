@@ -112,7 +112,7 @@ class ReplicaWorker:
 
     async def delete_quarantined_file(self) -> None:
         def delete_if_caught_up(replica: Replica) -> None:
-            if replica.peers and not replica.catching_up:
+            if self.store.shard_map.shards and not replica.catching_up:
                 self._log_file.delete_quarantined_file()
 
         await self.run_job(delete_if_caught_up)

@@ -23,7 +23,7 @@ from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
-from stickymoe.turn_log.sqlite_store import SqliteStore
+from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore
 
 logger = logging.getLogger(__name__)
 
@@ -154,6 +154,8 @@ class Scrubber:
 
 def verify_store(store: SqliteStore) -> Steps:
     """Read every record, which fills `store.damaged_keys` or raises CorruptLogError."""
+    if store.read_fences() != store.fences:
+        raise CorruptLogError("table fences differs from the fences that were committed")
     for key in store.iterate_keys():
         with suppress(DamagedEntriesError):
             store.get_entries(key, 0)

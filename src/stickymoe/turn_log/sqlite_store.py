@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     ROOT_DIGEST,
@@ -95,6 +96,9 @@ class SqliteStore:
 
     def __init__(self, path: Path) -> None:
         self.shard_map = UNKNOWN_SHARD_MAP
+        self.fences: FenceTable = {}
+        self.is_full = False
+        self.write_error: str | None = None
         self.digests = RangeDigests()
         self.damaged_keys: set[str] = set()
         # Damaged rows that no deletion can purge. The file stores this flag as its user_version.
@@ -104,6 +108,14 @@ class SqliteStore:
         self._uncommitted_checksums: list[tuple[int, int]] = []
         self._uncommitted_repairs: set[str] = set()
         self._wal_has_erased_entries = True
+
+    @property
+    def has_residue(self) -> bool:
+        return (
+            self._wal_has_erased_entries
+            or self.has_orphaned_entries
+            or any(self._path.with_suffix(suffix).exists() for suffix in (".corrupt", ".copy"))
+        )
 
     def load_metadata(self, fingerprint: str) -> None:
         """Create or identify the file. Raises UsageError for another format or model."""
@@ -126,6 +138,15 @@ class SqliteStore:
         self.shard_map = decode_shard_map(encoded_map)
         (user_version,) = self.connection.execute("PRAGMA user_version").fetchone()
         self.has_orphaned_entries = bool(user_version)
+
+    def read_fences(self) -> FenceTable:
+        """The first `commit_fences` creates the table."""
+        if not self.connection.execute("PRAGMA table_info(fences)").fetchall():
+            return {}
+        match self.connection.execute("SELECT fences FROM fences").fetchall():
+            case [(bytes(compressed),)]:
+                return msgspec.msgpack.decode(zlib.decompress(compressed), type=FenceTable)
+        raise CorruptLogError("the row of table fences is missing")
 
     def load_digests(self) -> None:
         """Verify every head and its index entry, so that a later lookup cannot miss a key."""
@@ -272,9 +293,24 @@ class SqliteStore:
         self.commit()
         self.shard_map = shard_map
 
+    def commit_fences(self, fences: FenceTable) -> None:
+        compressed = zlib.compress(msgspec.msgpack.encode(fences), level=1)
+        if not self.connection.in_transaction:
+            self.connection.execute("BEGIN")
+        self.connection.execute("CREATE TABLE IF NOT EXISTS fences (fences BLOB)")
+        self.connection.execute("REPLACE INTO fences (rowid, fences) VALUES (1, ?)", (compressed,))
+        self.commit()
+        self.fences = fences
+
     def commit(self) -> None:
         """Make all writes durable with one fsync. Without writes, this does no I/O."""
-        self.connection.commit()
+        if self.connection.in_transaction:
+            try:
+                self.connection.commit()
+            except sqlite3.OperationalError as error:
+                self.write_error = str(error)
+                raise
+            self.write_error = None
         self._uncommitted_checksums.clear()
         self._uncommitted_repairs.clear()
         if self._wal_has_erased_entries:

@@ -5,12 +5,17 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.records import Entry, Head
 from stickymoe.turn_log.core.shard_map import BUCKETS_PER_SHARD, ShardMap
 
 
 class DamagedEntriesError(UnavailableError):
     """The stored entries of one key are unreadable, or do not match the digest in its head."""
+
+
+class DiskFullError(UnavailableError):
+    """The remaining disk space is reserved for writes without payloads. Nothing was written."""
 
 
 class RangeDigests:
@@ -46,8 +51,21 @@ class Store(Protocol):
     """
 
     shard_map: ShardMap
+    fences: FenceTable
     digests: RangeDigests
     damaged_keys: set[str]
+
+    @property
+    def is_full(self) -> bool:
+        """Whether free space has fallen into the reserve, so that new turns must be refused."""
+
+    @property
+    def write_error(self) -> str | None:
+        """Why commits currently fail. A DiskFullError does not set it."""
+
+    @property
+    def has_residue(self) -> bool:
+        """Whether a file may still contain the payloads of erased entries."""
 
     def get_head(self, key: str) -> Head:
         """Return EMPTY_HEAD for an unknown `key`."""
@@ -61,8 +79,12 @@ class Store(Protocol):
         """Store `head`, and make its log end with `last_entries` at `head.length`.
 
         Entries past that length are erased. Storing EMPTY_HEAD removes `key`. If `last_entries`
-        is the whole log, `key` is removed from `damaged_keys`.
+        is the whole log, `key` is removed from `damaged_keys`. Raises DiskFullError if there is
+        no space for non-empty payloads, other than those of the shard map's log.
         """
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:
         """Replace `shard_map` durably, before returning."""
+
+    def commit_fences(self, fences: FenceTable) -> None:
+        """Replace `fences` durably, before returning."""
