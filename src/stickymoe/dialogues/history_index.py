@@ -51,7 +51,9 @@ class HistoryIndex:
     async def claim_idempotency_key(self, tenant: Tenant, key: bytes, request_digest: str) -> bool:
         """Bind `key` to a request. Returns False if it is bound to a different one."""
         payload = request_digest.encode()
-        decided = await self._decide_record(build_record_key(tenant.name, "idempotency-v1", key), payload)
+        decided = await self._decide_record(
+            build_record_key(tenant.name, "idempotency-v1", key), payload
+        )
         return decided in (payload, None)
 
     async def _decide_record(self, key: str, payload: bytes) -> bytes | None:
