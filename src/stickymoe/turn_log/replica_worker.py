@@ -49,6 +49,8 @@ class ReplicaWorker:
     def __init__(self, name: str, log_file: LogFile) -> None:
         self.status = ReplicaStatus()
         self.on_status_change: Callable[[ReplicaStatus], None] = lambda previous: None
+        self.on_purge: Callable[[set[str]], None] = lambda keys: None
+        """Gets the keys that a batch purged. Their deletion is decided even if it rolled back."""
         self.batch_count = 0
         self.batch_time_s = 0.0
         self._name = name
@@ -60,6 +62,7 @@ class ReplicaWorker:
         self._captured_status = self.status
         # Only the executor's thread uses these.
         self._replica: Replica | None = None
+        self._purged_keys: set[str] = set()
         self.store: SqliteStore
         self.structural_damage: str | None = None  # Describes damage outside any key's entries.
 
@@ -110,6 +113,11 @@ class ReplicaWorker:
 
         return await self.run_job(read_page)
 
+    async def find_purged_keys(self, keys: list[str]) -> set[str]:
+        return await self.run_job(
+            lambda replica: {key for key in keys if replica.store.get_head(key).is_purged}
+        )
+
     async def delete_quarantined_file(self) -> None:
         def delete_if_caught_up(replica: Replica) -> None:
             if self.store.shard_map.shards and not replica.catching_up:
@@ -134,7 +142,9 @@ class ReplicaWorker:
         while self._queue:
             batch, self._queue = self._queue[:MAX_BATCH_JOBS], self._queue[MAX_BATCH_JOBS:]
             jobs = [job for job, _ in batch]
-            outcomes = await self._run_on_thread(partial(self._run_batch, jobs))
+            outcomes, purged_keys = await self._run_on_thread(partial(self._run_batch, jobs))
+            if purged_keys:
+                self.on_purge(purged_keys)
             for (_, future), outcome in zip(batch, outcomes, strict=True):
                 if future.cancelled():
                     continue
@@ -177,12 +187,13 @@ class ReplicaWorker:
             self.store.has_orphaned_entries,
         )
 
-    def _run_batch(self, jobs: list[Job]) -> list[Any]:
+    def _run_batch(self, jobs: list[Job]) -> tuple[list[Any], set[str]]:
         start_s = time.monotonic()
         outcomes = self._collect_outcomes(jobs)
         self.batch_count += 1
         self.batch_time_s += time.monotonic() - start_s
-        return outcomes
+        purged_keys, self._purged_keys = self._purged_keys, set()
+        return outcomes, purged_keys
 
     def _collect_outcomes(self, jobs: list[Job]) -> list[Any]:
         """Return each job's result or exception. On a full disk, reads still succeed."""
@@ -197,6 +208,7 @@ class ReplicaWorker:
         """Damage fails only the transactions that read it. `Scrubber` repairs the file."""
         try:
             replica = self._replica or self._open_replica()
+            self.store.on_purge = self._purged_keys.add
             with translate_errors():
                 try:
                     results = [job(replica) for job in jobs]

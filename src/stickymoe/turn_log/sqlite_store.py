@@ -2,7 +2,7 @@
 
 import sqlite3
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import reduce
 from itertools import starmap
@@ -103,6 +103,7 @@ class SqliteStore:
         self.damaged_keys: set[str] = set()
         # Damaged rows that no deletion can purge. The file stores this flag as its user_version.
         self.has_orphaned_entries = False
+        self.on_purge: Callable[[str], None] = lambda key: None
         self.connection = sqlite3.connect(path)
         self._path = path
         self._uncommitted_checksums: list[tuple[int, int]] = []
@@ -231,6 +232,8 @@ class SqliteStore:
             raise DamagedEntriesError(f"turn log entries are damaged: {error}") from error
 
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
+        if head.is_purged:
+            self.on_purge(key)
         if key in self.damaged_keys and len(last_entries) == head.length:
             self._orphan_entries(key)
         head_id, old_head = self._find_head(key)
