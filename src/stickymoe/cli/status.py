@@ -12,6 +12,7 @@ from stickymoe.errors import ServiceError
 
 STATUS_TIMEOUT_S = 5.0
 MIB = 1 << 20
+HEALTHY_STATES = ("ready", "draining", "overloaded")
 
 NodeStatus = dict[str, Any]
 
@@ -20,16 +21,13 @@ def print_status(
     cluster_file: options.ClusterFileOption = options.DEFAULT_CLUSTER_FILE,
     as_json: Annotated[bool, typer.Option("--json", help="Print each /admin/status.")] = False,
 ) -> None:
-    """Show each node's state, load and memory. Exits 1 if a node is down or still recovering."""
+    """Show each node's state, load and memory. Exits 1 if a node is down, faulty or recovering."""
     statuses = asyncio.run(_fetch_statuses(load_cluster_file(cluster_file)))
     if as_json:
         typer.echo(msgspec.json.encode(statuses))
     else:
         _print_table(statuses)
-    if any(
-        status["state"] in ("down", "starting", "catching up", "slow")
-        for status in statuses.values()
-    ):
+    if any(status["state"] not in HEALTHY_STATES for status in statuses.values()):
         raise typer.Exit(1)
 
 

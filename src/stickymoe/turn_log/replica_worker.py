@@ -1,11 +1,13 @@
 """Runs the replica on its own thread, with group commit."""
 
 import asyncio
+import logging
 import secrets
+import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -15,6 +17,9 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
+from stickymoe.turn_log.statistics import LogStatistics
+
+logger = logging.getLogger(__name__)
 
 MAX_QUEUED_JOBS = 4096
 MAX_BATCH_JOBS = 128
@@ -34,6 +39,10 @@ class ReplicaStatus(NamedTuple):
     is_damaged: bool = False
     damaged_key_count: int = 0
     has_orphaned_entries: bool = False
+    is_fenced: bool = False
+    is_full: bool = False
+    write_error: str | None = None
+    has_residue: bool = False
 
 
 def create_incarnation() -> int:
@@ -85,6 +94,24 @@ class ReplicaWorker:
 
         self._check_open()
         return await self._run_on_thread(run_function)
+
+    def get_statistics(self, catching_up_shards: int) -> LogStatistics:
+        status, file_bytes, disk_free_bytes = self.status, 0, 0
+        with suppress(OSError):  # The file is absent while a corrupt one is replaced.
+            disk_free_bytes = shutil.disk_usage(self._log_file.path.parent).free
+            file_bytes = self._log_file.path.stat().st_size
+        return LogStatistics(
+            catching_up_shards=catching_up_shards,
+            shard_map_version=status.shard_map.version,
+            file_bytes=file_bytes,
+            disk_free_bytes=disk_free_bytes,
+            batch_count=self.batch_count,
+            batch_time_s=self.batch_time_s,
+            is_fenced=status.is_fenced,
+            is_full=status.is_full,
+            write_error=status.write_error,
+            has_residue=status.has_residue,
+        )
 
     def install_copy(self, copy: SqliteStore) -> None:
         """Continue on an equal file, as the same incarnation. Needs `run_between_batches`."""
@@ -168,7 +195,21 @@ class ReplicaWorker:
         finally:
             previous, self.status = self.status, self._captured_status
             if self.status != previous:
+                self._log_faults(previous)
                 self.on_status_change(previous)
+
+    def _log_faults(self, previous: ReplicaStatus) -> None:
+        status, fields = self.status, {"path": str(self._log_file.path)}
+        if status.is_fenced and not previous.is_fenced:
+            logger.error("turn log is fenced: another process runs under this node's name")
+        if status.is_full and not previous.is_full:
+            logger.error("turn log disk is full", extra=fields)
+        if status.write_error and not previous.write_error:
+            logger.error("turn log cannot write", extra=fields | {"reason": status.write_error})
+        if (previous.is_full or previous.write_error) and not (
+            status.is_full or status.write_error
+        ):
+            logger.info("turn log is writable again", extra=fields)
 
     def _capture_status(self) -> None:
         if (replica := self._replica) is None:
@@ -185,6 +226,10 @@ class ReplicaWorker:
             is_damaged,
             len(self.store.damaged_keys),
             self.store.has_orphaned_entries,
+            replica.is_fenced,
+            self.store.is_full,
+            self.store.write_error,
+            self.store.has_residue,
         )
 
     def _run_batch(self, jobs: list[Job]) -> tuple[list[Any], set[str]]:
