@@ -7,6 +7,10 @@ class UsageError(Exception):
     """A file, option or environment that the user must fix. The CLI prints only its message."""
 
 
+class IntegrityError(Exception):
+    """This process's kernels or weights are wrong, so none of its results can be trusted."""
+
+
 class ServiceError(Exception):
     """An error of the dialogue API. Each subclass has one `code` and one HTTP `status`."""
 

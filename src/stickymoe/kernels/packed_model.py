@@ -1,6 +1,8 @@
 """A model's packed weights, memory-mapped from the user cache directory."""
 
+import bisect
 import mmap
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -9,20 +11,23 @@ from filelock import FileLock
 from msgspec.structs import asdict
 from numpy.typing import NDArray
 
-from stickymoe.errors import UsageError
+from stickymoe.errors import IntegrityError, UsageError
 from stickymoe.kernels.packing import (
     FORMAT_VERSION,
+    MappedFile,
     Section,
+    compute_file_checksum,
     compute_layout,
     map_packed_model,
     write_packed_model,
 )
 from stickymoe.kernels.quantization import SCALE_BYTES
 from stickymoe.kernels.structs import Decoder, Layer, Workspace
+from stickymoe.kernels.weight_checksums import Chunk
 from stickymoe.kernels.workspace import create_workspace
 from stickymoe.model.config import ModelConfig
 from stickymoe.model.registry import Model
-from stickymoe.native.compiler import get_cache_directory
+from stickymoe.native.cache_files import get_cache_directory, log_damaged_file
 from stickymoe.native.struct import allocate_array
 
 
@@ -46,9 +51,10 @@ def _create_decoder(config: ModelConfig, arrays: dict[Section, NDArray[Any]]) ->
 class PackedModel:
     """A read-only mapping of a packed model file. Processes on one machine share its pages."""
 
-    def __init__(self, config: ModelConfig, mapping: mmap.mmap) -> None:
+    def __init__(self, config: ModelConfig, file: MappedFile) -> None:
         self.config = config
-        self._mapping = mapping
+        self.path, self._mapping, self._chunks = file
+        self.checksum = compute_file_checksum(file.path, file.chunks).hex()
         self._bytes = np.frombuffer(self._mapping, np.uint8)
         self._address: int = self._bytes.ctypes.data
         self._layout = compute_layout(config)
@@ -57,6 +63,12 @@ class PackedModel:
             for section, (dtype, start, end) in self._layout.items()
         }
         self.decoder = _create_decoder(config, arrays)
+        self._resident_chunks = {
+            chunk
+            for section, (_, start, end) in self._layout.items()
+            if section.name != "experts"
+            for chunk in self._get_chunks(start, end - start)
+        }
 
     def create_workspace(self) -> Workspace:
         return create_workspace(self.config)
@@ -72,16 +84,38 @@ class PackedModel:
         return np.array(addresses, np.int64).reshape(shape)
 
     def load_expert(self, layer: int, expert: int) -> None:
-        """Fault in the pages of an expert. Blocks, without the GIL, if they are on disk."""
-        start = self._get_expert_offset(layer, expert)
-        self._bytes[start : start + self.config.expert_bytes].max()
+        """Fault in the pages of an expert, and verify them. Blocks if they are on disk."""
+        chunks = self._get_chunks(self._get_expert_offset(layer, expert), self.config.expert_bytes)
+        self._resident_chunks.update(chunks)
+        for chunk in chunks:
+            self.verify_chunk(chunk)
 
     def unload_expert(self, layer: int, expert: int) -> None:
         """Unmap the pages of an expert, so that the operating system reclaims them first."""
         start = self._get_expert_offset(layer, expert)
+        self._resident_chunks.difference_update(self._get_chunks(start, self.config.expert_bytes))
         self._mapping.madvise(
             mmap.MADV_DONTNEED, start - start % mmap.PAGESIZE, self.config.expert_bytes
         )
+
+    def iterate_resident_chunks(self) -> Iterator[Chunk]:
+        """Yield the chunks of the dense weights and loaded experts, which may change meanwhile."""
+        return (chunk for chunk in self._chunks if chunk in self._resident_chunks)
+
+    def verify_chunk(self, chunk: Chunk) -> None:
+        """Raise `IntegrityError` if the bytes have changed since the file was mapped."""
+        if not chunk.is_intact(self._bytes.data):
+            raise IntegrityError(
+                f"bytes {chunk.start} to {chunk.end} of the weights mapped from {self.path} "
+                "no longer match their checksum"
+            )
+
+    def _get_chunks(self, start: int, byte_count: int) -> list[Chunk]:
+        first_index, end_index = (
+            bisect.bisect_left(self._chunks, offset, key=lambda chunk: chunk.start)
+            for offset in (start, start + byte_count)
+        )
+        return self._chunks[first_index:end_index]
 
     def _get_expert_offset(self, layer: int, expert: int) -> int:
         if not (0 <= layer < self.config.num_layers and 0 <= expert < self.config.num_experts):
@@ -91,14 +125,16 @@ class PackedModel:
         )
 
 
-def _pack_once(model: Model, path: Path) -> mmap.mmap:
+def _pack_once(model: Model, path: Path) -> MappedFile:
     path.parent.mkdir(parents=True, exist_ok=True)
     with FileLock(path.with_suffix(".lock")):
-        if mapping := map_packed_model(path):  # Another process held the lock first.
-            return mapping
+        if file := map_packed_model(model.config, path):  # Another process held the lock first.
+            return file
+        if path.exists():
+            log_damaged_file(path)
         write_packed_model(model, path)
-        if mapping := map_packed_model(path):
-            return mapping
+        if file := map_packed_model(model.config, path):
+            return file
     raise OSError("the checksum of the written file does not match")
 
 
@@ -106,7 +142,8 @@ def open_packed_model(model: Model) -> PackedModel:
     """Map the packed weights of `model`, packing them first if the file is missing or damaged."""
     path = get_cache_directory() / "models" / f"{model.fingerprint}-v{FORMAT_VERSION}.bin"
     try:
-        return PackedModel(model.config, map_packed_model(path) or _pack_once(model, path))
+        file = map_packed_model(model.config, path) or _pack_once(model, path)
+        return PackedModel(model.config, file)
     except OSError as error:
         raise UsageError(
             f"cannot pack model {model.config.name} into {path}: {error}. "

@@ -1,30 +1,30 @@
 """The packed model file: a model's weights in the layouts that the kernels read.
 
 The file name holds the format version and the model fingerprint, and the configuration determines
-the offset of each section. An XXH3 checksum of the sections ends the file.
+the offset of each section. The file ends with a checksum of its name and its chunks' checksums.
 """
 
 import contextlib
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 from rich.console import Console
 from rich.progress import track
 
 from stickymoe.kernels.linear import PANEL_WIDTH, get_packed_bytes, pack_matrix, round_up_to_panels
+from stickymoe.kernels.weight_checksums import Chunk, hash_chunks
 from stickymoe.model.arrays import Float32Array
 from stickymoe.model.config import MAX_CONTEXT_TOKENS, ModelConfig
 from stickymoe.model.registry import Model
 from stickymoe.model.tables import build_rotary_tables
+from stickymoe.native.cache_files import CHECKSUM_BYTES, compute_checksum
 
-FORMAT_VERSION = 2
-_CHECKSUM_BYTES = 8
+FORMAT_VERSION = 3
 
 
 class Section(NamedTuple):
@@ -38,6 +38,14 @@ class Extent(NamedTuple):
     dtype: type[np.generic]
     start: int
     end: int
+
+
+class MappedFile(NamedTuple):
+    """A verified packed model file. `chunks` are in file order."""
+
+    path: Path
+    mapping: mmap.mmap
+    chunks: list[Chunk]
 
 
 def compute_layout(config: ModelConfig) -> dict[Section, Extent]:
@@ -99,10 +107,21 @@ def _generate_sections(model: Model) -> Iterator[tuple[Section, NDArray[Any]]]:
     yield Section("rotary_table"), np.hstack(build_rotary_tables(model.config))
 
 
+def _hash_section(
+    config: ModelConfig, section: Section, data: memoryview, file_offset: int
+) -> Iterator[Chunk]:
+    unit_bytes = config.expert_bytes if section.name == "experts" else len(data)
+    return hash_chunks(data, file_offset, unit_bytes)
+
+
+def compute_file_checksum(path: Path, chunks: Iterable[Chunk]) -> bytes:
+    return compute_checksum(path, b"".join(chunk.checksum for chunk in chunks))
+
+
 def write_packed_model(model: Model, path: Path) -> None:
     """Write the file atomically. The caller excludes other writers."""
     layout = compute_layout(model.config)
-    checksum = xxhash.xxh3_64()
+    chunks: list[Chunk] = []
     temporary_path = path.with_suffix(".tmp")
     try:
         with temporary_path.open("wb") as file:
@@ -113,10 +132,10 @@ def write_packed_model(model: Model, path: Path) -> None:
                         f"{section} has {array.nbytes} bytes of {array.dtype}, "
                         f"expected {end - start} bytes of {np.dtype(dtype)}"
                     )
-                data = np.ascontiguousarray(array).data
-                checksum.update(data)
+                data = np.ascontiguousarray(array).data.cast("B")
+                chunks += _hash_section(model.config, section, data, start)
                 file.write(data)
-            file.write(checksum.digest())
+            file.write(compute_file_checksum(path, chunks))
             file.flush()
             os.fsync(file.fileno())
             # Evict the small pages that the writes created: readers then map huge pages.
@@ -126,17 +145,20 @@ def write_packed_model(model: Model, path: Path) -> None:
         temporary_path.unlink(missing_ok=True)
 
 
-def map_packed_model(path: Path) -> mmap.mmap | None:
+def map_packed_model(config: ModelConfig, path: Path) -> MappedFile | None:
     """Map the file read-only. Return None if it is missing or its checksum does not match."""
-    if not path.is_file() or path.stat().st_size <= _CHECKSUM_BYTES:
+    layout = compute_layout(config)
+    file_bytes = max(extent.end for extent in layout.values()) + CHECKSUM_BYTES
+    if not path.is_file() or path.stat().st_size != file_bytes:
         return None
     with path.open("rb") as file:
         mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
     with contextlib.suppress(OSError):  # Linux may be built without transparent huge pages.
         mapping.madvise(mmap.MADV_HUGEPAGE)
-    checksum = xxhash.xxh3_64()
-    checksum.update(memoryview(mapping)[:-_CHECKSUM_BYTES])
-    if checksum.digest() != mapping[-_CHECKSUM_BYTES:]:
+    chunks: list[Chunk] = []
+    for section, (_, start, end) in layout.items():
+        chunks += _hash_section(config, section, memoryview(mapping)[start:end], start)
+    if compute_file_checksum(path, chunks) != mapping[-CHECKSUM_BYTES:]:
         return None
     mapping.madvise(mmap.MADV_DONTNEED)  # Only the weights that a node uses become resident again.
-    return mapping
+    return MappedFile(path, mapping, chunks)

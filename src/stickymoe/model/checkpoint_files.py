@@ -11,7 +11,7 @@ import xxhash
 from huggingface_hub import snapshot_download
 
 from stickymoe.errors import UsageError
-from stickymoe.native.compiler import get_cache_directory
+from stickymoe.native.cache_files import get_cache_directory
 
 T = TypeVar("T")
 

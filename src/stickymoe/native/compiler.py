@@ -3,20 +3,27 @@
 Numba invalidates a cached function only when its own file changes, although the machine code
 includes every callee. The cache directory of a kernel is therefore named by a digest of its
 module and of every project module that it imports, directly or not.
+
+Numba's own files have no checksum, and concurrent writers can leave an index that maps a signature
+to another's code. Here each signature has one checksummed file, and there is no index.
 """
 
 import functools
 import hashlib
 import inspect
 import os
+import pickle
 import re
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+import llvmlite
 import numba
-import platformdirs
-from numba.core import caching
+from numba.core import caching, compiler, serialize
+
+from stickymoe.native.cache_files import get_cache_directory, read_cache_file, write_cache_file
 
 FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 
@@ -25,9 +32,13 @@ _IMPORT_PATTERN = re.compile(r"^from (stickymoe[\w.]*) import (\([^)]*\)|.*)", r
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
 
-def get_cache_directory() -> Path:
-    """Return the directory of compiled kernels and packed models."""
-    return Path(os.environ.get("STICKYMOE_CACHE_DIR") or platformdirs.user_cache_dir("stickymoe"))
+def get_kernel_directory() -> Path:
+    return get_cache_directory() / "kernels"
+
+
+def get_module_directory(source_path: Path) -> Path:
+    """Return the cache directory for what is derived from the module at `source_path`."""
+    return get_kernel_directory() / _compute_source_digest(source_path)
 
 
 def kernel(function: FunctionT) -> FunctionT:
@@ -68,22 +79,35 @@ def _compute_source_digest(path: Path) -> str:
         sources[current], imports = _read_module(current)
         pending |= imports - sources.keys()
     lowering = os.environ.get("STICKYMOE_LOWERING", "")
-    parts = [numba.__version__, lowering, *sorted(sources.values())]
+    versions = [sys.implementation.cache_tag, numba.__version__, llvmlite.__version__]
+    parts = [*versions, lowering, *sorted(sources.values())]
     return hashlib.sha256("\0".join(parts).encode()).hexdigest()[:20]
 
 
-class _KernelCacheLocator(caching.InTreeCacheLocator):  # type: ignore[misc]
-    def get_cache_path(self) -> str:
-        return str(get_cache_directory() / "kernels" / _compute_source_digest(Path(self._py_file)))
+class _KernelCache(caching.NullCache):  # type: ignore[misc]
+    """Loads and saves the overloads of one module-level function for its Numba dispatcher."""
 
-    @classmethod
-    def from_function(cls, function: Callable[..., Any], _path: str) -> "_KernelCacheLocator":
-        return cls(function, inspect.getfile(function))
+    def __init__(self, function: Callable[..., Any]) -> None:
+        if function.__closure__:
+            raise TypeError(f"kernel {function.__qualname__} is a closure, which cannot be cached")
+        # Hashed at import: by the first call, an upgrade may have replaced the source files.
+        self._directory = get_module_directory(Path(inspect.getfile(function)))
+        self._name = f"{function.__module__}.{function.__qualname__}"
 
+    def load_overload(self, signature: Any, target_context: Any) -> Any:
+        target_context.refresh()
+        content = read_cache_file(self._get_path(signature, target_context.codegen()))
+        if content is None:
+            return None
+        return compiler.CompileResult._rebuild(target_context, *pickle.loads(content))
 
-class _KernelCacheImpl(caching.CompileResultCacheImpl):  # type: ignore[misc]
-    _locator_classes = (_KernelCacheLocator,)
+    def save_overload(self, signature: Any, result: Any) -> None:
+        if result.library.has_dynamic_globals:
+            raise TypeError(f"kernel {self._name} embeds an address, which cannot be cached")
+        path = self._get_path(signature, result.codegen)
+        write_cache_file(path, serialize.dumps(result._reduce()))
 
-
-class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
-    _impl_class = _KernelCacheImpl
+    def _get_path(self, signature: Any, codegen: Any) -> Path:
+        """The magic tuple holds the target triple, the CPU name and the CPU features."""
+        key = repr(([str(argument) for argument in signature], codegen.magic_tuple()))
+        return self._directory / f"{self._name}-{hashlib.sha256(key.encode()).hexdigest()[:20]}.nbc"
