@@ -47,7 +47,7 @@ class EngineGeneration:
         kv_cache.mark_used(request.cache_key)
         cached_count = kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
         if not cached_count and (parent_key := request.parent_cache_key):
-            cached_count = kv_cache.count_cached_tokens(parent_key, request.prompt_token_ids)
+            cached_count = kv_cache.count_cached_tokens(parent_key, request.get_parent_prompt())
         if predecessor is not None:
             cached_count = len(request.prompt_token_ids) - request.new_token_count
         self._reservation = admission.reserve(request, cached_count)
@@ -96,7 +96,7 @@ class EngineGeneration:
 
     async def _generate_tokens(self, lease: CacheLease) -> GenerationResult:
         if not lease.num_cached_tokens and (parent_key := self._request.parent_cache_key):
-            prompt_ids = self._request.prompt_token_ids
+            prompt_ids = self._request.get_parent_prompt()
             lease.num_cached_tokens = await copy_prefix(
                 self._kv_cache, parent_key, lease, prompt_ids
             )

@@ -1,5 +1,6 @@
 """The types through which the turn lifecycle uses the engine."""
 
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal, Protocol
@@ -25,6 +26,12 @@ class GenerationRequest:
     sampling: SamplingParams
     parent_cache_key: str | None = None
     """A cache whose common prefix is copied if `cache_key` has no reusable tokens."""
+    parent_token_count: int = sys.maxsize
+    """Limits that copy: the length of a longer match would reveal another conversation's text."""
+
+    def get_parent_prompt(self) -> NDArray[np.int32]:
+        """Return the prompt to look up in the parent's cache, which never covers its last token."""
+        return self.prompt_token_ids[: self.parent_token_count + 1]
 
 
 @dataclass(frozen=True)
