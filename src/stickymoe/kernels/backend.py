@@ -23,6 +23,7 @@ class FastBackend:
     def __init__(self, model: Model) -> None:
         self.config = config = model.config
         packed_model = open_packed_model(model)
+        self.set_extra_end_tokens = packed_model.set_extra_end_tokens
         self._decoder = packed_model.decoder
         self._workspace = packed_model.create_workspace()
         self._activations = create_activations(self._decoder)

@@ -69,6 +69,12 @@ class PackedModel:
             if section.name != "experts"
             for chunk in self._get_chunks(start, end - start)
         }
+        self.set_extra_end_tokens(config.extra_end_token_ids)
+
+    def set_extra_end_tokens(self, token_ids: tuple[int, ...]) -> None:
+        self.decoder.set_fields(
+            extra_end_tokens=np.array(token_ids, np.int64), extra_end_token_count=len(token_ids)
+        )
 
     def create_workspace(self) -> Workspace:
         return create_workspace(self.config)

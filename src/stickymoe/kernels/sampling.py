@@ -118,12 +118,19 @@ def _perturb_logits(row: Row, logits: Pointer[np.float32], size: int) -> None:
 
 @inline_kernel
 def _sample_token(decoder: Decoder, row: Row, logits: Pointer[np.float32]) -> int:
+    """Return the sampled id, or `eos_token_id` if it is any end token."""
     add_vectors(logits, decoder.logit_bias, decoder.vocab_size)
     if row.ignore_eos:
         logits[decoder.eos_token_id] = -np.inf
+        for index in range(decoder.extra_end_token_count):
+            logits[decoder.extra_end_tokens[index]] = -np.inf
     if row.temperature != 0:
         _perturb_logits(row, logits, decoder.vocab_size)
-    return find_argmax(logits, decoder.vocab_size)
+    token_id = find_argmax(logits, decoder.vocab_size)
+    for index in range(decoder.extra_end_token_count):
+        if token_id == decoder.extra_end_tokens[index]:
+            return decoder.eos_token_id
+    return token_id
 
 
 @inline_kernel

@@ -44,6 +44,8 @@ class Decoder(Struct):
     moe_intermediate_size: int
     vocab_size: int
     eos_token_id: int
+    extra_end_token_count: int
+    extra_end_tokens: Pointer[np.int64]
     rms_norm_eps: np.float32
     query_row_bytes: int
     kv_row_bytes: int
