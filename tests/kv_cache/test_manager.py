@@ -87,7 +87,7 @@ async def run_random_turns(manager, rng, histories):
                 load.cancel()
                 manager.release(lease, token_ids[:0])
                 continue
-            assert await load
+            assert await load or lease.is_dropped
         write_and_verify_kv(manager, lease, token_ids)
         await asyncio.sleep(rng.choice([0, 0.001]))
         computed_count = rng.randrange(len(token_ids)) if rng.random() < 0.1 else len(token_ids)
@@ -101,11 +101,14 @@ async def test_random_interleavings_and_restarts_never_give_wrong_kv(tmp_path, s
     histories = {f"dialogue-{index}": create_tokens(0) for index in range(12)}
     for restart_index in range(3):
         manager = create_manager(tmp_path, 24, rng.choice([0, 5, 30, 200]))
+        reported_keys = set()
+        manager.subscribe_keys(reported_keys.add, reported_keys.remove)
         async with start_services([manager]):
             await asyncio.gather(*(run_random_turns(manager, rng, histories) for _ in range(4)))
         usage = manager.get_usage()
         assert usage.lease_count == usage.failed_loads == usage.failed_writes == 0, restart_index
         assert usage.disk_used_bytes <= usage.disk_bytes
+        assert reported_keys == set(filter(manager.get_entry, histories))
     for key in histories:
         manager.drop(key)
     usage = manager.get_usage()

@@ -2,6 +2,7 @@ import asyncio
 import ctypes
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import random
@@ -192,11 +193,48 @@ async def test_drop_purges_memory_and_disk(manager, tmp_path, state):
     lease = manager.acquire("a", TOKEN_IDS, 2000) if state == "leased" else None
     manager.drop("a")
     if lease:
-        assert await manager.load(lease, lambda _layer_count: None)
+        await wait_until(lambda: not list(tmp_path.iterdir()))
+        assert not await manager.load(lease, lambda _layer_count: None)
         manager.release(lease, TOKEN_IDS)
     await wait_for_writes(manager)
     usage = manager.get_usage()
     assert usage.cache_count == usage.memory_used_bytes == usage.disk_used_bytes == 0
+    assert usage.failed_loads == 0
+    assert list(tmp_path.iterdir()) == []
+
+
+async def test_a_failed_deletion_is_retried(manager, tmp_path, monkeypatch):
+    def raise_no_space(*_arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(manager_module, "DELETE_RETRY_INTERVAL_S", 0.05)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "unlink", raise_no_space)
+        manager.drop("a")
+        await wait_for_writes(manager)
+        assert len(list(tmp_path.iterdir())) == 2
+    await wait_until(lambda: not list(tmp_path.iterdir()))
+
+
+@pytest.mark.parametrize("successful_write_count", [0, 1, 2])
+async def test_a_full_disk_leaves_no_file_behind(
+    manager, tmp_path, monkeypatch, successful_write_count
+):
+    """The writes of a cache are its first layers, its other layers and its manifest."""
+    call_indices, pwritev = itertools.count(), os.pwritev
+
+    def write_until_full(*arguments):
+        if next(call_indices) >= successful_write_count:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return pwritev(*arguments)
+
+    monkeypatch.setattr(os, "pwritev", write_until_full)
+    await run_turn(manager, "b", TOKEN_IDS[:500])
+    await wait_for_writes(manager)
+    assert manager.get_usage().failed_writes == 1
+    async with start_services([create_manager(tmp_path, 8, 100)]) as (restarted,):
+        assert restarted.list_primary_keys() == ["a"]
+        restarted.drop("a")
     assert list(tmp_path.iterdir()) == []
 
 

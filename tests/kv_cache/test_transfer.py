@@ -50,6 +50,30 @@ async def test_copy_is_exact_and_extends_a_prefix(tmp_path, config, is_spilled):
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
 
 
+@pytest.mark.parametrize("is_attached", [False, True])
+async def test_a_peer_receives_only_the_kv_that_the_cache_references(tmp_path, is_attached):
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, source, target):
+        await evict_from_memory(source)
+        await run_turn(source, "b", TOKEN_IDS[:3])
+        assert await (transfer.attach_cache if is_attached else transfer.fetch_cache)(SOURCE, "b")
+        assert await run_turn(target, "b", TOKEN_IDS[:4]) == 3
+        assert np.count_nonzero(target.pool) <= 4 * SMALL_CONFIG.kv_bytes_per_token
+
+
+async def test_a_drop_at_the_target_ends_its_copy_and_leaves_nothing(tmp_path):
+    async with start_pair(tmp_path, SLOW_LINK) as (transfer, _, target):
+        await run_turn(target, "a", TOKEN_IDS[:600])
+        await wait_for_writes(target)
+        copy = asyncio.create_task(transfer.send_cache(TARGET, "a"))
+        await wait_until(lambda: target.get_usage().lease_count)
+        target.drop("a")
+        pool_at_drop = target.pool.copy()
+        assert not await copy
+        await wait_for_writes(target)
+        assert np.array_equal(target.pool, pool_at_drop)
+        assert target.get_usage().cache_count == 0 and not list((tmp_path / "target").iterdir())
+
+
 async def test_send_reports_failures(tmp_path):
     async with start_pair(tmp_path) as (transfer, source, target):
         assert not await transfer.send_cache(TARGET, "absent")

@@ -1,10 +1,12 @@
 """A fake engine, whose KV is a hash of the key and of all earlier tokens."""
 
+import functools
 import zlib
 
 import numpy as np
 
-from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
+from stickymoe.kv_cache.block_mask import compute_byte_positions
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.config import ModelConfig
 
@@ -45,19 +47,27 @@ def compute_kv(manager, key, token_ids):
     return prefix_sums + zlib.crc32(key.encode()) + np.arange(len(manager.pool))[:, None]
 
 
-def _locate_positions(manager, lease, start, end):
-    positions = np.arange(start, end)
-    slots = manager.pool.view(np.uint32).reshape(*manager.pool.shape[:2], BLOCK_SIZE, -1)
-    return slots, np.s_[:, lease.block_table[positions // BLOCK_SIZE], positions % BLOCK_SIZE]
+@functools.cache
+def get_byte_offsets(block_bytes):
+    """Return the offsets of each position's bytes in a block of one layer: [position, byte]."""
+    (config,) = [
+        item for item in (SMALL_CONFIG, WIDE_CONFIG) if get_block_bytes(item) == block_bytes
+    ]
+    return np.argsort(compute_byte_positions(config), kind="stable").reshape(BLOCK_SIZE, -1)
 
 
 def write_and_verify_kv(manager, lease, token_ids):
     """Compute the positions that are not cached, then check every position."""
-    expected = compute_kv(manager, lease.entry.key, token_ids).astype(np.uint32)[..., None]
-    slots, index = _locate_positions(manager, lease, lease.num_cached_tokens, len(token_ids))
-    slots[index] = expected[:, lease.num_cached_tokens :]
-    slots, index = _locate_positions(manager, lease, 0, len(token_ids))
-    assert (slots[index] == expected).all()
+    words = compute_kv(manager, lease.entry.key, token_ids).astype(np.uint32)[..., None]
+    offsets = get_byte_offsets(manager.pool.shape[2])
+    for start in range(0, len(token_ids), BLOCK_SIZE):
+        block = manager.pool[:, lease.block_table[start // BLOCK_SIZE]]
+        block_words = words[:, start : start + BLOCK_SIZE]
+        expected = block_words.repeat(offsets.shape[1] // 4, axis=2).view(np.uint8)
+        used_offsets = offsets[: expected.shape[1]]
+        cached_count = max(0, lease.num_cached_tokens - start)
+        block[:, used_offsets[cached_count:]] = expected[:, cached_count:]
+        assert (block[:, used_offsets] == expected).all()
 
 
 async def run_turn(manager, key, token_ids):

@@ -63,6 +63,8 @@ class CacheIndex:
         delete_file: Callable[[SpillFile], object],
     ) -> None:
         self.entries: dict[str, CacheEntry] = {}
+        self.on_key_added: Callable[[str], None] = lambda _key: None
+        self.on_key_removed: Callable[[str], None] = lambda _key: None
         self.leases: dict[str, CacheLease] = {}
         self.allocator = BlockAllocator(block_count)
         self.leased_block_count = 0
@@ -99,7 +101,8 @@ class CacheIndex:
         self._dequeue_entry(entry)
         new_block_ids = self._allocate_blocks(block_count - len(entry.block_ids), now_s)
         lease = CacheLease(entry, np.array(entry.block_ids + new_block_ids, np.int32), cached_count)
-        self.entries[key], self.leases[key] = entry, lease
+        self._add_entry(entry)
+        self.leases[key] = lease
         self.leased_block_count += len(lease.block_table)
         return lease
 
@@ -129,25 +132,27 @@ class CacheIndex:
             self._requeue_entry(entry)
 
     def drop(self, key: str) -> None:
-        """Remove `key` from both tiers; if it is leased, at its release."""
+        """Remove `key` from both tiers. Leased blocks are freed at their release."""
         if lease := self.leases.get(key):
             lease.is_dropped = True
+            self._remove_file(lease.entry)
         elif entry := self.entries.pop(key, None):
             self._dequeue_entry(entry)
             self._free_blocks(entry, 0)
             self._remove_file(entry)
+            self.on_key_removed(key)
 
     def add_remote_entry(self, entry: CacheEntry) -> None:
         """Add an entry that is only at a peer, replacing any idle one of the same key."""
         if entry.key not in self.leases:
             self.drop(entry.key)
-            self.entries[entry.key] = entry
+            self._add_entry(entry)
 
     def add_recovered_entry(self, entry: CacheEntry) -> None:
         """Add an entry that is only on disk, replacing any other of the same key."""
         assert entry.file is not None
         self.drop(entry.key)
-        self.entries[entry.key] = entry
+        self._add_entry(entry)
         self.disk_used_bytes += entry.file.size_bytes
         self._last_activity_s = max(self._last_activity_s, entry.last_used_s)
         self._requeue_entry(entry)
@@ -212,6 +217,11 @@ class CacheIndex:
             else:
                 return False
         return True
+
+    def _add_entry(self, entry: CacheEntry) -> None:
+        if entry.key not in self.entries:
+            self.entries[entry.key] = entry
+            self.on_key_added(entry.key)
 
     def _discount_pause(self, now_s: float) -> None:
         """Call before a lease starts. Subtracts the time without leases from all idle times."""

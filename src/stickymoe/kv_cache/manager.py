@@ -12,7 +12,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from stickymoe.kernels.kv_layout import get_block_bytes
+from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
+from stickymoe.kv_cache.block_mask import BlockMask
 from stickymoe.kv_cache.direct_io import map_anonymous_pages
 from stickymoe.kv_cache.entry import (
     BlockLoader,
@@ -34,6 +35,7 @@ __all__ = ["CacheLease", "CacheUsage", "KvCacheManager"]
 logger = logging.getLogger(__name__)
 
 DISK_RETRY_INTERVAL_S = 30.0
+DELETE_RETRY_INTERVAL_S = 10.0
 
 _READER_THREAD_COUNT = 4
 _CLOSE_TIMEOUT_S = 5.0
@@ -74,6 +76,7 @@ class KvCacheManager:
         self.pool: Pool = memory.reshape(model_config.num_layers, block_count, block_bytes)
         self.prefaulter = Prefaulter(self.pool)
         self._disk_bytes = disk_bytes
+        self._mask = BlockMask(model_config)
         self._store = store = SpillStore(directory, model_config, fingerprint)
         self.layer_groups = store.layer_groups
         self._index = CacheIndex(
@@ -106,6 +109,12 @@ class KvCacheManager:
         await asyncio.gather(*filter(None, [self._write_task, *self._load_tasks.values()]))
         for executor in (self._writer, self._readers, self.prefaulter.executor):
             await asyncio.to_thread(executor.shutdown)
+
+    def subscribe_keys(
+        self, on_added: Callable[[str], None], on_removed: Callable[[str], None]
+    ) -> None:
+        """Report each key whose cache is created, by any means, or removed. Precedes `start`."""
+        self._index.on_key_added, self._index.on_key_removed = on_added, on_removed
 
     def count_cached_tokens(self, key: str, prompt_token_ids: TokenIds) -> int:
         entry = self.get_entry(key)
@@ -148,7 +157,7 @@ class KvCacheManager:
         return lease
 
     async def load(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
-        """Reload a lease that `needs_load`. False: the cache is damaged and now has no tokens.
+        """Reload a lease that `needs_load`. False: it is damaged or dropped, and has no tokens.
 
         An I/O thread calls `on_progress(layer_count)`. Until then, the caller must not write to
         those layers either: the block of the first new position is loaded whole.
@@ -166,7 +175,7 @@ class KvCacheManager:
             self._start_writes()
 
     def drop(self, key: str) -> None:
-        """Remove a cache from memory and disk; if it is leased, at its release."""
+        """Remove a cache from memory and disk. Leased blocks are freed at their release."""
         self._index.drop(key)
         self._start_writes()
 
@@ -186,7 +195,16 @@ class KvCacheManager:
         return blocks.tobytes()
 
     async def read_blocks(self, entry: CacheEntry, block_indices: range, layers: range) -> Pool:
-        """Return a copy of `layers` of a run of blocks, from either tier. Raises OSError."""
+        """Return a copy of `layers` of a run of blocks, from either tier. Raises OSError.
+
+        Positions beyond the tokens of `entry` are zero.
+        """
+        token_count = len(entry.token_ids) - block_indices.start * BLOCK_SIZE
+        blocks = await self._copy_blocks(entry, block_indices, layers)
+        self._mask.zero_unused_positions(blocks, token_count)
+        return blocks
+
+    async def _copy_blocks(self, entry: CacheEntry, block_indices: range, layers: range) -> Pool:
         resident_ids = entry.block_ids[block_indices.start : block_indices.stop]
         resident = self.pool[layers.start : layers.stop].take(resident_ids, axis=1)
         if len(resident_ids) == len(block_indices):
@@ -223,7 +241,8 @@ class KvCacheManager:
         block_ids = lease.block_table[first_block : count_blocks(lease.num_cached_tokens)].tolist()
 
         def read_layers() -> None:
-            assert file is not None
+            if file is None:
+                raise OSError("the cache was dropped")
             for layers in self.layer_groups:
                 target = self.pool[layers.start : layers.stop]
                 self._store.read_blocks(file, first_block, target, block_ids, layers, on_progress)
@@ -237,8 +256,9 @@ class KvCacheManager:
             self._counters["loaded_bytes"] += len(block_ids) * self._stride_bytes
             is_intact = True
         except OSError as error:
-            self._counters["failed_loads"] += 1
-            logger.warning("spilled cache is unusable", extra={"error": str(error)})
+            if not lease.is_dropped:
+                self._counters["failed_loads"] += 1
+                logger.warning("spilled cache is unusable", extra={"error": str(error)})
         finally:
             del self._load_tasks[lease]
             self._index.finish_load(lease, is_intact)
@@ -272,6 +292,7 @@ class KvCacheManager:
                 write.first_block,
                 self.pool,
                 write.block_ids,
+                lambda: write.token_count,
             )
         except BaseException:
             write.token_count = 0
@@ -298,8 +319,15 @@ class KvCacheManager:
     def _delete_file(self, file: SpillFile) -> None:
         if self._is_closed and self._write_task is None:
             self._store.delete_file(file)
-        else:
-            self._writer.submit(self._store.delete_file, file)
+            return
+
+        def retry_if_failed(deletion: asyncio.Future[bool]) -> None:
+            if not deletion.result():
+                loop.call_later(DELETE_RETRY_INTERVAL_S, self._delete_file, file)
+
+        loop = asyncio.get_running_loop()
+        deletion = loop.run_in_executor(self._writer, self._store.delete_file, file)
+        deletion.add_done_callback(retry_if_failed)
 
     def _drop_if_unused(self, entry: CacheEntry) -> None:
         if entry.version == 0 and self.get_entry(entry.key) is entry:

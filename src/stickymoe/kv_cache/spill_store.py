@@ -24,6 +24,7 @@ import numpy as np
 import xxhash
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION, get_block_bytes
+from stickymoe.kv_cache.block_mask import BlockMask
 from stickymoe.kv_cache.direct_io import (
     ALIGNMENT_BYTES,
     map_anonymous_pages,
@@ -35,11 +36,12 @@ from stickymoe.model.config import ModelConfig
 
 logger = logging.getLogger(__name__)
 
-_FORMAT_VERSION = 2
+_FORMAT_VERSION = 3
 _HEAD_LAYER_FRACTION = 1 / 6
 _FOOTER = struct.Struct("<IIQ")  # format version, manifest bytes, manifest checksum
 _MAX_MANIFEST_BYTES = 4 << 20
 _MIN_READ_BYTES = 256 << 10
+_WRITE_BUFFER_BYTES = 8 << 20
 
 
 class DamagedSpillError(OSError):
@@ -76,6 +78,9 @@ class SpillStore:
         self.layer_groups = [
             self._layers[first : first + group_size] for first in self._layers[::group_size]
         ]
+        self._mask = BlockMask(model_config)
+        buffer_bytes = max(_WRITE_BUFFER_BYTES, len(self._layers) * self._block_bytes)
+        self._write_buffer = map_anonymous_pages(buffer_bytes)
 
     def get_file_bytes(self, block_count: int) -> int:
         """Return an upper bound on the disk space of a cache whose key is under 1 KiB."""
@@ -84,22 +89,33 @@ class SpillStore:
         return block_count * (kv_bytes_per_block + manifest_bytes_per_block) + 2 * ALIGNMENT_BYTES
 
     def write_blocks(
-        self, file: SpillFile, first_block: int, pool: Pool, block_ids: Sequence[int]
+        self,
+        file: SpillFile,
+        first_block: int,
+        pool: Pool,
+        block_ids: Sequence[int],
+        get_token_count: Callable[[], int],
     ) -> Checksums:
-        """Write `block_ids` from index `first_block`, and return the whole cache's checksums."""
+        """Write `block_ids` from index `first_block`, and return the whole cache's checksums.
+
+        Only the KV of the first `get_token_count()` tokens reaches the disk. Another thread must
+        lower that count before it reuses a block. One write runs at a time.
+        """
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        checksums = np.empty((first_block + len(block_ids), len(self._layers)), np.uint64)
+        checksums = np.zeros((first_block + len(block_ids), len(self._layers)), np.uint64)
         if first_block:
             checksums[:first_block] = file.checksums[:first_block]
         for segment in self._segments:
             layers = slice(segment.layers.start, segment.layers.stop)
-            buffers = _get_buffers(pool[layers], block_ids)
-            offset = self._get_offset(segment, first_block)
+            runs = self._copy_runs(first_block, pool[layers], block_ids, get_token_count)
             path = self._get_path(file, segment)
             with open_uncached(path, os.O_WRONLY | os.O_CREAT) as descriptor:
-                transfer_buffers(os.pwritev, descriptor, buffers, offset)
-            written = np.array(_compute_checksums(buffers), np.uint64)
-            checksums[first_block:, layers] = written.reshape(len(block_ids), len(segment.layers))
+                for start, blocks in runs:
+                    offset = self._get_offset(segment, start)
+                    transfer_buffers(os.pwritev, descriptor, [blocks.reshape(-1).data], offset)
+                    buffers = [row.data for row in blocks.reshape(-1, self._block_bytes)]
+                    written = np.array(_compute_checksums(buffers), np.uint64)
+                    checksums[start:, layers][: len(blocks)] = written.reshape(len(blocks), -1)
         return checksums
 
     def write_manifest(self, file: SpillFile, key: str, token_ids: TokenIds) -> None:
@@ -138,12 +154,16 @@ class SpillStore:
                 raise DamagedSpillError(f"checksum mismatch in layer {layer} of {file.name}")
             on_progress(layer + 1)
 
-    def delete_file(self, file: SpillFile) -> None:
+    def delete_file(self, file: SpillFile) -> bool:
+        """Return whether both files are gone."""
+        is_deleted = True
         for segment in self._segments:
             try:
                 self._get_path(file, segment).unlink(missing_ok=True)
             except OSError as error:
                 logger.warning("cannot delete a spill file", extra={"error": str(error)})
+                is_deleted = False
+        return is_deleted
 
     def recover_entries(self) -> list[CacheEntry]:
         """Return the caches that an earlier process left, oldest first. Delete unusable files."""
@@ -155,6 +175,32 @@ class SpillStore:
                 logger.info("spill file discarded", extra={"error": str(error)})
                 self.delete_file(SpillFile(name))
         return sorted(entries, key=lambda entry: entry.last_used_s)
+
+    def _copy_runs(
+        self,
+        first_block: int,
+        pool: Pool,
+        block_ids: Sequence[int],
+        get_token_count: Callable[[], int],
+    ) -> Iterator[tuple[int, Pool]]:
+        """Yield each run's first block index, and its copy [block, layer, bytes] in the buffer."""
+        if not len(pool):
+            return
+        layer_count, pool_block_count, block_bytes = pool.shape
+        run_length = len(self._write_buffer) // (layer_count * block_bytes)
+        for index in range(0, len(block_ids), run_length):
+            run_ids = block_ids[index : index + run_length]
+            rows = np.add.outer(run_ids, np.arange(layer_count) * pool_block_count)
+            blocks = self._write_buffer[: rows.size * block_bytes].reshape(*rows.shape, block_bytes)
+            # The default mode copies through a temporary array.
+            pool.reshape(-1, block_bytes).take(rows, axis=0, out=blocks, mode="clip")
+            # Read after the copy, the count excludes every block that was reused before its end.
+            token_count = get_token_count() - (first_block + index) * BLOCK_SIZE
+            if token_count <= 0:
+                return
+            blocks = blocks[: count_blocks(token_count)]
+            self._mask.zero_unused_positions(blocks.swapaxes(0, 1), token_count)
+            yield first_block + index, blocks
 
     def _read_layers(
         self, file: SpillFile, first_block: int, pool: Pool, block_ids: Sequence[int], layers: range

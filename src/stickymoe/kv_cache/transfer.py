@@ -115,6 +115,8 @@ class CacheTransfer:
 
         def store_chunk(request: _ChunkRequest, chunk: bytes) -> None:
             nonlocal valid_count
+            if lease.is_dropped:
+                raise NotFoundError("the cache was dropped during the transfer")
             layers = manager.layer_groups[request.group_index]
             target = manager.pool[
                 layers.start : layers.stop, lease.block_table[request.block_index]
