@@ -24,6 +24,7 @@ from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutco
 from stickymoe.dialogues.records import (
     HistoryCodec,
     TurnRecord,
+    collect_user_keys,
     count_context_tokens,
     decode_record,
     encode_record,
@@ -31,6 +32,7 @@ from stickymoe.dialogues.records import (
 )
 from stickymoe.dialogues.running_turn import RunningTurn
 from stickymoe.dialogues.standby import StandbyCaches
+from stickymoe.dialogues.user_index import UserIndex
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, InferenceEngine
 from stickymoe.errors import (
     ContextLengthExceededError,
@@ -73,6 +75,7 @@ class Home:
         tasks: TaskSet,
     ) -> None:
         self.codec = codec
+        self.user_index = UserIndex(turn_log)
         self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address
         self._engine = engine
@@ -115,6 +118,7 @@ class Home:
             if turn is not None and self._can_join(turn, call):
                 return await turn.join(sink)
             if turn is not None and (is_next_index or call.index - turn.call.index in (0, 1)):
+                _check_may_wait(call, turn)
                 await turn.wait_for_outcome()
                 view = self.open_view(call.key)
             elif self._is_stopping or self._declines_branch(call):
@@ -197,6 +201,7 @@ class Home:
         return (
             call.index == turn.call.index
             and not turn.outcome.done()
+            and call.origin.may_repeat(turn.call.origin)
             and self.codec.is_duplicate(call.turn_input, turn.resolved_input, prompt_tokens)
         )
 
@@ -259,7 +264,8 @@ class Home:
             return None
         record = decode_record(view.payloads[call.index])
         prompt_tokens = record.usage.prompt_tokens
-        if not self.codec.is_duplicate(call.turn_input, record.turn_input, prompt_tokens):
+        is_duplicate = self.codec.is_duplicate(call.turn_input, record.turn_input, prompt_tokens)
+        if not (is_duplicate and call.origin.may_repeat(record.origin)):
             raise TurnConflictError(f"index={call.index} holds a different request")
         return record.to_complete_event(call.index, view.saved_on)
 
@@ -278,7 +284,12 @@ class Home:
             raise
         sampling = msgspec.convert(resolved_input, SamplingParams, from_attributes=True)
         request = GenerationRequest(
-            call.key, context_ids, len(prompt_ids), sampling, call.parent_key
+            call.key,
+            context_ids,
+            len(prompt_ids),
+            sampling,
+            call.parent_key,
+            call.parent_token_count,
         )
         decoder = self.codec.tokenizer.create_decoder()
         turn = RunningTurn(call, resolved_input, request, self._engine, decoder)
@@ -301,7 +312,7 @@ class Home:
         if (outcome := await self._confirm_history(call, view, turn)) is not None:
             return outcome
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
-        reply, result = await turn.stream_reply()
+        reply, result = await self._stream_and_index(turn, view)
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
         await view.append(call.index, encode_record(self._create_record(turn, reply, result)))
@@ -311,6 +322,20 @@ class Home:
         saved = self._find_saved_turn(call, view)
         assert saved is not None
         return saved
+
+    async def _stream_and_index(
+        self, turn: RunningTurn, view: DialogueLog
+    ) -> tuple[str, GenerationResult]:
+        """Stream the reply, while the dialogue is added to the index of each new end user."""
+        user_keys = set(turn.call.origin.user_keys) - collect_user_keys(view.payloads[-1:])
+        if not user_keys:
+            return await turn.stream_reply()
+        turn.require_generation()  # A refused turn must not write to the log.
+        indexing = asyncio.create_task(self.user_index.add_dialogue(user_keys, turn.call.key))
+        try:
+            return (await asyncio.gather(turn.stream_reply(), indexing))[0]
+        finally:
+            indexing.cancel()
 
     def _create_record(self, turn: RunningTurn, reply: str, result: GenerationResult) -> TurnRecord:
         context_ids = turn.request.prompt_token_ids
@@ -329,5 +354,13 @@ class Home:
             home_node=self._address.name,
             home_site=self._address.site,
             expert_sites=result.expert_sites,
+            origin=turn.call.origin,
             finished_at_s=time.time(),
         )
+
+
+def _check_may_wait(call: TurnCall, turn: RunningTurn) -> None:
+    """An excluded node may have proposed `call`, and only the outcome of `turn` can settle that."""
+    is_index_taken = call.index == turn.call.index and not turn.outcome.done()
+    if is_index_taken and not (call.may_wait or call.excluded_nodes):
+        raise TurnConflictError(f"index={call.index} is running a different request")
