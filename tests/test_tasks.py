@@ -1,8 +1,11 @@
-"""Failure logging and cancellation of background tasks."""
+"""Failure handling and cancellation of background tasks."""
 
 import asyncio
 
-from stickymoe.tasks import TaskSet
+import pytest
+
+from stickymoe.errors import UnavailableError
+from stickymoe.tasks import TaskSet, stop_on_failure
 
 
 async def raise_error():
@@ -27,3 +30,37 @@ async def test_task_spawned_during_cancellation_is_cancelled():
     task.add_done_callback(lambda _: late_tasks.append(tasks.spawn_task(asyncio.Event().wait())))
     await tasks.cancel_tasks()
     assert [late_task.cancelled() for late_task in late_tasks] == [True]
+
+
+@pytest.mark.parametrize(
+    ("is_ready", "start_failure"),
+    [
+        (False, lambda tasks: tasks.spawn_task(raise_error())),
+        (False, lambda _: asyncio.get_running_loop().call_soon(int, "injected failure")),
+        (True, lambda tasks: tasks.spawn_essential_task(raise_error())),
+    ],
+    ids=["task at start", "callback at start", "essential task"],
+)
+async def test_fatal_failure_requests_a_stop_and_is_raised(is_ready, start_failure):
+    tasks, stop_event = TaskSet(), asyncio.Event()
+    with pytest.raises(ValueError, match="injected"), stop_on_failure(stop_event, lambda: is_ready):
+        start_failure(tasks)
+        await asyncio.wait_for(stop_event.wait(), 60)
+
+
+async def test_ready_node_only_logs_the_failure_of_an_ordinary_task(caplog):
+    stop_event = asyncio.Event()
+    with stop_on_failure(stop_event, lambda: True):
+        await asyncio.wait([TaskSet().spawn_task(raise_error())])
+    assert not stop_event.is_set() and "injected failure" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "context",
+    [{"exception": UnavailableError("no quorum")}, {"exception": ValueError(), "protocol": None}],
+)
+async def test_failure_of_a_peer_or_client_does_not_stop_a_starting_node(context):
+    stop_event = asyncio.Event()
+    with stop_on_failure(stop_event, lambda: False):
+        asyncio.get_running_loop().call_exception_handler(context)
+    assert not stop_event.is_set()

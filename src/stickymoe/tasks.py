@@ -1,15 +1,18 @@
 """Ownership of a component's background tasks."""
 
 import asyncio
-import logging
 from collections import deque
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
 from typing import Any, TypeVar
+
+from stickymoe.errors import ServiceError
 
 T = TypeVar("T")
 ItemT = TypeVar("ItemT")
 
-logger = logging.getLogger(__name__)
+_IS_ESSENTIAL_KEY = "is_essential"
 
 
 class TaskSet:
@@ -19,11 +22,17 @@ class TaskSet:
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def spawn_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        """Run `coroutine`, and log an error as soon as it raises."""
+        """Run `coroutine`, and pass its exception to the loop's exception handler at once."""
         task = asyncio.create_task(coroutine)
-        task.add_done_callback(_log_failure)
+        task.add_done_callback(_report_failure)
         self.add_task(task)
         return task
+
+    def spawn_essential_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run a loop that the node needs. Its exception stops the node: see `stop_on_failure`."""
+        task = asyncio.create_task(coroutine)
+        task.add_done_callback(partial(_report_failure, is_essential=True))
+        self.add_task(task)
 
     def add_task(self, task: asyncio.Task[Any]) -> None:
         """Hold a task whose exception the caller retrieves."""
@@ -57,7 +66,39 @@ async def run_pipelined(
         await asyncio.gather(*pending, return_exceptions=True)
 
 
-def _log_failure(task: asyncio.Task[Any]) -> None:
+@contextmanager
+def stop_on_failure(stop_event: asyncio.Event, is_ready: Callable[[], bool]) -> Iterator[None]:
+    """Set `stop_event` at the first fatal exception of a task or callback, and raise it on exit.
+
+    The exception of an essential task is fatal. So is any unexpected exception before `is_ready()`,
+    because the node might otherwise never become ready. All exceptions are logged.
+    """
+    fatal_errors: list[BaseException] = []
+
+    def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        loop.default_exception_handler(context)
+        if (error := context.get("exception")) is None or stop_event.is_set():
+            return
+        # Any client can make a protocol fail, which closes only that client's connection.
+        is_expected = isinstance(error, ServiceError) or "protocol" in context
+        if context.get(_IS_ESSENTIAL_KEY) or not (is_expected or is_ready()):
+            fatal_errors.append(error)
+            stop_event.set()
+
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(handle_exception)
+    try:
+        yield
+    finally:
+        loop.set_exception_handler(None)
+    if fatal_errors:
+        raise fatal_errors[0]
+
+
+def _report_failure(task: asyncio.Task[Any], is_essential: bool = False) -> None:
     # asyncio logs an unretrieved exception only when the last reference to its task is dropped.
     if not task.cancelled() and (error := task.exception()) is not None:
-        logger.error("background task failed", exc_info=error)
+        context = {"message": "background task failed", "exception": error}
+        task.get_loop().call_exception_handler(
+            context | {_IS_ESSENTIAL_KEY: True} if is_essential else context
+        )

@@ -73,8 +73,8 @@ class Connector:
         family = socket.getaddrinfo(address.host, None, type=socket.SOCK_STREAM)[0][0]
         listener = socket.create_server((address.host, address.expert_port), family=family)
         listener.setblocking(False)
-        self._tasks.spawn_task(self._accept_connections(listener))
-        self._tasks.spawn_task(self._maintain_channels())
+        self._tasks.spawn_essential_task(self._accept_connections(listener))
+        self._tasks.spawn_essential_task(self._maintain_channels())
 
     async def close(self) -> None:
         await self._tasks.cancel_tasks()

@@ -27,6 +27,7 @@ _MAX_HELD_FRAMES = 100_000
 _MAX_UNSENT_SOCKET_BYTES = 128 << 10
 _MESSAGE_OVERHEAD_BYTES = 32
 _FRAME_OVERHEAD_BYTES = 102  # frame header, TLS record, TCP and IP
+_TCP_NOTSENT_LOWAT = 25  # `socket` omits it if Python was built against old Linux headers.
 
 
 @dataclass
@@ -116,10 +117,17 @@ class Connection(asyncio.Protocol, ABC):
 
     def _attach_stream(self, stream: asyncio.BaseTransport) -> None:
         self._stream = cast(asyncio.Transport, stream)
-        self._stream.set_write_buffer_limits(_MAX_BATCH_BYTES)
-        stream.get_extra_info("socket").setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_SOCKET_BYTES
-        )
+        try:
+            self._stream.set_write_buffer_limits(_MAX_BATCH_BYTES)
+            stream.get_extra_info("socket").setsockopt(
+                socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_SOCKET_BYTES
+            )
+        except Exception as error:
+            # It would recur on every connection, but the event loop would attribute it to this one.
+            reason = "cannot configure a peer socket"
+            self._loop.call_exception_handler({"message": reason, "exception": error})
+            self.close(reason)
+            return
         self._writable.set()
         # Together, the messages queued during the handshake could exceed the frame limit.
         for message in self._take_outbox():

@@ -102,7 +102,7 @@ class SpeedMonitor:
         transport.register_notification(_ANSWER_CHECK, self._record_answer)
 
     async def start(self) -> None:
-        self._tasks.spawn_task(self._monitor_speed())
+        self._tasks.spawn_essential_task(self._monitor_speed())
 
     async def close(self) -> None:
         await self._tasks.cancel_tasks()

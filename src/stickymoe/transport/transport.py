@@ -63,7 +63,7 @@ class Transport:
             endpoint = f"{address.host}:{address.peer_port}"
             raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
         self._is_running = True
-        self._context.tasks.spawn_task(self._check_timeouts())
+        self._context.tasks.spawn_essential_task(self._check_timeouts())
 
     async def close(self) -> None:
         """Fail pending calls, cancel running handlers and close every connection."""
