@@ -38,7 +38,6 @@ class EventStream:
         self._encode_text = encode_text
         self._get_headers = get_headers
         self._response = web.StreamResponse(headers=HEADERS)
-        self._is_chunked = request.version >= HttpVersion11
         self._open_task: asyncio.Task[None] | None = None
         self._transport: asyncio.Transport | None = None
         self._pending_text = ""
@@ -60,7 +59,7 @@ class EventStream:
             transport.is_closing() or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
         ):
             event = self.take_pending_events() or KEEP_ALIVE_COMMENT
-            transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
+            transport.write(b"%x\r\n%b\r\n" % (len(event), event))
 
     def take_pending_events(self) -> bytes:
         """Encode the text that has not been sent, if any. The caller must send it."""
@@ -83,7 +82,12 @@ class EventStream:
 
     async def _send_headers(self) -> None:
         self._response.headers.update(self._get_headers())
-        if not self._is_chunked:
+        if self._request.version < HttpVersion11:
+            # nginx sends HTTP/1.0 by default, and would report a close-delimited body as complete
+            # after a crash. This departs from RFC 9112, 6.1, but each chunk holds whole events,
+            # so an event parser without chunk decoding ignores the sizes as unknown fields.
+            self._response.headers["Transfer-Encoding"] = "chunked"
+            self._request.writer.enable_chunking()
             self._response.force_close()
         with contextlib.suppress(ConnectionError):
             await self._response.prepare(self._request)
