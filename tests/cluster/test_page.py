@@ -1,5 +1,6 @@
 """The built-in page in headless Chromium, served by real nodes."""
 
+import asyncio
 import re
 import shutil
 
@@ -8,6 +9,7 @@ from playwright.async_api import async_playwright, expect
 
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
+from tests.support.waiting import wait_until
 
 CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
 TIMEOUT_MS = 120_000
@@ -32,7 +34,7 @@ async def page(cluster):
             executable_path=CHROMIUM_PATH,
             args=["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
         )
-        page = await browser.new_page()
+        page = await (await browser.new_context()).new_page()
         page.set_default_timeout(TIMEOUT_MS)
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda message: console_messages.append(message.text))
@@ -46,7 +48,7 @@ async def page(cluster):
 
 async def sign_in(page, label, key):
     await page.get_by_label(label).fill(key)
-    await page.get_by_role("button", name="Sign in").click()
+    await click_button(page, "Sign in")
 
 
 async def send_message(page, message, max_tokens=16):
@@ -54,6 +56,47 @@ async def send_message(page, message, max_tokens=16):
     await page.get_by_label("Max tokens").fill(str(max_tokens))
     await page.get_by_label("Message").fill(message)
     await page.keyboard.press("Enter")
+
+
+async def list_saved_messages(cluster, page):
+    async with cluster.connect() as client:
+        dialogue = await client.get_dialogue(await page.locator("#dialogue-id").text_content())
+    return [turn.message for turn in dialogue.turns]
+
+
+async def send_without_confirmation(page, message):
+    """Return once the turn is saved. The page never receives the response."""
+    is_saved = asyncio.Event()
+
+    async def withhold_response(route):
+        if is_saved.is_set():
+            return await route.continue_()
+        assert "event: complete" in await (await route.fetch(timeout=TIMEOUT_MS)).text()
+        is_saved.set()
+
+    await page.route("**/turns/*", withhold_response)
+    await send_message(page, message)
+    await asyncio.wait_for(is_saved.wait(), TIMEOUT_MS / 1000)
+
+
+async def start_long_reply(page, message):
+    """Return once text arrives. `ignore_eos` keeps the reply running."""
+
+    async def mask_end_token(route):
+        await route.continue_(post_data=route.request.post_data_json | {"ignore_eos": True})
+
+    await page.route("**/turns/*", mask_end_token)
+    await send_message(page, message, max_tokens=20_000)
+    await expect(page.locator(".reply")).not_to_be_empty()
+
+
+async def click_button(page, name):
+    await page.get_by_role("button", name=name).click()
+
+
+async def interrupt_turn(page, action):
+    await (page.reload() if action == "reload" else click_button(page, action))
+    await expect(page.get_by_role("button", name="Send")).to_be_enabled()
 
 
 async def test_chat_shows_text_as_text_with_the_sites_that_served_it(cluster, page):
@@ -80,7 +123,7 @@ async def test_chat_shows_text_as_text_with_the_sites_that_served_it(cluster, pa
     await send_message(page, "second")
     await expect(page.locator(".usage")).to_be_visible()
     await expect(page.locator(".message")).to_have_text([MARKUP, "second"])
-    await page.get_by_role("button", name="Sign out").click()
+    await click_button(page, "Sign out")
     await expect(page.get_by_label("API key")).to_be_visible()
     assert await page.evaluate("sessionStorage.length") == 0
 
@@ -96,7 +139,7 @@ async def test_chat_keeps_the_message_after_a_refusal_or_a_conflict(cluster, pag
         await client.put_turn(dialogue_id, 0, TurnRequest(message="other", max_tokens=4))
     await send_message(page, "mine")
     await expect(page.locator(".message")).to_have_text(["other"])
-    await page.get_by_role("button", name="Send").click()
+    await click_button(page, "Send")
     await expect(page.locator(".usage")).to_be_visible()
     await expect(page.locator(".message")).to_have_text(["other", "mine"])
 
@@ -106,11 +149,146 @@ async def test_chat_retries_until_it_is_stopped_or_its_node_is_back(cluster, pag
     cluster.kill("edge-1")
     await send_message(page, "hello")
     await expect(page.locator(".details")).to_contain_text("Retrying")
-    await page.get_by_role("button", name="Stop").click()
+    await click_button(page, "Stop")
     await expect(page.locator(".turn")).to_have_count(0)
-    await page.get_by_role("button", name="Send").click()
+    await click_button(page, "Send")
     await cluster.restart("edge-1")
     await expect(page.locator(".saved-on .badge")).to_have_count(2)
+
+
+@pytest.mark.parametrize("max_tokens", ["16", "8"])
+async def test_message_that_was_saved_despite_stop_is_not_saved_again(cluster, page, max_tokens):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_without_confirmation(page, "once")
+    await interrupt_turn(page, "Stop")
+    await page.get_by_label("Max tokens").fill(max_tokens)
+    await click_button(page, "Send")
+    await expect(page.locator(".details")).to_have_text(["Loaded from the turn log"])
+    await expect(page.get_by_label("Message")).to_have_value("")
+    await expect(page.locator("#chat-notice")).to_contain_text("already saved")
+    assert await list_saved_messages(cluster, page) == ["once"]
+
+    await send_message(page, "once")  # Typing it again is a new turn.
+    await expect(page.locator(".usage")).to_be_visible()
+    assert await list_saved_messages(cluster, page) == ["once", "once"]
+
+
+@pytest.mark.parametrize("actions", [["Stop", "Send"], ["Stop", "reload"], ["reload"]], ids=str)
+async def test_only_the_draft_remains_once_an_unconfirmed_turn_is_found(cluster, page, actions):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_without_confirmation(page, "first")
+    await page.get_by_label("Message").fill("draft")
+    for action in actions:
+        await interrupt_turn(page, action)
+    await expect(page.locator(".message")).to_have_text(["first"])
+    await expect(page.get_by_label("Message")).to_have_value("draft")
+    await click_button(page, "Send")
+    await expect(page.locator(".usage")).to_be_visible()
+    assert await list_saved_messages(cluster, page) == ["first", "draft"]
+
+
+async def test_edit_of_a_message_that_was_saved_despite_stop_is_kept(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_without_confirmation(page, "first")
+    await interrupt_turn(page, "Stop")
+    await send_message(page, "first, edited")
+    await expect(page.locator("#chat-notice")).to_contain_text("not sent")
+    await expect(page.get_by_label("Message")).to_have_value("first, edited")
+    assert await list_saved_messages(cluster, page) == ["first"]
+
+
+@pytest.mark.parametrize("action", ["Stop", "reload", "New dialogue"])
+async def test_interrupted_reply_keeps_its_message_and_the_draft(cluster, page, action):
+    await sign_in(page, "API key", cluster.api_key)
+    await start_long_reply(page, MARKUP)
+    await page.get_by_label("Message").fill("draft")
+    await interrupt_turn(page, action)
+    await expect(page.get_by_label("Message")).to_have_value(f"{MARKUP}\n\ndraft")
+    await page.get_by_label("Max tokens").fill("4")
+    await click_button(page, "Send")
+    await expect(page.locator(".usage")).to_be_visible()
+    assert await list_saved_messages(cluster, page) == [f"{MARKUP}\n\ndraft"]
+    await page.reload()
+    await expect(page.get_by_label("Message")).to_have_value("")
+
+
+async def test_refusal_by_a_proxy_keeps_the_message_and_the_draft(cluster, page):
+    async def refuse_request(route):
+        await page.get_by_label("Message").fill("draft")
+        await route.fulfill(status=413, body="<html>Too large</html>")
+
+    await sign_in(page, "API key", cluster.api_key)
+    await page.route("**/turns/*", refuse_request)
+    await send_message(page, "first")
+    await expect(page.locator("#chat-error")).to_contain_text("HTTP 413")
+    await expect(page.get_by_label("Message")).to_have_value("first\n\ndraft")
+
+
+async def test_signing_out_or_closing_the_tab_with_a_draft_needs_confirmation(cluster, page):
+    dialog_types = []
+
+    async def dismiss_dialog(dialog):
+        await dialog.dismiss()
+        dialog_types.append(dialog.type)
+
+    await sign_in(page, "API key", cluster.api_key)
+    await page.get_by_label("Message").fill("draft")
+    page.once("dialog", dismiss_dialog)
+    await click_button(page, "Sign out")
+    page.once("dialog", dismiss_dialog)
+    await page.close(run_before_unload=True)
+    await wait_until(lambda: "beforeunload" in dialog_types)
+    assert dialog_types == ["confirm", "beforeunload"]
+    await expect(page.get_by_label("Message")).to_have_value("draft")
+
+    page.once("dialog", lambda dialog: dialog.accept())
+    await click_button(page, "Sign out")
+    await expect(page.get_by_label("API key")).to_be_visible()
+    assert await page.evaluate("sessionStorage.length") == 0
+
+
+@pytest.mark.parametrize("failure", ["connection", "Stop", 404, 502])
+async def test_failed_history_load_is_shown_and_blocks_sending(cluster, page, failure):
+    async def fail_request(route):
+        if isinstance(failure, int):
+            return await route.fulfill(status=failure, body="<html>Proxy error</html>")
+        if failure == "Stop":
+            await expect(page.get_by_text("Loading the history")).to_be_visible()
+            await click_button(page, "Stop")
+        await route.abort()
+
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, "first")
+    await expect(page.locator(".usage")).to_be_visible()
+    await page.route("**/v1/dialogues/*", fail_request)
+    await page.reload()
+    await expect(page.locator("#history-failure")).to_be_visible()
+    await expect(page.locator("#chat-placeholder")).to_be_hidden()
+    await send_message(page, "second")
+    await expect(page.get_by_role("button", name="Send")).to_be_disabled()
+
+    await page.unroute_all(behavior="wait")
+    await click_button(page, "Load again")
+    await expect(page.locator(".message")).to_have_text(["first"])
+    await expect(page.locator("#history-failure")).to_be_hidden()
+    await click_button(page, "Send")
+    await expect(page.locator(".usage")).to_be_visible()
+    assert await list_saved_messages(cluster, page) == ["first", "second"]
+
+
+async def test_deleted_dialogue_is_not_shown_as_empty(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, "first")
+    await expect(page.locator(".usage")).to_be_visible()
+    async with cluster.connect() as client:
+        await client.delete_dialogue(await page.locator("#dialogue-id").text_content())
+    await page.reload()
+    await expect(page.locator("#chat-error")).to_contain_text("was deleted")
+    await expect(page.locator("#chat-placeholder")).to_be_hidden()
+    await click_button(page, "New dialogue")
+    await page.reload()
+    await expect(page.locator("#chat-placeholder")).to_be_visible()
+    await expect(page.get_by_role("button", name="Send")).to_be_enabled()
 
 
 async def test_cluster_view_needs_the_admin_key_and_follows_a_site_loss(cluster, page):

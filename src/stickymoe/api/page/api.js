@@ -17,7 +17,16 @@ export async function sendRequest(method, path, key, signal, body) {
   const headers = { Authorization: `Bearer ${key}`, "Content-Type": "application/json" };
   const response = await fetch(path, { method, headers, signal, body: JSON.stringify(body) });
   if (response.ok) return response;
-  throw new ApiError((await response.json()).error, response.headers.get("Retry-After"));
+  throw new ApiError(await readErrorDetail(response), response.headers.get("Retry-After"));
+}
+
+/** An error response from a proxy has no `error` object, and usually no JSON. */
+async function readErrorDetail(response) {
+  const body = await response.json().catch(() => null);
+  if (body?.error?.code) return body.error;
+  const { status, statusText } = response;
+  const code = status >= 500 || status === 429 ? "unavailable" : "invalid_request";
+  return { code, message: `HTTP ${status} ${statusText}` };
 }
 
 /** Pass each token's text to `onText`, and return the `complete` event. */

@@ -1,108 +1,117 @@
-// The chat view. It keeps only the dialogue id; the history comes from the turn log.
+// The chat view. The history comes from the turn log.
+//
+// A turn that ends without `complete` may still be saved. Its message returns to the input, and
+// `turnCount` passes its index only by a `complete` or by a history load, which removes the message
+// from the input if it was saved. Until then, sending it again conflicts instead of repeating it.
 
 import { isRetryable, readTurnEvents, sendRequest, waitSeconds } from "./api.js";
-import { createElement, formatCount, formatDuration, getElement } from "./dom.js";
+import { getElement } from "./dom.js";
+import { confirmMessage, removeSavedMessage, restoreMessage, takeMessage } from "./draft.js";
+import { appendTurn, createDetails, showSavedTurns, updateAndScroll } from "./transcript.js";
 
 let session = null;
-let turnCount = 0;
+let dialogue = JSON.parse(sessionStorage.getItem("dialogue"));
+let isHistoryLoaded = false;
 let requestController = new AbortController();
 
-const getDialoguePath = () => `v1/dialogues/${sessionStorage.getItem("dialogue_id")}`;
+const getDialoguePath = () => `v1/dialogues/${dialogue.id}`;
 
 export function openChat(newSession) {
   const hasSameKey = session?.key === newSession.key;
   session = newSession;
-  if (hasSameKey) return; // A running turn continues while the other view is shown.
-  if (sessionStorage.getItem("dialogue_id")) runExclusively(loadDialogue);
-  else runExclusively(startDialogue);
+  if (hasSameKey && isHistoryLoaded) return; // A turn continues while the other view is shown.
+  runExclusively(dialogue ? loadHistory : startDialogue);
 }
 
 /** Abort the previous operation, and run `operation(signal)` with Stop in place of Send. */
 async function runExclusively(operation) {
   requestController.abort();
   const controller = (requestController = new AbortController());
-  getElement("chat-error").textContent = "";
-  setBusy(true);
+  getElement("chat-error").textContent = getElement("chat-notice").textContent = "";
   try {
     await operation(controller.signal);
   } catch (error) {
     if (error.code === "unauthorized") session.rejectKey(error);
     else if (!controller.signal.aborted) getElement("chat-error").textContent = error.message;
   }
-  if (controller === requestController) setBusy(false);
+  if (controller === requestController) showState({ isBusy: false });
 }
 
-function setBusy(isBusy) {
+function showState({ isBusy }) {
+  getElement("dialogue-id").textContent = dialogue.id;
+  getElement("chat-placeholder").hidden = !isHistoryLoaded;
+  getElement("history-loading").hidden = isHistoryLoaded || !isBusy;
+  getElement("history-failure").hidden = isHistoryLoaded || isBusy;
+  getElement("send").disabled = isBusy || !isHistoryLoaded;
   getElement("send").hidden = isBusy;
   getElement("stop").hidden = !isBusy;
   getElement("message").focus({ preventScroll: true });
 }
 
+function updateDialogue(fields) {
+  dialogue = { ...dialogue, ...fields };
+  sessionStorage.setItem("dialogue", JSON.stringify(dialogue));
+}
+
 function startDialogue() {
   const [randomId] = crypto.getRandomValues(new BigUint64Array(1));
-  sessionStorage.setItem("dialogue_id", `page-${randomId.toString(16)}`);
+  updateDialogue({ id: `page-${randomId.toString(16)}`, turnCount: 0, hasUnconfirmedTurn: false });
+  isHistoryLoaded = true;
   showSavedTurns([]);
 }
 
-async function loadDialogue(signal) {
+async function loadHistory(signal) {
+  isHistoryLoaded = false;
+  showState({ isBusy: true });
+  const turns = await fetchTurns(signal);
+  if (dialogue.hasUnconfirmedTurn && turns.length > dialogue.turnCount) {
+    removeSavedMessage(turns[dialogue.turnCount].message);
+    updateDialogue({ hasUnconfirmedTurn: false });
+  }
+  updateDialogue({ turnCount: turns.length });
+  isHistoryLoaded = true;
+  showSavedTurns(turns);
+}
+
+async function fetchTurns(signal) {
   try {
     const response = await sendRequest("GET", getDialoguePath(), session.key, signal);
-    showSavedTurns((await response.json()).turns);
+    return (await response.json()).turns;
   } catch (error) {
-    showSavedTurns([]);
     if (error.code !== "not_found") throw error;
+    if (dialogue.turnCount === 0) return []; // A dialogue exists only once turn 0 is saved.
+    throw new Error("This dialogue was deleted, has expired, or belongs to another key.");
   }
 }
 
-function showSavedTurns(turns) {
-  getElement("dialogue-id").textContent = sessionStorage.getItem("dialogue_id");
-  getElement("turns").replaceChildren();
-  turnCount = turns.length;
-  for (const turn of turns) appendTurn(turn.message, turn.reply, "Loaded from the turn log");
-}
-
-function appendTurn(message, replyText, status) {
-  const reply = createElement("div", "reply", replyText);
-  const details = createElement("div", "details", status);
-  const card = createElement("div", "card", reply, details);
-  const root = createElement("article", "turn", createElement("div", "message", message), card);
-  updateAndScroll(() => getElement("turns").append(root));
-  return { root, reply, details };
-}
-
-/** Follow the end of the dialogue, unless the reader has scrolled up. */
-function updateAndScroll(update) {
-  const page = document.documentElement;
-  const isAtEnd = page.scrollHeight - page.scrollTop - page.clientHeight < 80;
-  update();
-  if (isAtEnd) page.scrollTop = page.scrollHeight;
-}
-
 async function sendMessage(signal) {
-  const input = getElement("message");
+  showState({ isBusy: true });
+  updateDialogue({ hasUnconfirmedTurn: true });
   const request = {
-    message: input.value,
+    message: takeMessage(),
     max_tokens: getElement("max-tokens").valueAsNumber || undefined,
     seed: crypto.getRandomValues(new Uint32Array(1))[0],
   };
-  input.value = "";
   const turn = appendTurn(request.message, "", "Not saved yet");
   turn.root.ariaBusy = "true";
   try {
     await runTurnWithRetries(request, turn, signal);
     turn.root.ariaBusy = "false";
-    turnCount += 1;
+    confirmMessage();
+    updateDialogue({ turnCount: dialogue.turnCount + 1, hasUnconfirmedTurn: false });
   } catch (error) {
     turn.root.remove();
-    input.value ||= request.message;
+    restoreMessage();
     if (!["turn_conflict", "turn_out_of_order"].includes(error.code)) throw error;
-    await loadDialogue(signal); // Another tab, or a stopped turn, has decided this index.
-    throw new Error("The dialogue had more saved turns, which are now shown. Send again.");
+    await loadHistory(signal); // Another tab, or an unconfirmed turn, has decided this index.
+    getElement("chat-notice").textContent = getElement("message").value
+      ? "The dialogue had more saved turns, which are now shown. The text below was not sent."
+      : "That message was already saved. Its reply is now shown.";
   }
 }
 
 async function runTurnWithRetries(request, turn, signal) {
-  const path = `${getDialoguePath()}/turns/${turnCount}`;
+  const path = `${getDialoguePath()}/turns/${dialogue.turnCount}`;
   const startMs = performance.now();
   let ttftS = null;
   const appendText = (text) => {
@@ -114,6 +123,7 @@ async function runTurnWithRetries(request, turn, signal) {
       const response = await sendRequest("PUT", path, session.key, signal, request);
       turn.reply.replaceChildren(); // A retry streams the reply from its start.
       const event = await readTurnEvents(response, appendText);
+      signal.throwIfAborted(); // Buffered events can arrive after `dialogue` has been replaced.
       return updateAndScroll(() => turn.details.replaceChildren(...createDetails(event, ttftS)));
     } catch (error) {
       if (signal.aborted || !isRetryable(error)) throw error;
@@ -123,29 +133,9 @@ async function runTurnWithRetries(request, turn, signal) {
   }
 }
 
-function createDetails(event, ttftS) {
-  const { prompt_tokens, cached_tokens, completion_tokens } = event.usage;
-  const usage = [
-    `${formatCount(completion_tokens)} tokens`,
-    `first after ${formatDuration(ttftS)}`,
-    `${formatCount(cached_tokens)} of ${formatCount(prompt_tokens)} context tokens cached`,
-  ];
-  return [
-    createSiteList("home", "Home", "accent", [event.home]),
-    createSiteList("expert-sites", "Experts", "warning", event.expert_sites),
-    createSiteList("saved-on", "Saved on", "good", event.saved_on),
-    createElement("span", "usage", usage.join(" · ")),
-  ];
-}
-
-function createSiteList(className, label, color, sites) {
-  const badges = sites.map((site) => createElement("span", `badge ${color}`, site));
-  return createElement("span", className, label, ...badges);
-}
-
 getElement("message-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  if (!getElement("send").hidden) runExclusively(sendMessage);
+  if (!getElement("send").disabled) runExclusively(sendMessage);
 });
 getElement("message").addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -154,3 +144,4 @@ getElement("message").addEventListener("keydown", (event) => {
 });
 getElement("stop").addEventListener("click", () => requestController.abort());
 getElement("new-dialogue").addEventListener("click", () => runExclusively(startDialogue));
+getElement("load-history").addEventListener("click", () => runExclusively(loadHistory));

@@ -1,0 +1,47 @@
+// Typed text that is not known to be saved: the message of the running turn, and the input's text.
+// Session storage has a copy of both, which becomes the input's text after a reload.
+
+import { getElement } from "./dom.js";
+
+const SEPARATOR = "\n\n";
+
+const input = getElement("message");
+let sentMessage = "";
+
+export const getUnsavedText = () => [sentMessage, input.value].filter(Boolean).join(SEPARATOR);
+
+/** Empty the input and return its text, which is kept until it is confirmed or restored. */
+export function takeMessage() {
+  setDraft(input.value, "");
+  return sentMessage;
+}
+
+export const confirmMessage = () => setDraft("", input.value);
+export const restoreMessage = () => setDraft("", getUnsavedText());
+export const clearDraft = () => setDraft("", "");
+
+/** Remove a restored `message` whose turn was saved after all, unless it has been edited. */
+export function removeSavedMessage(message) {
+  const prefix = message + SEPARATOR;
+  if ((input.value + SEPARATOR).startsWith(prefix)) setDraft("", input.value.slice(prefix.length));
+}
+
+function setDraft(newSentMessage, inputText) {
+  sentMessage = newSentMessage;
+  if (input.value !== inputText) input.value = inputText; // An assignment ends an IME composition.
+  storeDraft();
+}
+
+function storeDraft() {
+  try {
+    sessionStorage.setItem("draft", getUnsavedText());
+  } catch {
+    sessionStorage.removeItem("draft"); // It exceeds the quota, so only `beforeunload` guards it.
+  }
+}
+
+input.value = sessionStorage.getItem("draft") ?? "";
+input.addEventListener("input", storeDraft);
+window.addEventListener("beforeunload", (event) => {
+  if (getUnsavedText()) event.preventDefault(); // Closing the tab deletes its session storage.
+});

@@ -1,0 +1,45 @@
+// The elements that show a dialogue's turns.
+
+import { createElement, formatCount, formatDuration, getElement } from "./dom.js";
+
+export function showSavedTurns(turns) {
+  getElement("turns").replaceChildren();
+  for (const turn of turns) appendTurn(turn.message, turn.reply, "Loaded from the turn log");
+}
+
+export function appendTurn(message, replyText, status) {
+  const reply = createElement("div", "reply", replyText);
+  const details = createElement("div", "details", status);
+  const card = createElement("div", "card", reply, details);
+  const root = createElement("article", "turn", createElement("div", "message", message), card);
+  updateAndScroll(() => getElement("turns").append(root));
+  return { root, reply, details };
+}
+
+/** Follow the end of the dialogue, unless the reader has scrolled up. */
+export function updateAndScroll(update) {
+  const page = document.documentElement;
+  const isAtEnd = page.scrollHeight - page.scrollTop - page.clientHeight < 80;
+  update();
+  if (isAtEnd) page.scrollTop = page.scrollHeight;
+}
+
+export function createDetails(event, ttftS) {
+  const { prompt_tokens, cached_tokens, completion_tokens } = event.usage;
+  const usage = [
+    `${formatCount(completion_tokens)} tokens`,
+    `first after ${formatDuration(ttftS)}`,
+    `${formatCount(cached_tokens)} of ${formatCount(prompt_tokens)} context tokens cached`,
+  ];
+  return [
+    createSiteList("home", "Home", "accent", [event.home]),
+    createSiteList("expert-sites", "Experts", "warning", event.expert_sites),
+    createSiteList("saved-on", "Saved on", "good", event.saved_on),
+    createElement("span", "usage", usage.join(" · ")),
+  ];
+}
+
+function createSiteList(className, label, color, sites) {
+  const badges = sites.map((site) => createElement("span", `badge ${color}`, site));
+  return createElement("span", className, label, ...badges);
+}
