@@ -25,7 +25,7 @@ def corrupt_payload(node, payload, replacement=b"?"):
 async def corrupt_running_node(node, payload, replacement=b"?"):
     def corrupt_file():
         store = node.log._worker.store
-        store.truncate_wal()
+        store.reset_wal()
         corrupt_payload(node, payload, replacement)
         store.connection.execute("PRAGMA shrink_memory")
 
@@ -82,6 +82,8 @@ async def test_different_corrupt_records_on_every_replica_lose_nothing(cluster):
 
 @pytest.mark.parametrize("replacement", [b"?", bytes(4096), b"\xff" * 4096], ids=len)
 async def test_damage_during_an_outage_is_repaired_from_one_peer(cluster, caplog, replacement):
+    # Use up the pages that earlier fence tables freed, so that the entry's pages are consecutive.
+    await save_on_all_replicas(cluster, find_keys_with_same_replicas(cluster)[0], [bytes(50_000)])
     damaged, intact, stopped = await save_on_all_replicas(cluster, KEY, PAYLOADS)
     incarnation = get_status(damaged).incarnation
     await stopped.stop()
@@ -197,8 +199,10 @@ async def test_random_damage_is_found_at_start_and_repaired(cluster, monkeypatch
     await node.stop()
     path = node.config.data_dir / LOG_FILE_NAME
     contents = bytearray(path.read_bytes())
+    # Most pages of zeros belong to the reserve, which would otherwise absorb most of the damage.
+    offsets = [offset for offset, value in enumerate(contents[:-4096]) if value]
     for byte_count in rng.choice([[1] * 16, [4096], [4096] * 4]):
-        offset = rng.randrange(len(contents) - byte_count)
+        offset = rng.choice(offsets)
         contents[offset : offset + byte_count] = rng.randbytes(byte_count)
     path.write_bytes(contents)
     await node.start()

@@ -2,9 +2,8 @@
 
 import random
 import re
-import resource
 import sys
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 
 import pytest
 
@@ -14,34 +13,21 @@ from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     PURGED_HEAD,
-    Head,
-    create_entry,
-    get_last_digest,
 )
 from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
-from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME, LogFile
 from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store, verify_store
 from stickymoe.turn_log.sqlite_store import CorruptLogError, translate_errors
+from tests.support.disks import limit_file_size, read_file_bytes
+from tests.support.log_stores import SHARD_MAP, create_log_file, dump_logs, write_payload
 from tests.turn_log.simulation.memory_store import DiskImage, MemoryStore
 
-SHARD_MAP = ShardMap(cluster_id=1, version=0, locations={}, shards={})
 FENCES = {7: {"edge-1-0": Generation(2, 3, 2**62)}, 9: {}}
 
 
 @pytest.fixture
 def log_file(tmp_path):
-    return LogFile(tmp_path, "fingerprint", lambda: SHARD_MAP)
-
-
-def write_payload(store, key, payload, replace_last=False):
-    entries = store.get_entries(key, 0)[: -1 if replace_last else None]
-    entry = create_entry(get_last_digest(entries), payload)
-    store.put_head(key, Head(length=len(entries) + 1, digest=entry.digest), [entry])
-
-
-def dump_logs(store, keys):
-    return {key: (store.get_head(key), store.get_entries(key, 0)) for key in keys}
+    return create_log_file(tmp_path)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -97,9 +83,6 @@ def test_damaged_fences_are_structural_damage(log_file, statement):
 
     with closing(log_file.open_store()) as store:
         assert (dump_logs(store, ["key"]), store.fences) == (expected, {})
-        assert store.has_residue
-        log_file.delete_quarantined_file()
-        assert not store.has_residue
 
 
 def test_commits_use_fsync(log_file):
@@ -118,18 +101,8 @@ def test_purged_payloads_leave_no_bytes_in_any_file(log_file, seed):
             store.put_head(key, PURGED_HEAD)
         store.commit()
 
-        contents = b"".join(path.read_bytes() for path in log_file.path.parent.iterdir())
+        contents = read_file_bytes(log_file.path.parent)
     assert {key.decode() for key in re.findall(rb"<(key-\d+)>", contents)} == set(keys[1::2])
-
-
-@contextmanager
-def refuse_file_writes():
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 def test_store_opens_and_reads_while_the_kernel_refuses_writes(log_file):
@@ -138,7 +111,7 @@ def test_store_opens_and_reads_while_the_kernel_refuses_writes(log_file):
         store.commit()
         expected = dump_logs(store, ["key"])
 
-    with refuse_file_writes():
+    with limit_file_size(0):
         store = log_file.open_store()
         with pytest.raises(UnavailableError, match="storage failed"), translate_errors():
             write_payload(store, "key", b"refused")
@@ -162,7 +135,7 @@ def test_other_format_version_is_refused(log_file, monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_bit_flip_is_harmless_or_detected(log_file, seed):
+def test_bit_flip_is_harmless_or_detected(log_file, caplog, seed):
     rng, keys = random.Random(seed), [f"key-{index}" for index in range(80)]
     with closing(log_file.open_store()) as store:
         for key in keys + rng.sample(keys, 20):
@@ -174,14 +147,14 @@ def test_bit_flip_is_harmless_or_detected(log_file, seed):
     for offset in rng.sample([offset for offset, value in enumerate(original) if value], 60):
         contents = bytearray(original)
         contents[offset] ^= 1 << rng.randrange(8)
-        log_file.delete_quarantined_file()
+        caplog.clear()
         log_file.path.write_bytes(contents)
         with (
             closing(log_file.open_store()) as store,
             suppress(CorruptLogError, DamagedEntriesError),
             translate_errors(),
         ):
-            is_quarantined = log_file.path.with_name(QUARANTINE_FILE_NAME).exists()
+            is_quarantined = "turn log is corrupt" in caplog.text
             for key, log in dump_logs(store, keys).items():
                 assert log == expected[key] or (is_quarantined and log == (EMPTY_HEAD, [])), offset
             write_payload(store, "new key", b"payload")
@@ -224,3 +197,68 @@ def test_copy_ends_although_every_key_changes_between_its_steps(log_file):
             assert step_count < 20
             write_all_keys()
         assert dump_logs(copy, keys) == dump_logs(store, keys)
+
+
+def test_purge_after_a_salvage_leaves_no_text(log_file):
+    with closing(log_file.open_store()) as store:
+        write_payload(store, "key", b"<secret>")
+        store.commit()
+    log_file.quarantine_file()
+
+    with closing(log_file.open_store()) as store:
+        store.put_head("key", PURGED_HEAD)
+        store.commit()
+        assert b"<secret>" not in read_file_bytes(log_file.path.parent)
+
+
+@pytest.mark.parametrize("is_pointer_damaged", [False, True])
+def test_purge_of_a_repaired_dialogue_does_not_wait_for_the_copy(log_file, is_pointer_damaged):
+    payloads = [("key", b"<damaged>"), ("key", b"<intact.>"), ("other", b"<foreign>")]
+    with closing(log_file.open_store()) as store:
+        for key, payload in payloads:
+            write_payload(store, key, payload * 340)  # Exactly three overflow pages.
+        store.commit()
+        expected = dump_logs(store, ["key", "other"])
+    contents = bytearray(log_file.path.read_bytes())
+    offset, foreign_offset = contents.index(b"<damaged>"), contents.index(b"<foreign>")
+    if is_pointer_damaged:
+        contents[offset - 4 : offset] = contents[foreign_offset - 4 : foreign_offset]
+    else:
+        contents[offset] ^= 1
+    log_file.path.write_bytes(contents)
+
+    with closing(log_file.open_store()) as store:
+        list(verify_store(store))
+        assert store.damaged_keys == {"key"}
+        store.put_head("key", *expected["key"])
+        store.put_head("key", PURGED_HEAD)
+        store.commit()
+
+        contents = read_file_bytes(log_file.path.parent)
+        assert b"<intact.>" not in contents
+        assert (b"<damaged>" in contents) == is_pointer_damaged
+        assert store.has_residue
+        assert dump_logs(store, ["other"])["other"] == expected["other"]
+
+
+def test_purge_reaches_a_copy_in_progress_at_its_next_step(log_file):
+    keys = [f"key-{index}" for index in range(20 * BUCKETS_PER_COMMIT)]
+    with closing(log_file.open_store()) as store, log_file.open_copy() as copy:
+        for key in keys:
+            write_payload(store, key, f"<{key}>".encode())
+        store.commit()
+        steps = copy_store(store, copy)
+        next(steps)
+        copied_key = next(copy.iterate_keys())
+        store.put_head(copied_key, PURGED_HEAD)
+        store.commit()
+
+        next(steps)
+        assert f"<{copied_key}>".encode() not in read_file_bytes(log_file.path.parent)
+
+
+def test_damaged_reserve_schedules_a_copy(log_file):
+    with closing(log_file.open_store()) as store:
+        store.connection.execute("UPDATE reserve SET zeros = x'01' WHERE rowid = 3")
+        list(verify_store(store))
+        assert store.has_orphaned_entries

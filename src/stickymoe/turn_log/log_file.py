@@ -10,7 +10,6 @@ from pathlib import Path
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import EMPTY_HEAD
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
 logger = logging.getLogger(__name__)
@@ -19,7 +18,6 @@ LOG_FILE_NAME = "turn-log.sqlite"
 QUARANTINE_FILE_NAME = "turn-log.corrupt"
 COPY_FILE_NAME = "turn-log.copy"
 _FILE_SUFFIXES = ("-wal", "")
-_SALVAGE_KEYS_PER_COMMIT = 256
 
 
 class LogFile:
@@ -48,19 +46,18 @@ class LogFile:
 
     def quarantine_file(self) -> None:
         """Move the closed file aside. The next `open_store` salvages its intact dialogues."""
-        self.delete_quarantined_file()
+        _delete_database(self._quarantine_path)
         for suffix in _FILE_SUFFIXES:
             with suppress(FileNotFoundError):
                 Path(f"{self.path}{suffix}").replace(f"{self._quarantine_path}{suffix}")
 
-    def delete_quarantined_file(self) -> None:
-        """Call once every shard has caught up: deletions cannot purge text from that file."""
-        _delete_database(self._quarantine_path)
-
     def check_free_space(self) -> None:
         """Raise UnavailableError if a second file of this size would fill the disk."""
         with suppress(FileNotFoundError):
-            if shutil.disk_usage(self.path).free < (file_bytes := self.path.stat().st_size):
+            file_bytes = sum(
+                Path(f"{self.path}{suffix}").stat().st_size for suffix in _FILE_SUFFIXES
+            )
+            if shutil.disk_usage(self.path).free < file_bytes:
                 raise UnavailableError(f"a copy of {self.path} needs {file_bytes} free bytes")
 
     @contextmanager
@@ -79,10 +76,9 @@ class LogFile:
         """Close both stores, replace the file atomically with the equal `copy`, and open it."""
         copy.commit_shard_map(store.shard_map)
         copy.commit_fences(store.fences)
-        for closed_store in (copy, store):
-            closed_store.truncate_wal()
+        for closed_store in (copy, store):  # The old file's WAL must never apply to the new file.
+            closed_store.reset_wal()
             closed_store.close()
-        _sync_directory(self.path.parent)  # The old file's WAL must never apply to the new file.
         self._copy_path.replace(self.path)
         _sync_directory(self.path.parent)
         with ExitStack() as cleanup:
@@ -105,31 +101,47 @@ class LogFile:
             if store.shard_map == UNKNOWN_SHARD_MAP:
                 store.commit_shard_map(self._create_initial_map())
             if self._quarantine_path.exists():
-                self._salvage_dialogues(store)
+                self._salvage_file(store)
+            with suppress(UnavailableError):  # Reads work without it.
+                store.maintain_files()
+            store.roll_back()
             cleanup.pop_all()
         return store
 
-    def _salvage_dialogues(self, store: SqliteStore) -> None:
+    def _salvage_file(self, store: SqliteStore) -> None:
         """Copy what still verifies. To the protocol the result is an old disk, which is safe.
 
-        Every start repeats this while the file exists, because a crash may have interrupted it.
+        The quarantined file is then deleted, because later deletions could not purge it. After a
+        crash or a failed write it remains, and the next start continues.
         """
-        with _ignore_damage(), closing(SqliteStore(self._quarantine_path)) as damaged:
-            damaged.load_metadata(self._fingerprint)
-            if damaged.shard_map.version >= store.shard_map.version:
-                store.commit_shard_map(damaged.shard_map)
-            with _ignore_damage():
-                store.commit_fences(store.fences or damaged.read_fences())
-            for key_count, key in enumerate(_iterate_readable_keys(damaged), 1):
-                _copy_dialogue(damaged, store, key)
-                if key_count % _SALVAGE_KEYS_PER_COMMIT == 0:
-                    store.commit()
-            store.commit()
-        store.roll_back()
+        path = self._quarantine_path
+        try:
+            with closing(SqliteStore(path)) as damaged:
+                _copy_readable_records(damaged, store, self._fingerprint)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"cannot salvage {path}: {error}; repair the disk or free space on it, "
+                "or delete that file to copy its dialogues from the other replicas"
+            ) from error
+        _delete_database(path)
+
+
+def _copy_readable_records(source: SqliteStore, destination: SqliteStore, fingerprint: str) -> None:
+    with suppress(CorruptLogError), translate_errors():
+        source.load_metadata(fingerprint)
+        source.fences = source.read_fences()
+    if source.shard_map == UNKNOWN_SHARD_MAP:
+        return
+    if source.shard_map.version >= destination.shard_map.version:
+        destination.commit_shard_map(source.shard_map)
+    destination.commit_fences(destination.fences or source.fences)
+    for key in _iterate_readable_keys(source):
+        _copy_dialogue(source, destination, key)
+    destination.commit()
 
 
 def _iterate_readable_keys(store: SqliteStore) -> Iterator[str]:
-    with _ignore_damage():
+    with suppress(CorruptLogError, UnavailableError), translate_errors():
         yield from store.iterate_keys()
 
 
@@ -152,13 +164,7 @@ def _copy_dialogue(source: SqliteStore, destination: SqliteStore, key: str) -> N
     try:
         with translate_errors():
             head, entries = source.get_head(key), source.get_entries(key, 0)
-    except (CorruptLogError, DamagedEntriesError):
+    except (CorruptLogError, UnavailableError):
         return
     if head != EMPTY_HEAD:
         destination.put_head(key, head, entries)
-
-
-@contextmanager
-def _ignore_damage() -> Iterator[None]:
-    with suppress(CorruptLogError, UnavailableError), translate_errors():
-        yield

@@ -145,13 +145,6 @@ class ReplicaWorker:
             lambda replica: {key for key in keys if replica.store.get_head(key).is_purged}
         )
 
-    async def delete_quarantined_file(self) -> None:
-        def delete_if_caught_up(replica: Replica) -> None:
-            if self.store.shard_map.shards and not replica.catching_up:
-                self._log_file.delete_quarantined_file()
-
-        await self.run_job(delete_if_caught_up)
-
     async def close(self) -> None:
         if self._is_closed:
             return
@@ -252,9 +245,9 @@ class ReplicaWorker:
     def _run_transaction(self, jobs: list[Callable[[Replica], ResultT]]) -> list[ResultT]:
         """Damage fails only the transactions that read it. `Scrubber` repairs the file."""
         try:
-            replica = self._replica or self._open_replica()
-            self.store.on_purge = self._purged_keys.add
             with translate_errors():
+                replica = self._replica or self._open_replica()
+                self.store.on_purge = self._purged_keys.add
                 try:
                     results = [job(replica) for job in jobs]
                     self.store.commit()
@@ -262,8 +255,10 @@ class ReplicaWorker:
                     if self._replica is not None:
                         self.store.roll_back()
                     raise
-        except OSError as error:
-            raise UnavailableError(f"turn log storage failed: {error}") from error
+        except UnavailableError as error:
+            if self._replica is None:
+                self._captured_status = self._captured_status._replace(write_error=error.message)
+            raise
         except CorruptLogError as error:
             self.structural_damage = str(error)
             raise UnavailableError(f"the turn log of {self._name} is corrupt: {error}") from error

@@ -23,7 +23,7 @@ from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
-from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore
+from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +55,7 @@ class Scrubber:
         """A first scan that takes longer than START_TIMEOUT_S continues in the background."""
         self._tasks.spawn_task(self._scan_repeatedly())
         self._tasks.spawn_task(self._repair_periodically())
+        self._tasks.spawn_task(self._maintain_periodically())
         with suppress(TimeoutError):
             await asyncio.wait_for(self.first_scan_ended.wait(), START_TIMEOUT_S)
 
@@ -69,6 +70,14 @@ class Scrubber:
             self.first_scan_ended.set()
             duty_cycle = BACKGROUND_DUTY_CYCLE
             await asyncio.sleep(SCAN_PAUSE_S)
+
+    async def _maintain_periodically(self) -> None:
+        worker = self._worker
+        while True:
+            with suppress(UnavailableError):
+                while await worker.run_between_batches(lambda: worker.store.maintain_files()):
+                    await asyncio.sleep(TIME_SLICE_S / URGENT_DUTY_CYCLE)
+            await asyncio.sleep(REPAIR_INTERVAL_S)
 
     async def _repair_periodically(self) -> None:
         worker = self._worker
@@ -164,6 +173,12 @@ def verify_store(store: SqliteStore) -> Steps:
         for bucket in list(store.digests.buckets[shard]):
             store.read_bucket(bucket)
             yield 0
+    for row_id in store.reserve.list_row_ids():
+        is_intact = False
+        with suppress(CorruptLogError), translate_errors():
+            is_intact = store.reserve.is_row_intact(row_id)
+        store.has_orphaned_entries |= not is_intact  # No write is lost, so a copy repairs it.
+        yield 0
 
 
 def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
@@ -172,6 +187,7 @@ def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
     Steps double in size while writes outpace the copy, until one covers all remaining buckets.
     """
     buckets_per_commit, previous_count = BUCKETS_PER_COMMIT, math.inf
+    source.erased_buckets.clear()
     while buckets := source.digests.find_different_buckets(copy.digests):
         if len(buckets) >= max(buckets_per_commit, previous_count / 2):
             buckets_per_commit *= 2
@@ -179,6 +195,8 @@ def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
         for bucket_count, bucket in enumerate(buckets, 1):
             _copy_bucket(source, copy, bucket)
             if bucket_count % buckets_per_commit == 0:
+                while source.erased_buckets:  # A deletion cannot wait for the next pass.
+                    _copy_bucket(source, copy, source.erased_buckets.pop())
                 copy.commit()
                 yield 0
         if source.damaged_keys:

@@ -1,24 +1,27 @@
 """The replica's store on SQLite, with checksums on every record."""
 
+import math
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import reduce
 from itertools import starmap
-from operator import xor
+from operator import ne, xor
 from pathlib import Path
 
 import msgspec
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core.fences import FenceTable
+from stickymoe.turn_log.core.reconfiguration import SHARD_MAP_KEY
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     ROOT_DIGEST,
     Entry,
     Head,
     compute_head_checksum,
+    create_entry,
     is_valid_chain,
 )
 from stickymoe.turn_log.core.shard_map import (
@@ -28,24 +31,27 @@ from stickymoe.turn_log.core.shard_map import (
     encode_shard_map,
     get_bucket,
 )
-from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
+from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError, RangeDigests
+from stickymoe.turn_log.disk_reserve import PAGE_BYTES, DiskReserve
+from stickymoe.turn_log.wal_file import WalFile
 
 FORMAT_VERSION = 1
 MAX_ENTRY_COUNT = 1 << 16
 
 _KEYS_PER_QUERY = 256
-_PAGE_BYTES = 1024
 # From "Cell Payload Overflow Pages" and "B-tree Pages" in SQLite's file format specification.
-_OVERFLOW_PAGE_BYTES = _PAGE_BYTES - 4
-_MIN_LOCAL_BYTES = (_PAGE_BYTES - 12) * 32 // 255 - 23
+_OVERFLOW_PAGE_BYTES = PAGE_BYTES - 4
+_MIN_LOCAL_BYTES = (PAGE_BYTES - 12) * 32 // 255 - 23
+# A payload with more wrong bytes than this may have been read from the pages of another row.
+_MAX_FLIPPED_BYTES = 8
 
 # Exclusive locking, if set before any read, needs no -shm file. So a log opens on a full disk.
 _SETTINGS = f"""
 PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA page_size = {_PAGE_BYTES};
+PRAGMA page_size = {PAGE_BYTES};
 PRAGMA max_page_count = 4294967294;
 PRAGMA journal_mode = WAL;
-PRAGMA wal_autocheckpoint = 4096;
+PRAGMA wal_autocheckpoint = 1;
 PRAGMA synchronous = FULL;
 PRAGMA secure_delete = ON;
 PRAGMA cell_size_check = ON;
@@ -85,10 +91,14 @@ def translate_errors() -> Iterator[None]:
         yield
     except sqlite3.ProgrammingError:
         raise
+    except OSError as error:
+        raise UnavailableError(f"turn log storage failed: {error}") from error
     except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error, UnicodeDecodeError) as error:
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DISK_ERROR_CODES:
-            raise UnavailableError(f"turn log storage failed: {error}") from error
-        raise CorruptLogError(getattr(error, "sqlite_errorname", type(error).__name__)) from error
+        name = getattr(error, "sqlite_errorname", type(error).__name__)
+        code = getattr(error, "sqlite_errorcode", 0)
+        if code & 0xFF in _DISK_ERROR_CODES and code != sqlite3.SQLITE_IOERR_SHORT_READ:
+            raise UnavailableError(f"turn log storage failed: {error} ({name})") from error
+        raise CorruptLogError(name) from error
 
 
 class SqliteStore:
@@ -97,26 +107,30 @@ class SqliteStore:
     def __init__(self, path: Path) -> None:
         self.shard_map = UNKNOWN_SHARD_MAP
         self.fences: FenceTable = {}
-        self.is_full = False
         self.write_error: str | None = None
         self.digests = RangeDigests()
         self.damaged_keys: set[str] = set()
         # Damaged rows that no deletion can purge. The file stores this flag as its user_version.
         self.has_orphaned_entries = False
+        self.erased_buckets: set[int] = set()  # For a copy in progress, which empties the set.
         self.on_purge: Callable[[str], None] = lambda key: None
         self.connection = sqlite3.connect(path)
         self._path = path
         self._uncommitted_checksums: list[tuple[int, int]] = []
         self._uncommitted_repairs: set[str] = set()
+        self._uncommitted_bytes = 0
         self._wal_has_erased_entries = True
+        self._cleanup = ExitStack()
+        self._cleanup.callback(self.connection.close)
+
+    @property
+    def is_full(self) -> bool:
+        return self.reserve.is_full
 
     @property
     def has_residue(self) -> bool:
-        return (
-            self._wal_has_erased_entries
-            or self.has_orphaned_entries
-            or any(self._path.with_suffix(suffix).exists() for suffix in (".corrupt", ".copy"))
-        )
+        """A copy exists only while there are orphaned entries."""
+        return self._wal_has_erased_entries or self.has_orphaned_entries
 
     def load_metadata(self, fingerprint: str) -> None:
         """Create or identify the file. Raises UsageError for another format or model."""
@@ -126,6 +140,7 @@ class SqliteStore:
             self.connection.executescript(_SCHEMA)
             row = zlib.compress(identity.encode()), encode_shard_map(UNKNOWN_SHARD_MAP)
             self.connection.execute("INSERT INTO metadata VALUES (?, ?)", row)
+            self.connection.commit()
         match self.connection.execute("SELECT identity, shard_map FROM metadata").fetchall():
             case [(bytes(compressed_identity), bytes(encoded_map))]:
                 stored_identity = zlib.decompress(compressed_identity).decode()
@@ -139,6 +154,11 @@ class SqliteStore:
         self.shard_map = decode_shard_map(encoded_map)
         (user_version,) = self.connection.execute("PRAGMA user_version").fetchone()
         self.has_orphaned_entries = bool(user_version)
+        self._wal = WalFile(self._path)
+        self._cleanup.callback(self._wal.close)
+        self.reserve = DiskReserve(self.connection, self._path, self._wal)
+        self._cleanup.callback(self.reserve.close)
+        self._cleanup.callback(self._close_connection)
 
     def read_fences(self) -> FenceTable:
         """The first `commit_fences` creates the table."""
@@ -234,8 +254,21 @@ class SqliteStore:
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
         if head.is_purged:
             self.on_purge(key)
-        if key in self.damaged_keys and len(last_entries) == head.length:
-            self._orphan_entries(key)
+        byte_count = sum(map(_estimate_stored_bytes, last_entries))
+        has_payload = any(entry.payload for entry in last_entries)
+        is_essential = not has_payload or key.startswith(SHARD_MAP_KEY)
+        can_commit, orphaned_id = head != EMPTY_HEAD, None
+        if can_commit and self._uncommitted_bytes > self.reserve.checkpoint_bytes:
+            self.commit()  # A larger transaction could exceed the allocated WAL.
+        with self._write_rows(byte_count, is_essential):
+            if key in self.damaged_keys and len(last_entries) == head.length:
+                orphaned_id, old_head = self._find_head(key)
+                self._orphan_entries(key)
+            self._replace_head(key, head, last_entries)
+        if can_commit and orphaned_id is not None:
+            self._erase_orphaned_entries(orphaned_id, old_head.length, last_entries)
+
+    def _replace_head(self, key: str, head: Head, last_entries: Sequence[Entry]) -> None:
         head_id, old_head = self._find_head(key)
         bucket, checksum = get_bucket(key), compute_head_checksum(key, head)
         if head_id is not None:
@@ -252,6 +285,8 @@ class SqliteStore:
             head_id = head_id or cursor.lastrowid
         if head_id is not None:
             start_index = head.length - len(last_entries)
+            if old_head.length and not head.length:
+                self.erased_buckets.add(bucket)
             with self._record_damage(key):
                 self._replace_entries(head_id, start_index, old_head, last_entries)
 
@@ -269,16 +304,44 @@ class SqliteStore:
         self.damaged_keys.remove(key)
         self._uncommitted_repairs.add(key)
 
+    def _erase_orphaned_entries(self, head_id: int, length: int, restored: Sequence[Entry]) -> None:
+        """Delete the rows whose payloads prove their page pointers. A copy removes the others."""
+        self.commit()
+        entry_ids = [
+            head_id * MAX_ENTRY_COUNT + index
+            for index in range(length)
+            if self._has_intact_pointers(head_id, index, restored)
+        ]
+        try:
+            with self._write_rows():
+                for entry_id in entry_ids:
+                    self._delete_entries(entry_id, entry_id + 1)
+            self.commit()
+        except CorruptLogError:
+            self.roll_back()
+
+    def _has_intact_pointers(self, head_id: int, index: int, restored: Sequence[Entry]) -> bool:
+        try:
+            with translate_errors():
+                rows = self.connection.execute(
+                    "SELECT parent_digest, digest, payload FROM entries WHERE id = ?",
+                    (head_id * MAX_ENTRY_COUNT + index,),
+                )
+                entry = msgspec.convert(rows.fetchone(), Entry)
+        except CorruptLogError:
+            return False
+        return entry == create_entry(entry.parent_digest, entry.payload) or (
+            index < len(restored)
+            and len(entry.payload) == len(restored[index].payload)
+            and sum(map(ne, entry.payload, restored[index].payload)) <= _MAX_FLIPPED_BYTES
+        )
+
     def _replace_entries(
         self, head_id: int, start_index: int, old_head: Head, entries: Sequence[Entry]
     ) -> None:
         first_id = head_id * MAX_ENTRY_COUNT
         if start_index < old_head.length:
-            self._wal_has_erased_entries = True
-            self.connection.execute(
-                "DELETE FROM entries WHERE id >= ? AND id < ?",
-                (first_id + start_index, first_id + MAX_ENTRY_COUNT),
-            )
+            self._delete_entries(first_id + start_index, first_id + MAX_ENTRY_COUNT)
         self.connection.executemany(
             "INSERT INTO entries VALUES (?, ?, ?, zeroblob(?), ?)",
             (
@@ -287,53 +350,111 @@ class SqliteStore:
             ),
         )
 
+    def _delete_entries(self, start_id: int, end_id: int) -> None:
+        self._wal_has_erased_entries = True
+        used_bytes = self.reserve.count_used_bytes()
+        self.connection.execute("DELETE FROM entries WHERE id >= ? AND id < ?", (start_id, end_id))
+        self._uncommitted_bytes += used_bytes - self.reserve.count_used_bytes()
+
     def _toggle_checksum(self, bucket: int, checksum: int) -> None:
         self.digests.toggle_checksum(bucket, checksum)
         self._uncommitted_checksums.append((bucket, checksum))
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:
-        self.connection.execute("UPDATE metadata SET shard_map = ?", (encode_shard_map(shard_map),))
+        encoded = encode_shard_map(shard_map)
+        with self._write_rows(len(encoded)):
+            self.connection.execute("UPDATE metadata SET shard_map = ?", (encoded,))
         self.commit()
         self.shard_map = shard_map
 
     def commit_fences(self, fences: FenceTable) -> None:
-        compressed = zlib.compress(msgspec.msgpack.encode(fences), level=1)
-        if not self.connection.in_transaction:
-            self.connection.execute("BEGIN")
-        self.connection.execute("CREATE TABLE IF NOT EXISTS fences (fences BLOB)")
-        self.connection.execute("REPLACE INTO fences (rowid, fences) VALUES (1, ?)", (compressed,))
+        encoded = zlib.compress(msgspec.msgpack.encode(fences), level=1)
+        with self._write_rows(len(encoded)):
+            self.connection.execute("CREATE TABLE IF NOT EXISTS fences (fences BLOB)")
+            self.connection.execute("REPLACE INTO fences (rowid, fences) VALUES (1, ?)", (encoded,))
         self.commit()
         self.fences = fences
 
+    def maintain_files(self) -> bool:
+        """Retry a failed disk, and refill part of the reserve. Returns whether work may remain."""
+        with self._record_write_error():
+            needs_rows = self.reserve.check_space()
+        if needs_rows or self.write_error or self._wal_has_erased_entries:
+            with self._write_rows():
+                self.connection.execute(f"PRAGMA user_version = {self.has_orphaned_entries:d}")
+                if needs_rows:
+                    self.reserve.add_rows()
+            self.commit()
+        return needs_rows
+
+    @contextmanager
+    def _write_rows(self, byte_count: int = 0, is_essential: bool = True) -> Iterator[None]:
+        """Join or begin the transaction, with space for `byte_count` more bytes.
+
+        After a failed fsync, also one of the previous process, the page cache can hold frames that
+        the disk lacks. A power loss would discard every later frame, so the WAL is reset first.
+        """
+        with self._record_write_error():
+            if not self.connection.in_transaction:
+                if self._wal_has_erased_entries:
+                    self.reset_wal()
+                self.connection.execute("BEGIN")
+            self.reserve.provide_space(byte_count, is_essential)
+            self._uncommitted_bytes += byte_count + PAGE_BYTES
+            yield
+
+    @contextmanager
+    def _record_write_error(self) -> Iterator[None]:
+        try:
+            with translate_errors():
+                yield
+        except (DamagedEntriesError, DiskFullError):
+            raise
+        except UnavailableError as error:
+            self.write_error = error.message
+            raise
+
     def commit(self) -> None:
         """Make all writes durable with one fsync. Without writes, this does no I/O."""
-        if self.connection.in_transaction:
-            try:
-                self.connection.commit()
-            except sqlite3.OperationalError as error:
-                self.write_error = str(error)
-                raise
+        if not self.connection.in_transaction:
+            return
+        with self._record_write_error():
+            self.reserve.allocate_pages()
+            self.connection.commit()
+        if self._uncommitted_bytes:
             self.write_error = None
+        self._uncommitted_bytes = 0
         self._uncommitted_checksums.clear()
         self._uncommitted_repairs.clear()
         if self._wal_has_erased_entries:
-            # A full disk can fail the checkpoint; the next commit then repeats it.
-            with suppress(UnavailableError), translate_errors():
-                self.truncate_wal()
+            with suppress(UnavailableError), self._record_write_error():
+                self.reset_wal()  # `maintain_files` retries it.
 
-    def truncate_wal(self) -> None:
-        self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+    def reset_wal(self) -> None:
+        """Write every page of the WAL to the database file, sync that, and erase the WAL."""
+        [(is_blocked, _, _)] = self.connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+        assert not is_blocked, "no other connection can use the exclusively locked file"
+        self._wal.erase_frames()
         self._wal_has_erased_entries = False
 
     def roll_back(self) -> None:
         self.connection.rollback()
+        self._wal_has_erased_entries |= self._uncommitted_bytes > 0
+        self._uncommitted_bytes = 0
         self.damaged_keys |= self._uncommitted_repairs
         self._uncommitted_repairs.clear()
         while self._uncommitted_checksums:
             self.digests.toggle_checksum(*self._uncommitted_checksums.pop())
 
     def close(self) -> None:
-        self.connection.close()
+        self._cleanup.close()
+
+    def _close_connection(self) -> None:
+        with closing(self.connection), suppress(sqlite3.DatabaseError, OSError):
+            self.connection.rollback()
+            self.reset_wal()
+            with self._wal.prevent_deletion():
+                self.connection.close()
 
 
 def _decode_head(key: object, data: object, checksum: object) -> tuple[str, Head]:
@@ -342,6 +463,10 @@ def _decode_head(key: object, data: object, checksum: object) -> tuple[str, Head
         if compute_head_checksum(key, head) == checksum:
             return key, head
     raise CorruptLogError("a head does not match its checksum")
+
+
+def _estimate_stored_bytes(entry: Entry) -> int:
+    return math.ceil(len(entry.payload) / _OVERFLOW_PAGE_BYTES) * PAGE_BYTES + 2 * _MIN_LOCAL_BYTES
 
 
 def _count_padding(entry: Entry) -> int:

@@ -144,6 +144,5 @@ class Synchronizer:
             else:
                 await self._fetch_shard_map()
             with suppress(UnavailableError):
-                await self._worker.delete_quarantined_file()
                 while await self._worker.run_job(Replica.erase_moved_shards):
                     pass

@@ -1,0 +1,145 @@
+"""Disk space that the log allocates in advance, so that it can still delete on a full disk.
+
+The reserve is inside the log's own files, where no other program can take it: rows of zeros, whose
+deletion frees pages, and a WAL that has room for the largest deletion. The database file is
+extended before the write that needs the pages, so a checkpoint never needs free space.
+See journal/turn-log-full-disk.md.
+"""
+
+import errno
+import math
+import os
+import shutil
+import sqlite3
+from pathlib import Path
+
+from stickymoe.turn_log.core.store import DiskFullError
+from stickymoe.turn_log.wal_file import WalFile
+
+PAGE_BYTES = 1024
+MIN_RESERVE_BYTES = 512 << 10
+MAX_RESERVE_BYTES = 64 << 20
+MIN_WAL_BYTES = 1 << 20
+# Deleting a dialogue of 16 MiB in 65,535 padded entries writes up to 92 MiB of frames.
+MAX_WAL_BYTES = 128 << 20
+
+_RESERVE_FRACTION_OF_LOG = 1 / 16
+_ESSENTIAL_FRACTION_OF_RESERVE = 1 / 4
+_MAX_CHECKPOINT_BYTES = 4 << 20
+_ROW_BYTES = 32 << 10
+_PAGE_SPLIT_BYTES = 24 << 10  # The most that b-tree splits add to one write.
+_GROWTH_STEP_BYTES = 64 << 10
+_NO_SPACE_CODES = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+
+class DiskReserve:
+    """The methods that write need an open transaction.
+
+    Close it after `connection`: closing any descriptor of the file releases SQLite's lock.
+    """
+
+    def __init__(self, connection: sqlite3.Connection, path: Path, wal: WalFile) -> None:
+        self.is_full = False
+        self.checkpoint_bytes = 0  # The size of the frames at which SQLite reuses the WAL.
+        self._connection = connection
+        self._wal = wal
+        self._max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(path).total // 4)
+        self._file = path.open("r+b", buffering=0)
+
+    def count_used_bytes(self) -> int:
+        (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
+        (free_count,) = self._connection.execute("PRAGMA freelist_count").fetchone()
+        return int(page_count - free_count) * PAGE_BYTES
+
+    def provide_space(self, byte_count: int, is_essential: bool) -> None:
+        """Prepare a write. Raises DiskFullError unless it fits or `is_essential`."""
+        byte_count += _PAGE_SPLIT_BYTES
+        if self._try_allocate(byte_count):
+            return
+        self.is_full = True
+        missing_bytes = self.count_used_bytes() + byte_count - self._get_file_bytes()
+        row_count = self._count_rows() - math.ceil(missing_bytes / _ROW_BYTES)
+        if not is_essential and (
+            row_count < self._get_target_row_count() * _ESSENTIAL_FRACTION_OF_RESERVE
+            or 2 * byte_count > self._wal.get_size()
+        ):
+            raise DiskFullError(f"the turn log's disk has no space for {byte_count} bytes")
+        if self._has_table():
+            self._connection.execute("DELETE FROM reserve WHERE rowid > ?", (row_count,))
+
+    def allocate_pages(self) -> None:
+        """Call before a commit. Raises OSError if essential writes have exceeded the reserve."""
+        (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
+        self._extend_file(page_count * PAGE_BYTES)
+
+    def check_space(self) -> bool:
+        """Update `is_full`. Returns whether `add_rows` is both needed and possible."""
+        missing_count = self._count_missing_rows()
+        self.is_full = not self._try_allocate(missing_count * _ROW_BYTES + _GROWTH_STEP_BYTES)
+        return missing_count > 0 and not self.is_full
+
+    def add_rows(self) -> None:
+        """Add at most MIN_RESERVE_BYTES of the missing rows."""
+        row_count = min(self._count_missing_rows(), MIN_RESERVE_BYTES // _ROW_BYTES)
+        self._connection.execute("CREATE TABLE IF NOT EXISTS reserve (zeros BLOB)")
+        self._connection.executemany(
+            "INSERT INTO reserve VALUES (zeroblob(?))", [(_ROW_BYTES,)] * row_count
+        )
+
+    def is_row_intact(self, row_id: int) -> bool:
+        """A row with a damaged page pointer would free the pages of other rows."""
+        rows = self._connection.execute("SELECT zeros FROM reserve WHERE rowid = ?", (row_id,))
+        return rows.fetchall() in ([], [(bytes(_ROW_BYTES),)])
+
+    def list_row_ids(self) -> range:
+        return range(1, min(self._count_rows(), MAX_RESERVE_BYTES // _ROW_BYTES) + 1)
+
+    def close(self) -> None:
+        self._file.close()
+
+    def _has_table(self) -> bool:
+        return bool(self._connection.execute("PRAGMA table_info(reserve)").fetchall())
+
+    def _count_rows(self) -> int:
+        if not self._has_table():
+            return 0
+        return self._connection.execute("SELECT max(rowid) FROM reserve").fetchone()[0] or 0
+
+    def _get_target_row_count(self) -> int:
+        byte_count = int(self.count_used_bytes() * _RESERVE_FRACTION_OF_LOG)
+        return min(max(byte_count, MIN_RESERVE_BYTES), MAX_RESERVE_BYTES) // _ROW_BYTES
+
+    def _count_missing_rows(self) -> int:
+        return max(self._get_target_row_count() - self._count_rows(), 0)
+
+    def _get_file_bytes(self) -> int:
+        return os.fstat(self._file.fileno()).st_size
+
+    def _try_allocate(self, byte_count: int) -> bool:
+        """Return whether both files have room for `byte_count` more bytes of rows."""
+        required_bytes = self.count_used_bytes() + byte_count
+        try:
+            self._allocate_wal(required_bytes)
+            if required_bytes > self._get_file_bytes():
+                self._extend_file(required_bytes + _GROWTH_STEP_BYTES)
+        except OSError as error:
+            if error.errno not in _NO_SPACE_CODES:
+                raise
+            return False
+        return True
+
+    def _allocate_wal(self, used_bytes: int) -> None:
+        """Half of the WAL is for earlier frames, and half for one write or deletion."""
+        wal_bytes = min(2 * used_bytes, self._max_wal_bytes)
+        wal_bytes = max(wal_bytes // MIN_WAL_BYTES, 1) * MIN_WAL_BYTES
+        self._wal.allocate_bytes(wal_bytes)
+        checkpoint_bytes = min(wal_bytes // 4, _MAX_CHECKPOINT_BYTES)
+        if checkpoint_bytes > self.checkpoint_bytes:
+            self.checkpoint_bytes = checkpoint_bytes
+            self._connection.execute(
+                f"PRAGMA wal_autocheckpoint = {checkpoint_bytes // PAGE_BYTES}"
+            )
+
+    def _extend_file(self, byte_count: int) -> None:
+        if byte_count > (file_bytes := self._get_file_bytes()):
+            os.posix_fallocate(self._file.fileno(), file_bytes, byte_count - file_bytes)
