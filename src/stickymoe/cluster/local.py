@@ -34,6 +34,8 @@ CATCH_UP_TIMEOUT_S = 30.0
 STOP_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.05
 LOG_TAIL_BYTES = 4096
+RESERVE_FILE_NAME = "reserve"
+RESERVE_BYTES = 256 << 10
 
 
 class LocalCluster:
@@ -70,7 +72,8 @@ class LocalCluster:
         self.write_cluster_file()
 
     def write_cluster_file(self) -> None:
-        write_json_file(self.directory.cluster_file, self.description)
+        with _release_reserved_space(self.directory):
+            write_json_file(self.directory.cluster_file, self.description)
 
     def start_nodes(self, names: Iterable[str]) -> None:
         for name in names:
@@ -176,13 +179,15 @@ def open_local_cluster(
         check_ports(resolve_addresses(topology, directory, base_port))
         model = load_model(topology.model)
         check_capacity(topology, model.config)
-        update_manifest(directory, topology, model.fingerprint)
-        description = provision_cluster(topology, directory, base_port, allowed_cpu_ids)
+        with _release_reserved_space(directory):
+            update_manifest(directory, topology, model.fingerprint)
+            description = provision_cluster(topology, directory, base_port, allowed_cpu_ids)
         cluster = LocalCluster(directory, description)
         try:
             yield cluster
         finally:
-            directory.cluster_file.unlink(missing_ok=True)
+            with _release_reserved_space(directory):
+                directory.cluster_file.unlink(missing_ok=True)
             cluster.stop_nodes(cluster.nodes)
 
 
@@ -195,6 +200,19 @@ def open_temporary_cluster(topology: Topology, base_port: int) -> Iterator[Local
     ):
         cluster.prepare_model()
         yield cluster
+
+
+@contextlib.contextmanager
+def _release_reserved_space(directory: ClusterDirectory) -> Iterator[None]:
+    """Delete a file of zeros for the block, so that it can rewrite files on a full disk."""
+    path = directory.root / RESERVE_FILE_NAME
+    path.unlink(missing_ok=True)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError):  # A partial write keeps what space there is.
+            path.touch(mode=0o600)
+            path.write_bytes(bytes(RESERVE_BYTES))
 
 
 def _read_last_error(log_file: Path) -> str | None:

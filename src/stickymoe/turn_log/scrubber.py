@@ -53,9 +53,9 @@ class Scrubber:
 
     async def start(self) -> None:
         """A first scan that takes longer than START_TIMEOUT_S continues in the background."""
-        self._tasks.spawn_task(self._scan_repeatedly())
-        self._tasks.spawn_task(self._repair_periodically())
-        self._tasks.spawn_task(self._maintain_periodically())
+        self._tasks.spawn_essential_task(self._scan_repeatedly())
+        self._tasks.spawn_essential_task(self._repair_periodically())
+        self._tasks.spawn_essential_task(self._maintain_periodically())
         with suppress(TimeoutError):
             await asyncio.wait_for(self.first_scan_ended.wait(), START_TIMEOUT_S)
 
