@@ -27,6 +27,7 @@ from stickymoe.kv_cache.transfer import CacheTransfer
 from stickymoe.model.registry import load_model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.service import PlacementService
+from stickymoe.tasks import stop_on_failure
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.speed_monitor import CpuMeter, SpeedMonitor
 from stickymoe.transport.transport import Transport
@@ -236,4 +237,5 @@ async def run_node(config: NodeConfig) -> None:
     loop.add_signal_handler(signal.SIGTERM, stop_event.set)
     loop.add_signal_handler(signal.SIGINT, stop_event.set)
     loop.add_signal_handler(signal.SIGHUP, node.reload_keys)
-    await node.run(stop_event)
+    with stop_on_failure(stop_event, node.is_ready):
+        await node.run(stop_event)

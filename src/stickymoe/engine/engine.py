@@ -90,7 +90,7 @@ class Engine:
     async def start(self) -> None:
         self.dispatcher.start()
         self._executor.start()
-        self._tasks.spawn_task(self._monitor_load())
+        self._tasks.spawn_essential_task(self._monitor_load())
 
     async def close(self) -> None:
         self._executor.close()
