@@ -28,6 +28,7 @@ def test_bom_blank_lines_and_integral_floats_are_accepted():
         (b'{"seed": 4.5}', "seed = 4.5"),
         (b'{"seed": 1.2345678901234567e+18}', "seed = 1.23"),
         (b'{"seed": NaN}', "'NaN}'"),
+        (b'{"seed": 1, "seed": 2}', "duplicate key 'seed'"),
         (b"[", "expected one JSON object per line"),
         ('{"seed": 1}'.encode("utf-16"), "in UTF-8"),
     ],

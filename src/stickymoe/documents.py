@@ -2,8 +2,10 @@
 
 import codecs
 import contextlib
+import json
 import re
 import reprlib
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -45,13 +47,22 @@ def _find_choices(type_info: inspect.Type, path: list[str | int]) -> tuple[objec
     return ()
 
 
+def create_json_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    """An `object_pairs_hook` that refuses a repeated key, instead of dropping its first value."""
+    if len(fields := dict(pairs)) < len(pairs):
+        ((key, _),) = Counter(key for key, _ in pairs).most_common(1)
+        raise ValueError(f"duplicate key {reprlib.repr(key)}")
+    return fields
+
+
 def parse_json_lines(lines: Iterable[bytes], schema: type[T]) -> Iterator[tuple[int, Any, T]]:
     """Yield each line's number, document and typed value. Blank lines and a BOM are ignored."""
     for line_number, line in enumerate(lines, 1):
         if not (content := line.removeprefix(codecs.BOM_UTF8).strip()):
             continue
         try:
-            document = msgspec.json.decode(content)
+            document = msgspec.json.decode(content)  # Refuses NaN and unpaired surrogates.
+            json.loads(content, object_pairs_hook=create_json_object)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             position = re.search(r"\(byte (\d+)\)$", str(error))
             excerpt = content[int(position[1]) if position else 0 :][:EXCERPT_LENGTH]
@@ -59,6 +70,8 @@ def parse_json_lines(lines: Iterable[bytes], schema: type[T]) -> Iterator[tuple[
                 f"line {line_number}: {error}: {excerpt.decode(errors='replace')!a}; "
                 "expected one JSON object per line, in UTF-8"
             ) from None
+        except ValueError as error:
+            raise UsageError(f"line {line_number}: {error}") from None
         try:
             # Not strict, because data frame libraries export integers as 120.0.
             value = msgspec.convert(document, schema, strict=False)

@@ -10,7 +10,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from stickymoe.documents import EXCERPT_LENGTH, describe_validation_error
+from stickymoe.documents import EXCERPT_LENGTH, create_json_object, describe_validation_error
 from stickymoe.errors import UsageError
 
 T = TypeVar("T")
@@ -30,7 +30,10 @@ def load_file(path: Path, schema: type[T], file_format: Literal["json", "toml"])
     directory = path.absolute().parent
     text = read_text_file(path)
     try:
-        document = json.loads(text) if file_format == "json" else tomllib.loads(text)
+        if file_format == "json":
+            document = json.loads(text, object_pairs_hook=create_json_object)
+        else:
+            document = tomllib.loads(text)
         return msgspec.convert(document, schema, dec_hook=lambda _type, value: directory / value)
     except msgspec.ValidationError as error:
         raise UsageError(f"{path}: {describe_validation_error(error, document, schema)}") from None
