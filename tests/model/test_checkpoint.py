@@ -54,6 +54,12 @@ def test_kernels_match_numpy(tmp_path, model_type):
         ("quantization_config", {"bits": 4}),
         ("eos_token_id", 999),
         ("head_dim", 80),
+        ("logits_scaling", 2.0),
+        ("partial_rotary_factor", 0.5),
+        ("is_causal", False),
+        ("num_experts", 2),
+        ("auto_map", {"AutoModel": "custom.Model"}),
+        ("repetition_penalty", 1.1),
         ("num_experts_per_tok", 5),
     ],
 )
@@ -144,12 +150,14 @@ json_values = st.recursive(
 def test_fuzzed_configuration_is_accepted_or_refused(directory):
     config = json.loads((directory / "config.json").read_text())
 
+    fields = *CheckpointConfig.__struct_fields__, "max_position_embeddings", "top_k"
+
     @settings(derandomize=True, deadline=None, max_examples=150)
-    @given(st.sampled_from(CheckpointConfig.__struct_fields__), json_values)
+    @given(st.sampled_from(fields), json_values)
     def check_field(field, value):
         (directory / "config.json").write_text(json.dumps(config | {field: value}))
         try:
-            assert read_checkpoint_config(directory).create_model_config("fuzzed").expert_bytes > 0
+            assert read_checkpoint_config(directory, "fuzzed")[1].expert_bytes > 0
         except UsageError as error:
             assert "config.json" in str(error) or "model fuzzed" in str(error)
 

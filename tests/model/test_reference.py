@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec import UNSET
+from msgspec import UNSET, to_builtins
 from msgspec.structs import replace
 
 from stickymoe.errors import UsageError
@@ -14,7 +14,7 @@ from stickymoe.model.history_file import parse_history_lines
 from stickymoe.model.numpy_backend import NumpyBackend
 from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
-from stickymoe.schema import Exchange, Turn
+from stickymoe.schema import CompleteEvent, Dialogue, Exchange, Turn, TurnRequest, Usage
 from tests.support.checkpoints import write_checkpoint
 from tests.support.commands import assert_usage_error, run_command
 
@@ -175,3 +175,60 @@ def test_reply_cut_by_a_stop_string_verifies_only_with_that_string(saved_turns):
         (0, "state_digest")
     ]
     assert (0, "reply") in list_differences([replace(turns[0], reply=first.reply[:2])])
+
+
+@pytest.mark.parametrize(
+    ("line", "expected"),
+    [
+        ({"turns": [], "system": "Be brief."}, "unknown field `system`"),
+        ({"turns": [{"message": "", "temprature": 0}]}, "unknown field `temprature`"),
+        ({"turns": [{"message": "", "history": [{"message": "", "replay": ""}]}]}, "`replay`"),
+        ({"turns": [{"message": "", "chat_format": {"frame": ""}}]}, "unknown field `frame`"),
+        ({"turns": [{"message": "", "index": 0}, {"message": "", "index": 2}]}, "index=2"),
+    ],
+)
+def test_unknown_key_or_missing_turn_is_refused(line, expected):
+    with pytest.raises(UsageError, match=f"line 1: .*{expected}"):
+        parse_history_lines([json.dumps(line).encode()])
+
+
+def test_api_bodies_are_valid_input(saved_turns):
+    event = CompleteEvent(0, "", "stop", "0", "a", ["a", "b"], Usage(2, 0, 0))
+    merged_turn = to_builtins(TurnRequest(message="")) | to_builtins(event)
+    dialogue = dict.fromkeys(Dialogue.__struct_fields__, "text") | {"turns": saved_turns}
+    lines = [
+        json.dumps(to_builtins(line)).encode() for line in (dialogue, {"turns": [merged_turn]})
+    ]
+    assert [len(line.turns) for line in parse_history_lines(lines)] == [2, 1]
+
+
+def test_verify_checks_token_ids_that_have_no_reply(saved_turns):
+    turn = replace(saved_turns[0], reply=None, reply_token_ids=[65])
+    assert list_differences([turn]) == [(0, "reply_token_ids")]
+    assert run_turns([turn]) == (saved_turns[:1], [])
+
+
+@pytest.mark.parametrize(
+    ("options", "text", "expected"),
+    [
+        (["--verify"], "\n", "nothing to verify"),
+        (["--verify"], '{"turns": [{"message": "Hi", "reply": null}]}', "nothing to verify"),
+        (
+            ["--verify", "--model=synthetic-small"],
+            '{"turns": [{"message": "", "reply": ""}], "model": "synthetic-large"}',
+            "model='synthetic-large', but --model is 'synthetic-small'",
+        ),
+        (["--model=/a/copy"], '{"turns": [], "model": "/a/checkpoint"}', "pass --verify"),
+    ],
+)
+def test_command_refuses_options_that_contradict_the_file(options, text, expected):
+    assert_usage_error(run_command("reference", *options, "-", input=text), expected)
+
+
+def test_command_verifies_with_a_copy_of_the_checkpoint(tmp_path):
+    directory = write_checkpoint(tmp_path, "granitemoe")
+    turns, _ = run_turns([Turn(message="hi", max_tokens=3)], model=load_model(str(directory)))
+    text = json.dumps({"model": "/another/path", "turns": to_builtins(turns)})
+    assert (
+        run_command("reference", "--verify", "--model", directory, "-", input=text).returncode == 0
+    )

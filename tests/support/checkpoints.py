@@ -7,6 +7,7 @@ import numpy as np
 from safetensors.numpy import save_file
 
 HIDDEN_SIZE, WIDTH, EXPERT_COUNT, VOCAB_SIZE = 192, 256, 4, 265
+CONTROL_TOKEN_IDS, EXTRA_END_TOKEN_IDS, CONTEXT_LIMIT = (263, 264), tuple(range(100, 130)), 1024
 INPUT_IDS = np.random.RandomState(0).randint(VOCAB_SIZE, size=32).astype(np.int32)
 
 _COMMON_CONFIG = {
@@ -54,6 +55,28 @@ def write_checkpoint(directory, model_type, **config_fields):
         save_file({name: tensors[name].astype(np.float16) for name in names}, directory / shard)
     index = {"metadata": {}, "weight_map": weight_map}
     (directory / "model.safetensors.index.json").write_text(json.dumps(index))
+    return directory
+
+
+def update_json_file(path, **fields):
+    path.write_text(json.dumps((json.loads(path.read_text()) if path.exists() else {}) | fields))
+
+
+def add_control_tokens(directory, is_special=True):
+    """Make [INST] and [/INST] tokens of a Mixtral checkpoint, as in Mixtral-8x22B-Instruct."""
+    tokenizer = json.loads((directory / "tokenizer.json").read_text())
+    for token_id, content in zip(CONTROL_TOKEN_IDS, ("[INST]", "[/INST]"), strict=True):
+        fields = {"id": token_id, "content": content, "special": is_special}
+        tokenizer["added_tokens"].append(tokenizer["added_tokens"][0] | fields)
+        tokenizer["model"]["vocab"][content] = token_id
+    (directory / "tokenizer.json").write_text(json.dumps(tokenizer))
+
+
+def write_configured_checkpoint(directory):
+    """Write a Mixtral checkpoint whose chat format differs from the default in every field."""
+    write_checkpoint(directory, "mixtral", max_position_embeddings=CONTEXT_LIMIT)
+    add_control_tokens(directory)
+    update_json_file(directory / "generation_config.json", eos_token_id=[0, *EXTRA_END_TOKEN_IDS])
     return directory
 
 

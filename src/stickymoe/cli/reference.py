@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from enum import StrEnum
 from functools import cache
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -54,9 +55,11 @@ def run_reference(
     from stickymoe.model.registry import load_model
 
     lines = parse_history_lines(file)
+    if verify:
+        _check_recorded_outputs(lines)
     if not lines:
         print("warning: the input contains no dialogue", file=sys.stderr)
-    loaded_model = load_model(_find_model_name(lines) if model is None else model)
+    loaded_model = load_model(_select_model_name(lines, model, verify))
     has_differences = False
     executor = ThreadPoolExecutor(threads or len(os.sched_getaffinity(0)))
     try:
@@ -72,11 +75,29 @@ def run_reference(
         raise typer.Exit(1)
 
 
-def _find_model_name(lines: "list[HistoryLine]") -> str:
+def _check_recorded_outputs(lines: "list[HistoryLine]") -> None:
+    from stickymoe.model.reference import get_recorded_outputs
+
+    turns = [turn for line in lines for turn in line.turns]
+    if not any(get_recorded_outputs(turn).keys() - {"finish_reason"} for turn in turns):
+        raise UsageError("--verify has nothing to verify: no turn has a reply or a state_digest")
+
+
+def _select_model_name(lines: "list[HistoryLine]", option: str | None, verify: bool) -> str:
+    """One checkpoint may have several paths. Only verification shows that they are one model."""
+    from stickymoe.model.synthetic import SYNTHETIC_MODELS
+
     names = sorted({line.model for line in lines if line.model is not None})
-    if len(names) > 1:
-        raise UsageError(f"the file names several models ({', '.join(names)}); expected one")
-    return names[0] if names else DEFAULT_MODEL
+    if option is None:
+        if len(names) > 1:
+            raise UsageError(f"the file names several models ({', '.join(names)}); expected one")
+        return names[0] if names else DEFAULT_MODEL
+    for name in names:
+        are_checkpoints = SYNTHETIC_MODELS.keys().isdisjoint({name, option})
+        if name not in (option, str(Path(option).resolve())) and not (verify and are_checkpoints):
+            advice = "; pass --verify if they are copies of one checkpoint" * are_checkpoints
+            raise UsageError(f"the file has model={name!r}, but --model is {option!r}{advice}")
+    return option
 
 
 def _run_lines(

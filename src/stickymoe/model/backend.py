@@ -16,6 +16,10 @@ class Samples(NamedTuple):
 class Backend(Protocol):
     """A decoder with all experts and the KV cache of one sequence, used by one thread at a time."""
 
+    def set_extra_end_tokens(self, token_ids: tuple[int, ...]) -> None:
+        """Replace the model's `extra_end_token_ids` for later calls."""
+        ...
+
     def run_tokens(
         self,
         token_ids: Int32Array,

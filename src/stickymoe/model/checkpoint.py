@@ -1,5 +1,6 @@
 """Assembles a `Model` from a Hugging Face checkpoint."""
 
+from stickymoe.model.chat_framing import CHAT_FRAMINGS
 from stickymoe.model.checkpoint_config import read_checkpoint_config
 from stickymoe.model.checkpoint_files import (
     METADATA_PATTERNS,
@@ -8,7 +9,8 @@ from stickymoe.model.checkpoint_files import (
     hash_file,
     list_weight_files,
 )
-from stickymoe.model.checkpoint_tokenizer import CheckpointTokenizer, select_chat_framing
+from stickymoe.model.checkpoint_tensors import check_tensors
+from stickymoe.model.checkpoint_tokenizer import CheckpointTokenizer
 from stickymoe.model.checkpoint_weights import CheckpointWeights
 from stickymoe.model.model import Model, compute_fingerprint
 
@@ -18,16 +20,16 @@ def load_checkpoint(name: str) -> Model:
 
     The fingerprint depends on file contents only, so nodes may keep the files at different paths.
     """
-    read_checkpoint_config(fetch_files(name, METADATA_PATTERNS)).create_model_config(name)
+    read_checkpoint_config(fetch_files(name, METADATA_PATTERNS), name)
     directory = fetch_files(name, METADATA_PATTERNS + WEIGHT_PATTERNS)
-    checkpoint = read_checkpoint_config(directory)
-    config = checkpoint.create_model_config(name)
-    framing = select_chat_framing(directory, checkpoint.model_type)
+    checkpoint, config = read_checkpoint_config(directory, name)
+    framings = CHAT_FRAMINGS[checkpoint.model_type]
     tokenizer_file = directory / "tokenizer.json"
-    tokenizer = CheckpointTokenizer(tokenizer_file, framing, config.vocab_size)
+    tokenizer = CheckpointTokenizer(tokenizer_file, framings, config.vocab_size)
     weight_files = list_weight_files(directory)
+    check_tensors(checkpoint, weight_files)
     digests = [hash_file(path) for path in (tokenizer_file, *weight_files)]
-    fingerprint = compute_fingerprint(checkpoint, framing, digests)
+    fingerprint = compute_fingerprint(checkpoint, framings["default"], digests)
     return Model(
         config, tokenizer, fingerprint, CheckpointWeights(config, checkpoint, weight_files)
     )

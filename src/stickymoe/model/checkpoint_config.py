@@ -7,10 +7,12 @@ import msgspec
 
 from stickymoe.errors import UsageError
 from stickymoe.model.checkpoint_files import read_json_file
-from stickymoe.model.config import MAX_CONTEXT_TOKENS, ModelConfig
+from stickymoe.model.checkpoint_settings import list_token_ids, read_checkpoint_settings
+from stickymoe.model.config import ModelConfig
 
 SUPPORTED_MODEL_TYPES = ("granitemoe", "mixtral")
 _DEFAULT_ROPE_THETAS = {"granitemoe": 1e4, "mixtral": 1e6}
+_NEUTRAL_ROPE_ITEMS = (("rope_type", "default"), ("type", "default"), ("partial_rotary_factor", 1))
 
 _PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 _PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
@@ -18,6 +20,7 @@ _PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
 
 class _Architecture(msgspec.Struct):
     model_type: str | None = None
+    rope_parameters: dict[str, object] | None = None
 
 
 class _RopeParameters(msgspec.Struct, frozen=True):
@@ -26,7 +29,10 @@ class _RopeParameters(msgspec.Struct, frozen=True):
 
 
 class CheckpointConfig(msgspec.Struct, frozen=True):
-    """The fields of `config.json` that affect the forward pass."""
+    """The fields of `config.json` that affect the forward pass.
+
+    The fingerprint covers their names and order, so a new key belongs in `checkpoint_settings`.
+    """
 
     model_type: str
     num_hidden_layers: _PositiveInt
@@ -37,7 +43,7 @@ class CheckpointConfig(msgspec.Struct, frozen=True):
     num_local_experts: _PositiveInt
     num_experts_per_tok: _PositiveInt
     vocab_size: _PositiveInt
-    eos_token_id: int
+    eos_token_id: int | Annotated[list[int], msgspec.Meta(min_length=1)]
     rms_norm_eps: _PositiveFloat
     head_dim: int | None = None
     tie_word_embeddings: bool = False
@@ -54,19 +60,22 @@ class CheckpointConfig(msgspec.Struct, frozen=True):
     sliding_window: int | None = None
     quantization_config: object = None
 
-    def list_unsupported_fields(self) -> list[str]:
+    def list_unsupported_fields(self, context_limit: int) -> list[str]:
         is_supported = {
             "hidden_act": self.hidden_act == "silu",
             "attention_bias": not self.attention_bias,
             "rope_scaling": self.rope_scaling is None,
-            "rope_parameters": self.rope_parameters.rope_type == "default",
-            "sliding_window": (self.sliding_window or MAX_CONTEXT_TOKENS) >= MAX_CONTEXT_TOKENS,
+            "sliding_window": (self.sliding_window or context_limit) >= context_limit,
             "quantization_config": self.quantization_config is None,
-            "eos_token_id": 0 <= self.eos_token_id < self.vocab_size,
         }
+        for field in "embedding_multiplier", "residual_multiplier", "logits_scaling":
+            is_supported[field] = self.model_type == "granitemoe" or getattr(self, field) == 1
         return [field for field, supported in is_supported.items() if not supported]
 
-    def create_model_config(self, name: str) -> ModelConfig:
+    def create_model_config(
+        self, name: str, context_limit: int, end_token_ids: set[int]
+    ) -> ModelConfig:
+        eos_token_id = list_token_ids(self.eos_token_id)[0]
         rope_theta = self.rope_parameters.rope_theta or self.rope_theta
         return ModelConfig(
             name=name,
@@ -79,21 +88,27 @@ class CheckpointConfig(msgspec.Struct, frozen=True):
             num_experts_per_tok=self.num_experts_per_tok,
             moe_intermediate_size=self.intermediate_size,
             vocab_size=self.vocab_size,
-            eos_token_id=self.eos_token_id,
+            eos_token_id=eos_token_id,
             rope_theta=rope_theta or _DEFAULT_ROPE_THETAS[self.model_type],
             rms_norm_eps=self.rms_norm_eps,
+            extra_end_token_ids=tuple(sorted(end_token_ids - {eos_token_id})),
+            max_context_tokens=context_limit,
         )
 
 
-def read_checkpoint_config(directory: Path) -> CheckpointConfig:
+def read_checkpoint_config(directory: Path, name: str) -> tuple[CheckpointConfig, ModelConfig]:
     path = directory / "config.json"
-    model_type = read_json_file(path, _Architecture).model_type
-    if model_type not in SUPPORTED_MODEL_TYPES:
+    architecture = read_json_file(path, _Architecture)
+    if (model_type := architecture.model_type) not in SUPPORTED_MODEL_TYPES:
         raise UsageError(
             f"{path}: model_type={model_type!r} is not supported; "
             f"expected {' or '.join(SUPPORTED_MODEL_TYPES)}"
         )
+    for key, value in (architecture.rope_parameters or {}).items():
+        if key != "rope_theta" and (key, value) not in _NEUTRAL_ROPE_ITEMS:
+            raise UsageError(f"{path}: rope_parameters.{key}={value!r} is not supported")
     config = read_json_file(path, CheckpointConfig)
-    if fields := config.list_unsupported_fields():
+    context_limit, end_token_ids = read_checkpoint_settings(directory, config.num_local_experts)
+    if fields := config.list_unsupported_fields(context_limit):
         raise UsageError(f"{path}: {fields[0]}={getattr(config, fields[0])!r} is not supported")
-    return config
+    return config, config.create_model_config(name, context_limit, end_token_ids)

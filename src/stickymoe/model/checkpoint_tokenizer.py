@@ -1,11 +1,9 @@
-"""Chat framing and token bytes for a checkpoint's `tokenizer.json`.
+"""Chat framing and token bytes for a checkpoint's `tokenizer.json`."""
 
-Chat templates are recognized but never executed: they may read the clock, and their output does
-not distinguish special tokens from user text that spells them.
-"""
-
+import copy
 import re
 from pathlib import Path
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -13,88 +11,68 @@ from tokenizers import CompiledTokenizer, Tokenizer, decoders
 
 from stickymoe.errors import UsageError
 from stickymoe.model.arrays import Int32Array
+from stickymoe.model.chat_framing import MIXTRAL_MARKERS, ChatFraming
+from stickymoe.model.chat_template import select_framing
 from stickymoe.model.checkpoint_files import read_json_file
-from stickymoe.model.tokenizer import IncrementalDecoder
+from stickymoe.model.tokenizer import IncrementalDecoder, decode_reply
+from stickymoe.model.tokenizer_settings import read_tokenizer_settings
 
 
-class ChatFraming(msgspec.Struct, frozen=True):
-    """Sequences of pieces, each a special token or a format string of `system` and `message`."""
-
-    template_marker: str
-    special_tokens: tuple[str, ...]
-    first_turn: tuple[str, ...]
-    later_turn: tuple[str, ...]
-    reply_suffix: tuple[str, ...]
-    default_system: str = ""
-    system_separator: str = ""
+class _TokenizerModel(msgspec.Struct):
+    dropout: float | None = None
 
 
-_START, _END, _END_OF_TEXT = "<|start_of_role|>", "<|end_of_role|>", "<|end_of_text|>"
-_GRANITE_TURN = (_START, "user", _END, "{message}", _END_OF_TEXT, "\n", _START, "assistant", _END)
-CHAT_FRAMINGS = {
-    "granitemoe": ChatFraming(
-        template_marker=_START,
-        special_tokens=(_START, _END, _END_OF_TEXT),
-        first_turn=(_START, "system", _END, "{system}", _END_OF_TEXT, "\n", *_GRANITE_TURN),
-        later_turn=_GRANITE_TURN,
-        reply_suffix=(_END_OF_TEXT, "\n"),
-        default_system="You are Granite, developed by IBM. You are a helpful AI assistant.",
-    ),
-    "mixtral": ChatFraming(
-        template_marker="[INST]",
-        special_tokens=("<s>", "</s>"),
-        first_turn=("<s>", "[INST] {system}{message} [/INST]"),
-        later_turn=("[INST] {message} [/INST]",),
-        reply_suffix=("</s>",),
-        system_separator="\n\n",
-    ),
-}
-
-
-class _TokenizerConfig(msgspec.Struct):
-    chat_template: object = None
-
-
-def select_chat_framing(directory: Path, model_type: str) -> ChatFraming:
-    """Return the framing of the architecture, unless the checkpoint was tuned for another one."""
-    framing = CHAT_FRAMINGS[model_type]
-    template = None
-    if (template_file := directory / "chat_template.jinja").is_file():
-        template = template_file.read_text("utf-8", "replace")
-    elif (config_file := directory / "tokenizer_config.json").is_file():
-        template = str(read_json_file(config_file, _TokenizerConfig).chat_template or "")
-    if template and framing.template_marker not in template:
-        raise UsageError(
-            f"{directory}: the chat template is not supported; "
-            f"expected one that uses {framing.template_marker}"
-        )
-    return framing
+class _TokenizerFile(msgspec.Struct):
+    model: _TokenizerModel
 
 
 class CheckpointTokenizer:
-    """Implements `ChatTokenizer`."""
+    """Implements `ChatTokenizer`, with the one of `framings` that the checkpoint was tuned for."""
 
-    def __init__(self, path: Path, framing: ChatFraming, vocab_size: int) -> None:
+    def __init__(self, path: Path, framings: dict[str, ChatFraming], vocab_size: int) -> None:
+        if dropout := read_json_file(path, _TokenizerFile).model.dropout:
+            raise UsageError(f"{path}: dropout={dropout} is not supported")
         try:
             definition = Tokenizer.from_str(path.read_text("utf-8-sig"))
             self._tokenizer = definition.compile()
         except (OSError, ValueError) as error:
             raise UsageError(f"{path}: {error}") from error
-        vocabulary = self._tokenizer.get_vocab()
-        if missing_tokens := set(framing.special_tokens) - vocabulary.keys():
+        self._vocabulary = vocabulary = self._tokenizer.get_vocab()
+        if missing_tokens := set(framings["default"].special_tokens) - vocabulary.keys():
             raise UsageError(f"{path}: the special tokens {sorted(missing_tokens)} are missing")
         if (max_id := max(vocabulary.values())) >= vocab_size:
             raise UsageError(f"{path}: token id {max_id} is not below vocab_size={vocab_size}")
-        self._framing = framing
-        self._special_ids = {token: vocabulary[token] for token in framing.special_tokens}
         is_byte_level = isinstance(definition.decoder, decoders.ByteLevel)
         self._token_bytes = _list_token_bytes(self._tokenizer, vocab_size, is_byte_level)
-        self.reply_suffix_token_ids = self._encode_pieces(framing.reply_suffix)
+        for token in filter(self._is_encoded_from_text, framings["default"].special_tokens):
+            raise UsageError(f"{path}: {token} is not a special token, so text could forge it")
+        self._check_decoder(path)
+        has_prefix_space = decode_reply(self, self.encode_text("a")) == " a"
+        settings = read_tokenizer_settings(path.parent, self._tokenizer, has_prefix_space)
+        self._framings = {
+            name: framing
+            for name, framing in framings.items()
+            if vocabulary.keys() >= set(framing.special_tokens)
+        }
+        self._set_framing(select_framing(path.parent, settings, self._framings))
+        self.control_token_ids = frozenset(
+            [token_id for token_id, token in self._tokenizer.added_tokens.items() if token.special]
+            + list(self._special_ids.values())
+        )
+
+    def replace_framing(self, name: str) -> Self:
+        tokenizer = copy.copy(self)
+        tokenizer._set_framing(name)
+        return tokenizer
+
+    def find_role_marker(self, text: str) -> str | None:
+        if not self._text_markers:
+            return None
+        text += decode_reply(self, self.encode_text(text))  # A normalizer may produce a marker.
+        return next((marker for marker in self._text_markers if marker in text), None)
 
     def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
-        framing = self._framing
-        system = framing.default_system if system is None else system + framing.system_separator
-        pieces = framing.first_turn if is_first_turn else framing.later_turn
+        pieces, system = self._framings[self.framing_name].select_pieces(system, is_first_turn)
         return self._encode_pieces(pieces, message=message, system=system)
 
     def encode_text(self, text: str) -> Int32Array:
@@ -109,6 +87,33 @@ class CheckpointTokenizer:
 
     def create_decoder(self) -> IncrementalDecoder:
         return IncrementalDecoder(self._token_bytes)
+
+    def _set_framing(self, name: str) -> None:
+        framing = self._framings[name]
+        self.framing_name = name
+        self._special_ids: dict[str, int] = {
+            token: self._vocabulary[token] for token in framing.special_tokens
+        }
+        self.reply_suffix_token_ids = self._encode_pieces(framing.reply_suffix)
+        self._text_markers = [
+            marker
+            for marker in (MIXTRAL_MARKERS if framing.template_marker in MIXTRAL_MARKERS else ())
+            if marker not in self._special_ids or self._is_encoded_from_text(marker)
+        ]
+
+    def _is_encoded_from_text(self, token: str) -> bool:
+        return self._vocabulary[token] in self.encode_text(token)
+
+    def _check_decoder(self, path: Path) -> None:
+        """Compare the token bytes with the file's decoder, on tokens of whole characters."""
+        token_ids = sorted(
+            token_id
+            for token, token_id in self._vocabulary.items()
+            if "\ufffd" not in self._token_bytes[token_id].decode(errors="replace")
+            and not token.startswith("<0x")
+        )
+        if decode_reply(self, token_ids).lstrip() != self._tokenizer.decode(token_ids).lstrip():
+            raise UsageError(f"{path}: the decoder is neither ByteLevel nor that of SentencePiece")
 
     def _encode_pieces(self, pieces: tuple[str, ...], **fields: str) -> Int32Array:
         token_ids = [

@@ -11,9 +11,28 @@ from stickymoe.model.reference import OUTPUT_FIELDS
 from stickymoe.schema import Turn
 
 
-class _History(msgspec.Struct):
-    turns: list[Turn]
+class _FileTurn(Turn, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Adds the fields of a request and of a `complete` event that never affect a reply."""
+
+    stream: object = None
+    home: object = None
+    saved_on: object = None
+    usage: object = None
+    expert_sites: object = None
+
+
+class _History(msgspec.Struct, forbid_unknown_fields=True):
+    turns: list[_FileTurn]
     model: str | None = None
+    id: object = None
+    user: object = None
+
+    def __post_init__(self) -> None:
+        for index, turn in enumerate(self.turns):
+            if turn.index not in (None, index):
+                raise ValueError(
+                    f"turns[{index}] has index={turn.index}; expected every turn from 0, in order"
+                )
 
 
 @dataclass(frozen=True)
@@ -40,6 +59,6 @@ class HistoryLine:
 def parse_history_lines(lines: Iterable[bytes]) -> list[HistoryLine]:
     """Parse and validate every line before any is run."""
     return [
-        HistoryLine(line_number, history.model, history.turns, fields)
+        HistoryLine(line_number, history.model, list(history.turns), fields)
         for line_number, fields, history in parse_json_lines(lines, _History)
     ]

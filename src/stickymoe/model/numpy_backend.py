@@ -38,11 +38,15 @@ class NumpyBackend:
         self.layers = [model.weights.load_layer(index) for index in range(config.num_layers)]
         self.vocabulary = model.weights.load_vocabulary()
         self._executor = executor
+        self.set_extra_end_tokens(config.extra_end_token_ids)
         self._cosines, self._sines = build_rotary_tables(config)
         self._caches = [
             [HeadCache(config.head_dim) for _ in range(config.num_key_value_heads)]
             for _ in self.layers
         ]
+
+    def set_extra_end_tokens(self, token_ids: tuple[int, ...]) -> None:
+        self._end_token_ids = (self.config.eos_token_id, *token_ids)
 
     def run_tokens(
         self,
@@ -54,7 +58,7 @@ class NumpyBackend:
         hidden_states = self.compute_hidden_states(token_ids, start_position)[-sample_count:]
         first_position = start_position + len(token_ids) - sample_count
         sampled_ids = [
-            sample_token(logits, sampling, first_position + row, self.config.eos_token_id)
+            sample_token(logits, sampling, first_position + row, *self._end_token_ids)
             for start in range(0, sample_count, _CHUNK_ROWS)
             for row, logits in enumerate(
                 self.compute_logits(hidden_states[start : start + _CHUNK_ROWS]), start

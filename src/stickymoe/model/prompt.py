@@ -12,7 +12,27 @@ from stickymoe.model.tokenizer import decode_reply
 from stickymoe.schema import Exchange, TurnInput
 
 
-def encode_turn_prompt(model: Model, turn_input: TurnInput, is_first_turn: bool) -> Int32Array:
+def encode_turn_prompt(
+    model: Model, turn_input: TurnInput, is_first_turn: bool, has_sampled_ids: bool = False
+) -> Int32Array:
+    """Frame a new turn. Raises InvalidRequestError if its input would forge a role marker.
+
+    `has_sampled_ids` states that any `reply_token_ids` come from saved turns, not from a client.
+    """
+    _check_text(model, "system", turn_input.system or "")
+    _check_text(model, "message", turn_input.message)
+    for index, exchange in enumerate(turn_input.history or ()):
+        _check_text(model, f"history[{index}].message", exchange.message)
+        client_ids = () if has_sampled_ids else exchange.reply_token_ids or ()
+        if control_ids := model.tokenizer.control_token_ids.intersection(client_ids):
+            raise InvalidRequestError(
+                f"history[{index}].reply_token_ids has the control token {min(control_ids)}; "
+                "send the reply without its reply_token_ids"
+            )
+    return frame_turn(model, turn_input, is_first_turn)
+
+
+def frame_turn(model: Model, turn_input: TurnInput, is_first_turn: bool) -> Int32Array:
     """Frame the imported `history`, exactly like saved turns, and then `message`."""
     tokenizer, system = model.tokenizer, turn_input.system
     segments = []
@@ -33,6 +53,13 @@ def check_reply_ids(model: Model, reply_ids: list[int], reply: str | None) -> No
         raise InvalidRequestError(f"reply_token_ids has the unknown id {invalid_ids[0]}")
     if reply is not None and decode_reply(model.tokenizer, reply_ids) != reply:
         raise InvalidRequestError(f"reply_token_ids do not spell reply={reprlib.repr(reply)}")
+
+
+def _check_text(model: Model, field: str, text: str) -> None:
+    if marker := model.tokenizer.find_role_marker(text):
+        raise InvalidRequestError(
+            f"{field}={reprlib.repr(text)} contains {marker}, a role marker of this model"
+        )
 
 
 def _encode_reply(model: Model, exchange: Exchange) -> Int32Array:

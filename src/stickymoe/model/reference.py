@@ -14,10 +14,9 @@ from stickymoe.errors import (
 )
 from stickymoe.model.arrays import UInt64Array
 from stickymoe.model.backend import Backend, Samples
-from stickymoe.model.config import MAX_CONTEXT_TOKENS
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.model import Model
-from stickymoe.model.prompt import check_reply_ids, encode_turn_prompt
+from stickymoe.model.prompt import check_reply_ids, encode_turn_prompt, frame_turn
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import decode_reply
@@ -53,10 +52,13 @@ def run_dialogue(
         try:
             turn.check_index(index)
             computed = runner.run_turn(turn)
-        except ServiceError as error:
+        except (ServiceError, UsageError) as error:
             raise UsageError(f"turn {index}: {error}") from error
-        recorded = _get_recorded_outputs(turn)
-        completed_turns.append(replace(computed, **recorded))
+        recorded = get_recorded_outputs(turn)
+        completed = replace(computed, **recorded)
+        if turn.reply is None:  # Any recorded ids belong to a reply that was removed.
+            completed = replace(completed, reply_token_ids=computed.reply_token_ids)
+        completed_turns.append(completed)
         differences += [
             Difference(index, field, value, getattr(computed, field))
             for field, value in recorded.items()
@@ -65,9 +67,8 @@ def run_dialogue(
     return [_omit_redundant_ids(model, turn) for turn in completed_turns], differences
 
 
-def _get_recorded_outputs(turn: Turn) -> dict[str, object]:
-    fields = OUTPUT_FIELDS if turn.reply is None else (*OUTPUT_FIELDS, "reply_token_ids")
-    outputs = {field: getattr(turn, field) for field in fields}
+def get_recorded_outputs(turn: Turn) -> dict[str, object]:
+    outputs = {field: getattr(turn, field) for field in (*OUTPUT_FIELDS, "reply_token_ids")}
     return {field: value for field, value in outputs.items() if value not in (None, UNSET)}
 
 
@@ -82,8 +83,6 @@ class _DialogueRunner:
 
     def __init__(self, model: Model, backend: Backend, verify: bool) -> None:
         self._model = model
-        self._config = model.config
-        self._tokenizer = model.tokenizer
         self._backend = backend
         self._verify = verify
         self._context: list[int] = []
@@ -91,9 +90,17 @@ class _DialogueRunner:
 
     def run_turn(self, turn: Turn) -> Turn:
         """Append `turn` to the context, and return it with its computed outputs."""
-        prompt_ids = encode_turn_prompt(self._model, turn, is_first_turn=not self._context)
+        model = self._model.replace_chat_format(turn.chat_format or self._model.chat_format)
+        self._config, self._tokenizer = model.config, model.tokenizer
+        self._backend.set_extra_end_tokens(model.config.extra_end_token_ids)
+        if turn.reply is None:
+            prompt_ids = encode_turn_prompt(model, turn, not self._context, has_sampled_ids=True)
+        else:
+            prompt_ids = frame_turn(model, turn, not self._context)
         self._context += prompt_ids.tolist()
-        max_tokens = resolve_max_tokens(turn.max_tokens, len(self._context), MAX_CONTEXT_TOKENS)
+        max_tokens = resolve_max_tokens(
+            turn.max_tokens, len(self._context), self._config.max_context_tokens
+        )
         sampling = SamplingParams(
             max_tokens, turn.temperature, turn.top_p, turn.seed, turn.ignore_eos
         )
@@ -160,10 +167,10 @@ class _DialogueRunner:
             reply_ids = list(self._tokenizer.encode_text(reply).tolist())
         else:
             check_reply_ids(self._model, reply_ids, None if self._verify else reply)
-        if (token_count := len(self._context) + len(reply_ids)) > MAX_CONTEXT_TOKENS:
+        if (token_count := len(self._context) + len(reply_ids)) > self._config.max_context_tokens:
             raise ContextLengthExceededError(
                 f"history, message and reply ({token_count} tokens) "
-                f"exceed the context limit of {MAX_CONTEXT_TOKENS} tokens"
+                f"exceed the context limit of {self._config.max_context_tokens} tokens"
             )
         return reply_ids
 

@@ -6,7 +6,7 @@ the prompt ids of the new turn. Reply ids never include the end token.
 
 import codecs
 from collections.abc import Iterable, Sequence
-from typing import Protocol
+from typing import Protocol, Self
 
 import numpy as np
 
@@ -36,7 +36,17 @@ class IncrementalDecoder:
 class ChatTokenizer(Protocol):
     """Tokenizes each turn alone. Text never produces a special token."""
 
+    framing_name: str
+    control_token_ids: frozenset[int]
     reply_suffix_token_ids: Int32Array
+
+    def replace_framing(self, name: str) -> Self:
+        """Return this tokenizer with another of its framings. Raises KeyError."""
+        ...
+
+    def find_role_marker(self, text: str) -> str | None:
+        """Return a role marker in `text` that the model cannot distinguish from a real one."""
+        ...
 
     def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
         """Return the framed input of one turn. `system` applies to the first turn only."""
@@ -61,8 +71,16 @@ class ByteTokenizer:
     SYSTEM_TOKEN_ID, USER_TOKEN_ID, ASSISTANT_TOKEN_ID, EOS_TOKEN_ID = range(252, 256)
 
     def __init__(self) -> None:
+        self.framing_name = "default"
+        self.control_token_ids = frozenset(range(self.SYSTEM_TOKEN_ID, self.VOCAB_SIZE))
         self.reply_suffix_token_ids: Int32Array = np.array([self.EOS_TOKEN_ID], np.int32)
         self._token_bytes = [bytes([token_id]) for token_id in range(self.VOCAB_SIZE)]
+
+    def replace_framing(self, name: str) -> Self:
+        return {self.framing_name: self}[name]
+
+    def find_role_marker(self, text: str) -> str | None:
+        return None
 
     def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
         framed = b"%c%b%c" % (self.USER_TOKEN_ID, message.encode(), self.ASSISTANT_TOKEN_ID)
