@@ -84,6 +84,7 @@ def test_capacity_is_the_highest_passing_load_unless_a_promise_was_violated():
     assert "live dialogues" in render_html(report)
     report = build_report(create_run(*steps, violations=[Violation("lost", "d", 0, "")]))
     assert (report.violations, report.meets_slo, report.slo_capacity_per_core) == (1, False, None)
+    assert not any(step.meets_slo for step in report.steps)
 
 
 def test_displaced_dialogues_are_those_whose_home_was_the_failed_site():
@@ -151,6 +152,31 @@ def test_merge_refuses_missing_repeated_and_foreign_shards():
     for shards, expected in ([first], "once"), ([first, first], "once"), ([first, foreign], "seed"):
         with pytest.raises(UsageError, match=expected):
             merge_shards(shards)
+    with pytest.raises(UsageError, match=r"--dialogues is each of \[2, 10\]"):
+        merge_shards([first, replace(first, shard_index=1, steps=[create_step([], 2)])])
+
+
+def test_a_run_that_deviates_from_the_contract_gives_no_capacity():
+    description = replace(DESCRIPTION, contract_deviations=("lead_in_s=0",))
+    report = build_report(
+        replace(create_run(create_step([create_turn()])), description=description)
+    )
+    assert (report.meets_slo, report.slo_capacity_per_core) == (True, None)
+
+
+@pytest.mark.parametrize("dialogue_count", [0, 1, 40])
+def test_live_dialogues_of_a_trace_equal_a_count_at_each_second(dialogue_count):
+    rng = np.random.default_rng(dialogue_count)
+    turns, is_live = [], np.zeros((dialogue_count, 100), bool)
+    for index in range(dialogue_count):
+        due_times_s = np.sort(rng.integers(-30, 130, 2)).tolist()
+        is_live[index, max(0, due_times_s[0]) : max(0, due_times_s[1] + 2)] = True
+        fields = {"dialogue_id": str(index), "reply_tokens": 40, "end_s": 500.0}
+        turns += [create_turn(due_s=due_s, **fields) for due_s in due_times_s]
+    description = replace(DESCRIPTION, is_trace=True)
+    report = build_report(replace(create_run(create_step(turns)), description=description))
+    counts = is_live.sum(axis=0)
+    assert (report.dialogues, report.peak_dialogues) == (counts.mean(), counts.max())
 
 
 def test_histogram_percentiles_are_within_one_percent():

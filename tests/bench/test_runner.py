@@ -103,6 +103,29 @@ async def test_a_trace_is_replayed_on_its_schedule(cluster):
     assert (report.offered_turns, report.saved_turns) == (2, 2)
 
 
+async def test_consecutive_dialogues_of_a_trace_are_not_live_at_once(cluster):
+    dialogues = [TraceDialogue(0.1 * index, [TurnShape(5, 2)]) for index in range(20)]
+    trace = TraceWorkload(dialogues=dialogues, duration_s=2.0)
+    report = await measure_load(cluster, trace, 20, process_count=2)
+    assert (report.dialogues, report.peak_dialogues, report.dialogues_per_core) == (1, 1, 0.25)
+
+
+async def test_deviations_come_from_the_running_nodes_and_not_from_cluster_json(cluster):
+    description = load_cluster_file(cluster.cluster_path)
+    write_json_file(cluster.cluster_path, replace(description, nodes=description.nodes[:2]))
+    cluster.status_overrides = {"cpu_ids": [0, 1], "max_context_tokens": 4096}
+    workload = create_short_workload(duration_s=0.5, faults=(Fault(900, 1, "kill", "random-edge"),))
+    report = await measure_load(cluster, workload, 1, seed=7, external_faults=True)
+    assert report.run.contract_deviations == (
+        "lead_in_s=0.0",
+        "verify_fraction=0.0",
+        "faults[0] starts after the window",
+        "nodes are not confined to their cores",
+        "max_context_tokens=4096",
+        "cluster.json lists 2 of 4 server cores",
+    )
+
+
 async def test_a_refusal_honours_retry_after_and_invalidates_the_turns_that_it_holds_up(cluster):
     async def refuse_first_request(request):
         if len(cluster.requests) == 1:

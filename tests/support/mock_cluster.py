@@ -36,6 +36,7 @@ class MockCluster:
         self.requests = []
         self.token_gap_s = 0.0
         self.before_turn = None
+        self.status_overrides = {}
 
     def create_application(self, site):
         async def put_turn(request):
@@ -48,7 +49,11 @@ class MockCluster:
         application.router.add_put("/v1/dialogues/{id}/turns/{index}", put_turn)
         application.router.add_get("/v1/dialogues/{id}", self._get_dialogue)
         application.router.add_get("/admin/status", self._get_status)
+        application.router.add_get("/admin/cluster", self._get_cluster)
         return application
+
+    async def _get_cluster(self, request):
+        return web.json_response({"nodes": [{"name": site, "cores": 1} for site in SITES]})
 
     async def _stream_turn(self, request, received):
         if self.before_turn is not None:
@@ -99,7 +104,7 @@ class MockCluster:
             "statistics": {name: rate * count for name, rate in rates.items()},
             "routing_counts": [[count] * 20] * 2,
         }
-        return web.json_response(status)
+        return web.json_response(status | self.status_overrides)
 
 
 def count_context_tokens(turns):

@@ -60,15 +60,12 @@ class BenchOptions:
         core_count = sum(max(1, node.core_count) for node in cluster.nodes)
         return self.history_concurrency or HISTORY_REQUESTS_PER_CORE * core_count
 
-    def list_deviations(
-        self, workload: Workload, cluster: ClusterFile, dialogue_count: int
-    ) -> tuple[str, ...]:
+    def list_deviations(self, workload: Workload, dialogue_count: int) -> list[str]:
         """List why a run of `workload`, as loaded from its file, is not a contract run."""
         contract_values = {
             "duration_s": workload.duration_s,
             "lead_in_s": _get_contract_lead_in_s(workload),
             "drain_s": None,
-            "seed": workload.seed,
         }
         deviations = [
             f"{name}={getattr(self, name)}"
@@ -77,9 +74,13 @@ class BenchOptions:
         ]
         if self.get_verify_fraction(dialogue_count) < _get_contract_verify_fraction(dialogue_count):
             deviations.append(f"verify_fraction={self.verify_fraction}")
-        if not all(0 < len(node.cpu_ids) <= node.core_count for node in cluster.nodes):
-            deviations.append("nodes are not confined to their cores")
-        return tuple(deviations)
+        for name, events in ("bursts", workload.bursts), ("faults", workload.faults):
+            deviations += [
+                f"{name}[{index}] starts after the window"
+                for index, event in enumerate(events)
+                if event.at_s >= workload.duration_s
+            ]
+        return deviations
 
 
 def find_spare_cpu_ids(cluster: ClusterFile) -> set[int]:

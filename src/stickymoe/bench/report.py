@@ -12,6 +12,7 @@ from stickymoe.bench import statistics
 from stickymoe.bench.burst_report import BurstReport, build_burst_report
 from stickymoe.bench.fault_report import FaultReport, build_fault_report, find_displaced_turns
 from stickymoe.bench.history import Violation
+from stickymoe.bench.live_dialogues import count_live_dialogues
 from stickymoe.bench.results import (
     CachePeaks,
     ProcessResult,
@@ -79,7 +80,9 @@ class Breakdowns(Struct):
 
 
 class StepReport(Struct, kw_only=True):
-    dialogues: int
+    dialogues: int | float
+    """Live at once. For a trace, the mean over the window."""
+    peak_dialogues: int
     server_cores: int
     dialogues_per_core: float | None
     meets_slo: bool
@@ -132,11 +135,14 @@ def build_report(run: RunResult) -> Report:
     steps.sort(key=lambda step: step.dialogues)
     best_step = next((step for step in reversed(steps) if step.meets_slo), steps[0])
     if run.audit.violations:
-        best_step = structs.replace(best_step, meets_slo=False)
+        for step in steps:  # The audit does not tell which step caused a violation.
+            step.meets_slo = False
+    is_contract_run = not run.description.contract_deviations
+    has_capacity = best_step.meets_slo and is_contract_run
     return Report(
         **structs.asdict(best_step),
-        slo_capacity_per_core=best_step.dialogues_per_core if best_step.meets_slo else None,
-        is_contract_run=not run.description.contract_deviations,
+        slo_capacity_per_core=best_step.dialogues_per_core if has_capacity else None,
+        is_contract_run=is_contract_run,
         run=run.description,
         checked_dialogues=run.audit.checked_dialogues,
         saved_turns=run.audit.saved_turns,
@@ -161,10 +167,16 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
     token_count = sum(process.token_count for process in step.processes)
     cpu_seconds = sum(node.cpu_seconds for node in step.server.nodes)
     counters = _sum_counts([node.statistics for node in step.server.nodes])
+    live_count, peak_count = (
+        count_live_dialogues(all_turns, duration_s)
+        if description.is_trace
+        else (step.dialogue_count, step.dialogue_count)  # Each slot always has one live dialogue.
+    )
     return StepReport(
-        dialogues=step.dialogue_count,
+        dialogues=live_count,
+        peak_dialogues=peak_count,
         server_cores=core_count,
-        dialogues_per_core=compute_ratio(step.dialogue_count, core_count),
+        dialogues_per_core=compute_ratio(live_count, core_count),
         meets_slo=slo.meets_slo(
             good_fraction, breakdowns.long_context.good_fraction, refused_fraction or 0.0
         ),

@@ -41,6 +41,7 @@ class TurnRecord(Struct, array_like=True, gc=False):
     refusal_message: str | None = None
     send_delay_s: float = 0.0
     """From when the turn was due until its predecessor ended."""
+    reply_tokens: int = 0
 
     @property
     def sent_s(self) -> float:
@@ -141,6 +142,7 @@ class RunDescription(Struct, frozen=True):
     shard_count: int
     contract_deviations: tuple[str, ...]
     kv_bytes_per_token: int = 0
+    is_trace: bool = False
 
 
 class RunResult(Struct):
@@ -149,7 +151,7 @@ class RunResult(Struct):
     steps: list[StepResult]
     audit: Audit
     warnings: list[str]
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
 
 
 def merge_shards(shards: Sequence[RunResult]) -> RunResult:
@@ -163,6 +165,9 @@ def merge_shards(shards: Sequence[RunResult]) -> RunResult:
                 raise UsageError(
                     f"shards are from different runs: {name} is both {expected!r} and {value!r}"
                 )
+    loads = sorted({step.dialogue_count for shard in shards for step in shard.steps})
+    if len(loads) > 1:
+        raise UsageError(f"shards are from different runs: --dialogues is each of {loads}")
     indices = [shard.shard_index for shard in shards]
     if indices != list(range(description.shard_count)):
         raise UsageError(

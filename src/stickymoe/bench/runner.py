@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from stickymoe.bench.barrier import open_barrier
 from stickymoe.bench.capacity import LoadSteps
+from stickymoe.bench.cluster_checks import list_cluster_deviations
 from stickymoe.bench.coordinator import Coordinator
 from stickymoe.bench.faults import FaultInjector, plan_faults
 from stickymoe.bench.generator import GeneratorConfig
@@ -66,7 +67,9 @@ class Population:
         cluster: ClusterFile,
         coordinator: Coordinator,
         workload: Workload,
+        cluster_deviations: list[str],
     ) -> None:
+        self._cluster_deviations = cluster_deviations
         self.run_step = coordinator.run_step
         self._session = session
         self._cluster = cluster
@@ -95,9 +98,11 @@ class Population:
         verify_fraction = self._runs[0][1].get_verify_fraction(dialogue_count)
         audit = await _audit_run(self._coordinator, self._cluster.model, verify_fraction)
         for run, options, workload in self._runs:
-            deviations = options.list_deviations(workload, self._cluster, dialogue_count)
+            deviations = (
+                options.list_deviations(workload, dialogue_count) + self._cluster_deviations
+            )
             run.audit = audit
-            run.description = replace(run.description, contract_deviations=deviations)
+            run.description = replace(run.description, contract_deviations=tuple(deviations))
 
 
 @contextlib.asynccontextmanager
@@ -113,10 +118,10 @@ async def open_population(
         open_barrier(options.barrier_address, options.shard_index, options.shard_count) as barrier,
     ):
         config = await _configure_generator(session, options, workload, cluster, [])
-        cluster = await _fetch_cpu_affinities(session, cluster)
+        deviations = await list_cluster_deviations(session, cluster)
         async with start_workers(_divide_slots(config, options, process_count), cpu_ids) as workers:
             coordinator = Coordinator(options, config, session, workers, barrier)
-            yield Population(session, cluster, coordinator, workload)
+            yield Population(session, cluster, coordinator, workload, deviations)
 
 
 def _describe_run(
@@ -130,6 +135,7 @@ def _describe_run(
         kv_bytes_per_token=model.config.kv_bytes_per_token,
         workload=options.workload_path.name,
         workload_digest=hashlib.blake2b(msgspec.json.encode(workload), digest_size=8).hexdigest(),
+        is_trace=isinstance(workload, TraceWorkload),
         seed=workload.seed,
         duration_s=workload.duration_s,
         lead_in_s=options.get_lead_in_s(workload),
@@ -187,18 +193,6 @@ async def _fetch_context_limit(
         if sample is None:
             warnings.append(f"node {node.name} did not answer at the start of the run")
     return min(limits) * MAX_DIALOGUE_TOKENS // MAX_CONTEXT_TOKENS
-
-
-async def _fetch_cpu_affinities(
-    session: aiohttp.ClientSession, cluster: ClusterFile
-) -> ClusterFile:
-    """Fill in `cpu_ids` of unpinned nodes, which their machine's CPU count may still confine."""
-    samples = await fetch_counters(session, cluster)
-    nodes = (
-        replace(node, cpu_ids=sample.cpu_ids) if sample and not node.cpu_ids else node
-        for node, sample in zip(cluster.nodes, samples, strict=True)
-    )
-    return replace(cluster, nodes=tuple(nodes))
 
 
 def _divide_slots(

@@ -214,6 +214,7 @@ class DialogueSlot:
             entry_site=roaming_site or dialogue.entry_site,
             previous_home=dialogue.home,
             is_roaming=roaming_site is not None,
+            reply_tokens=turn.shape.reply_tokens,
         )
 
     def _get_dialogue(self, turn: PlannedTurn) -> LiveDialogue:

@@ -69,8 +69,15 @@ def list_notices(report: Report) -> list[str]:
         for item in report.violation_examples[:MAX_PRINTED_VIOLATIONS]
     ]
     notices += [f"Warning: {warning}" for warning in report.warnings]
+    if report.run.is_trace:
+        notices.append(
+            f"Live dialogues of the trace: {report.dialogues} on average, "
+            f"{report.peak_dialogues} at the peak"
+        )
     if not report.is_contract_run:
-        notices.append(f"Not a contract run: {', '.join(report.run.contract_deviations)}")
+        notices.append(
+            f"Not a contract run (no capacity): {', '.join(report.run.contract_deviations)}"
+        )
     return notices
 
 

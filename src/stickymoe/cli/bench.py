@@ -67,7 +67,7 @@ DrainOption = Annotated[
 ]
 SeedOption = Annotated[
     int | None,
-    _create_number_option("--seed", "Overrides the seed.", EXPLORATORY_PANEL, 0, (1 << 32) - 1),
+    _create_number_option("--seed", "Overrides the seed.", None, 0, (1 << 32) - 1),
 ]
 VerifyOption = Annotated[
     float | None,
@@ -276,9 +276,11 @@ def _execute_run(
 
     def publish_step(run: "RunResult", step: StepReport) -> None:
         """Write a provisional report, so that an interrupted run keeps its measurements."""
-        typer.echo(format_step(step))
         if options.shard_count == 1:
             write_report(build_report(run), output_path)
+        else:
+            typer.echo("The turns of this shard only; `bench-merge` gives the verdict:")
+        typer.echo(format_step(step))
 
     prepare_output_path(output_path)
     revert_faults_on_stop_signals()
