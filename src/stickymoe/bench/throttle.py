@@ -1,11 +1,18 @@
 """Slows processes without privileges, by alternating SIGSTOP and SIGCONT."""
 
 import contextlib
+import ctypes
 import os
 import signal
 import threading
 import time
 from collections.abc import Iterable, Iterator
+
+# Python has no wrappers for these system calls if it was built against old Linux headers.
+_SYS_PIDFD_SEND_SIGNAL = 424
+_SYS_PIDFD_OPEN = 434
+
+_libc = ctypes.PyDLL(None, use_errno=True)
 
 
 @contextlib.contextmanager
@@ -17,7 +24,7 @@ def throttle_processes(
     with contextlib.ExitStack() as stack:
         pidfds = []
         for pid in pids:
-            pidfds.append(os.pidfd_open(pid))
+            pidfds.append(_run_system_call(_SYS_PIDFD_OPEN, pid, 0))
             stack.callback(os.close, pidfds[-1])
         thread = threading.Thread(target=_run_duty_cycle, args=(pidfds, run_s, stop_s, stop_event))
         thread.start()
@@ -42,4 +49,11 @@ def _run_duty_cycle(
 def _send_signal(pidfds: list[int], signal_number: int) -> None:
     for pidfd in pidfds:
         with contextlib.suppress(ProcessLookupError):
-            signal.pidfd_send_signal(pidfd, signal_number)
+            _run_system_call(_SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
+
+
+def _run_system_call(number: int, *arguments: int) -> int:
+    result: int = _libc.syscall(*map(ctypes.c_long, (number, *arguments)))
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
