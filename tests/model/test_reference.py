@@ -129,7 +129,7 @@ def test_command_fills_in_and_verifies_lines(tmp_path):
     lines = [{"id": index, "turns": [turn | {"seed": index}]} for index in range(6)]
     path = tmp_path / "histories.jsonl"
     text = "\r\n\r\n".join(json.dumps(line, ensure_ascii=False) for line in lines)
-    path.write_text(text, "utf-8-sig")
+    path.write_text(text.replace("\r\n\r\n", "\r", 1), "utf-8-sig")
     output = run_command("reference", "--threads", 3, path, check=True).stdout
     outputs = [json.loads(line) for line in output.split("\n")[:-1]]
     assert [line["id"] for line in outputs] == list(range(6))

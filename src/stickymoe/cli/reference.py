@@ -54,7 +54,7 @@ def run_reference(
     from stickymoe.model.history_file import parse_history_lines
     from stickymoe.model.registry import load_model
 
-    lines = parse_history_lines(file)
+    lines = parse_history_lines(file.read().splitlines())
     if verify:
         _check_recorded_outputs(lines)
     if not lines:
