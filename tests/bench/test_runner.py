@@ -119,7 +119,7 @@ async def test_deviations_come_from_the_running_nodes_and_not_from_cluster_json(
     assert report.run.contract_deviations == (
         "lead_in_s=0.0",
         "verify_fraction=0.0",
-        "faults[0] starts after the window",
+        "at_s=900 is after the window",
         "nodes are not confined to their cores",
         "max_context_tokens=4096",
         "cluster.json lists 2 of 4 server cores",

@@ -74,13 +74,11 @@ class BenchOptions:
         ]
         if self.get_verify_fraction(dialogue_count) < _get_contract_verify_fraction(dialogue_count):
             deviations.append(f"verify_fraction={self.verify_fraction}")
-        for name, events in ("bursts", workload.bursts), ("faults", workload.faults):
-            deviations += [
-                f"{name}[{index}] starts after the window"
-                for index, event in enumerate(events)
-                if event.at_s >= workload.duration_s
-            ]
-        return deviations
+        return deviations + [
+            f"at_s={event.at_s:g} is after the window"
+            for event in workload.bursts + workload.faults
+            if event.at_s >= workload.duration_s
+        ]
 
 
 def find_spare_cpu_ids(cluster: ClusterFile) -> set[int]:
