@@ -10,13 +10,22 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import aiohttp
 import msgspec
 
 from stickymoe.errors import ERROR_TYPES, RetryableError, ServiceError
-from stickymoe.schema import CompleteEvent, Dialogue, ErrorEvent, TokenEvent, TurnRequest
+from stickymoe.schema import (
+    CompleteEvent,
+    Dialogue,
+    DialoguePage,
+    ErrorEvent,
+    PageQuery,
+    TokenEvent,
+    TurnRequest,
+    UserQuery,
+)
 
 T = TypeVar("T")
 TokenCallback = Callable[[TokenEvent], object]
@@ -80,6 +89,12 @@ class NodeClient:
 
     async def delete_dialogue(self, dialogue_id: str) -> None:
         await self._send_request("DELETE", _get_dialogue_path(dialogue_id))
+
+    async def list_dialogues(self, query: PageQuery) -> DialoguePage:
+        return await self.request_json("GET", _get_user_path(query), DialoguePage)
+
+    async def erase_dialogues(self, user: str) -> None:
+        await self._send_request("DELETE", _get_user_path(UserQuery(user)))
 
     async def is_ready(self) -> bool:
         try:
@@ -199,6 +214,11 @@ class ClusterClient:
 
 def _get_dialogue_path(dialogue_id: str) -> str:
     return f"/v1/dialogues/{quote(dialogue_id, safe='')}"
+
+
+def _get_user_path(query: UserQuery) -> str:
+    fields = msgspec.structs.asdict(query).items()
+    return "/v1/dialogues?" + urlencode([field for field in fields if field[1] is not None])
 
 
 async def _read_events(

@@ -5,6 +5,7 @@ import re
 import reprlib
 from collections.abc import Container
 from typing import Annotated, Any, Literal, TypeVar
+from urllib.parse import parse_qsl
 
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
@@ -20,6 +21,8 @@ FinishReason = Literal["stop", "length"]
 MaxTokens = Annotated[int, Meta(ge=1, le=(1 << 63) - 1)]
 StopString = Annotated[str, Meta(min_length=1, max_length=256)]
 TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
+# The percent-encoded form of 512 characters fits in a request line. Empty means no end user.
+EndUser = Annotated[str, Meta(max_length=512)]
 RequestT = TypeVar("RequestT", bound=Struct)
 
 
@@ -70,6 +73,7 @@ class TurnRequest(TurnInput, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """Body of `PUT /v1/dialogues/{id}/turns/{index}`."""
 
     stream: bool = True
+    user: EndUser | UnsetType | None = UNSET
 
 
 class ChatFormat(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -101,6 +105,31 @@ class Dialogue(Struct, frozen=True):
     id: str
     model: str
     turns: list[Turn]
+
+
+class UserQuery(Struct, frozen=True):
+    """Query of `DELETE /v1/dialogues`."""
+
+    user: Annotated[EndUser, Meta(min_length=1)]
+
+
+class PageQuery(UserQuery, frozen=True):
+    """Query of `GET /v1/dialogues`."""
+
+    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
+    after: str | None = None
+
+
+class DialogueSummary(Struct, frozen=True):
+    id: str
+
+
+class DialoguePage(Struct, frozen=True):
+    """Body of the response to `GET /v1/dialogues`."""
+
+    data: list[DialogueSummary]
+    has_more: bool
+    next_cursor: str | None
 
 
 class TokenEvent(Struct, frozen=True, gc=False):
@@ -181,6 +210,17 @@ def decode_request(body: bytes, request_type: type[RequestT]) -> RequestT:
     return convert_fields(decode_fields(body, request_type.__struct_fields__), request_type)
 
 
+def decode_query(query_string: str, query_type: type[RequestT]) -> RequestT:
+    """Parse a percent-encoded query. Raises InvalidRequestError like `decode_request`."""
+    fields: dict[str, str] = {}
+    for name, value in parse_qsl(query_string, keep_blank_values=True, errors="surrogateescape"):
+        if name in fields:
+            raise InvalidRequestError(f"{reprlib.repr(name)}={reprlib.repr(value)} is repeated")
+        fields[name] = value
+    _check_fields(fields, query_type.__struct_fields__)
+    return convert_fields(fields, query_type, is_strict=False)
+
+
 def decode_fields(body: bytes, known_names: Container[str]) -> dict[str, Any]:
     """Parse a JSON object that has only `known_names` and valid Unicode."""
     try:
@@ -190,16 +230,22 @@ def decode_fields(body: bytes, known_names: Container[str]) -> dict[str, Any]:
         raise InvalidRequestError(f"body={reprlib.repr(body)} is not JSON: {error}") from None
     if not isinstance(fields, dict):
         raise InvalidRequestError(f"body={reprlib.repr(fields)} is not a JSON object")
+    _check_fields(fields, known_names)
+    return fields
+
+
+def _check_fields(fields: dict[str, Any], known_names: Container[str]) -> None:
     for name, value in fields.items():
         if name not in known_names:
             raise InvalidRequestError(f"unknown field {reprlib.repr(name)}={reprlib.repr(value)}")
         _check_unicode(name, value)
-    return fields
 
 
-def convert_fields(fields: dict[str, Any], request_type: type[RequestT]) -> RequestT:
+def convert_fields(
+    fields: dict[str, Any], request_type: type[RequestT], is_strict: bool = True
+) -> RequestT:
     try:
-        return msgspec.convert(fields, request_type)
+        return msgspec.convert(fields, request_type, strict=is_strict)
     except msgspec.ValidationError as error:
         match = re.fullmatch(r"(.*) - at `\$\.(\w+)([\w.\[\]]*)`", str(error), re.DOTALL)
         if match is None:

@@ -6,15 +6,15 @@ import random
 import openai
 import pytest
 
-from stickymoe.dialogues.chat import MAX_DERIVED_IDS
 from stickymoe.dialogues.history_index import HistoryIndex
+from stickymoe.dialogues.home import Home
 from stickymoe.errors import BusyError, NotFoundError, UnavailableError
-from stickymoe.turn_log.service import DialogueLog
 from tests.support.dialogue_cluster import MODEL, verify_history
 from tests.support.openai_clients import TurnSender, build_messages
 from tests.support.waiting import wait_until
 
 HELLO = build_messages("hello")
+KEY = {"Idempotency-Key": "key"}
 
 
 def encode_context(*texts, system=None):
@@ -75,14 +75,17 @@ async def test_random_edits_run_on_the_sent_history_and_apply_once(cluster):
             texts[generator.randrange(len(texts))] = generator.choice(["", "a", "ab"])
         system, seed = generator.choice([None] * 8 + ["", "s"]), generator.randrange(2)
         messages = build_messages(*texts, system=system)
-        reply = await sender.send(generator.choice(cluster.nodes), messages, seed=seed)
-        if (request_key := (system, seed, *texts)) not in replies:
+        request_key = (system, seed, *texts)
+        fields = {"seed": seed, "headers": {"Idempotency-Key": repr(request_key)}}
+        reply = await sender.send(generator.choice(cluster.nodes), messages, **fields)
+        if request_key not in replies:
             assert get_last_context(cluster, reply) == encode_context(*texts, system=system)
         assert replies.setdefault(request_key, reply) == reply
         histories.append((*texts, reply.text))
     for (system, seed, *texts), reply in replies.items():
         messages = build_messages(*texts, system=system)
-        assert await sender.send(generator.choice(cluster.nodes), messages, seed=seed) == reply
+        retry = await sender.send(generator.choice(cluster.nodes), messages, seed=seed)
+        assert retry.text == reply.text
     assert len({reply.id for reply in replies.values()}) == len(replies)
 
 
@@ -111,7 +114,11 @@ async def test_concurrent_requests_apply_once_each(cluster, streaming_sender):
     first = await streaming_sender.send(cluster.nodes[0], HELLO)
     replies = await asyncio.gather(
         *(
-            streaming_sender.send(node, build_messages("hello", first.text, message))
+            streaming_sender.send(
+                node,
+                build_messages("hello", first.text, message),
+                headers={"Idempotency-Key": message},
+            )
             for message in "ab"
             for node in cluster.nodes
         )
@@ -122,9 +129,9 @@ async def test_concurrent_requests_apply_once_each(cluster, streaming_sender):
 
 
 async def test_overload_refuses_new_turns_and_replays_saved_ones(cluster, sender):
-    first = await sender.send(cluster.nodes[0], HELLO)
+    first = await sender.send(cluster.nodes[0], HELLO, headers=KEY)
     cluster.configure_engines(refusal=BusyError("at capacity"))
-    assert await sender.send(cluster.nodes[1], HELLO) == first
+    assert await sender.send(cluster.nodes[1], HELLO, headers=KEY) == first
     with pytest.raises(openai.RateLimitError) as error:
         await sender.send(cluster.nodes[1], build_messages("hello", first.text, "next"))
     assert (error.value.code, error.value.response.headers["Retry-After"]) == ("busy", "1")
@@ -158,11 +165,11 @@ async def test_tenants_share_neither_histories_nor_caches(cluster, streaming_sen
 
 async def test_request_succeeds_after_its_dialogue_was_deleted(cluster):
     node, sender, dialogue_ids = cluster.nodes[0], TurnSender("chat", True), set()
-    for _ in range(MAX_DERIVED_IDS + 2):
+    for _ in range(20):
         first = await sender.send(node, HELLO)
         dialogue_ids.add(first.dialogue_id)
         await node.client.delete_dialogue(first.dialogue_id)
-    assert len(dialogue_ids) == MAX_DERIVED_IDS + 2
+    assert len(dialogue_ids) == 20
     texts = ("hello", first.text, "next")
     second = await sender.send(node, build_messages(*texts))
     assert get_last_context(cluster, second) == encode_context(*texts)
@@ -182,11 +189,11 @@ async def test_stream_continues_after_its_home_fails(cluster, streaming_sender):
     assert (await verify_history(entry_node, first.dialogue_id, 2))[1].reply == reply.text
 
 
-@pytest.mark.parametrize("method", [(DialogueLog, "append"), (HistoryIndex, "add_history")])
+@pytest.mark.parametrize("method", [(Home, "_create_record"), (HistoryIndex, "add_entry")])
 async def test_failed_save_gives_an_error_instead_of_a_finish(
     cluster, endpoint, monkeypatch, method
 ):
-    async def fail_write(*_arguments):
+    def fail_write(*_arguments):
         raise UnavailableError("no quorum")
 
     node, sender = cluster.nodes[0], TurnSender(endpoint, is_streamed=True)
@@ -194,7 +201,7 @@ async def test_failed_save_gives_an_error_instead_of_a_finish(
     with monkeypatch.context() as patch:
         patch.setattr(*method, fail_write)
         with pytest.raises(openai.APIError, match="no quorum"):
-            await sender.send(node, HELLO)
+            await sender.send(node, HELLO, headers=KEY)
         async with cluster.session.post(
             f"{node.url}/v1/{path}",
             json={field: HELLO, "stream": True},
@@ -204,7 +211,7 @@ async def test_failed_save_gives_an_error_instead_of_a_finish(
     assert body.split("\n\n")[-2].startswith("event: error\n")
     assert not any(text in body for text in ('"finish_reason":"', "completed", ".done", "[DONE]"))
     provisional_text = "".join(sender.deltas)
-    retry = await sender.send(cluster.nodes[1], HELLO)
+    retry = await sender.send(cluster.nodes[1], HELLO, headers=KEY)
     assert retry.text == provisional_text
     await verify_history(node, retry.dialogue_id, 1)
     assert (await sender.send(node, build_messages("hello", retry.text, "next"))).index == 1
@@ -221,9 +228,9 @@ async def test_failed_save_gives_an_error_instead_of_a_finish(
 )
 async def test_stop_string_is_never_streamed(cluster, streaming_sender, reply_ids, stop, expected):
     cluster.configure_engines(forced_reply=reply_ids)
-    reply = await streaming_sender.send(cluster.nodes[0], HELLO, stop=stop)
+    reply = await streaming_sender.send(cluster.nodes[0], HELLO, headers=KEY, stop=stop)
     assert (reply.text, reply.finish_reason, reply.completion_tokens) == expected
-    assert await streaming_sender.send(cluster.nodes[1], HELLO, stop=stop) == reply
+    assert await streaming_sender.send(cluster.nodes[1], HELLO, headers=KEY, stop=stop) == reply
     texts = ("hello", reply.text, "next")
     second = await streaming_sender.send(cluster.nodes[2], build_messages(*texts))
     assert (second.index, get_last_context(cluster, second)) == (1, encode_context(*texts))

@@ -15,20 +15,25 @@ def endpoint():
 async def test_previous_response_id_continues_retries_and_branches(cluster, sender):
     nodes = cluster.nodes
     first = await sender.send(nodes[0], "hello")
-    second = await sender.send(nodes[1], "next", previous_response_id=first.id)
+
+    def build_fields(key):
+        return {"previous_response_id": first.id, "seed": 0, "headers": {"Idempotency-Key": key}}
+
+    second = await sender.send(nodes[1], "next", **build_fields("next"))
     assert (second.dialogue_id, second.index) == (first.dialogue_id, 1)
     assert second.cached_tokens > first.prompt_tokens
-    branch = await sender.send(nodes[2], "other", previous_response_id=first.id)
-    assert await sender.send(nodes[0], "next", previous_response_id=first.id) == second
-    assert await sender.send(nodes[0], "other", previous_response_id=first.id) == branch
-    assert await sender.send(nodes[1], build_messages("hello", first.text, "other")) == branch
+    branch = await sender.send(nodes[2], "other", **build_fields("other"))
+    assert await sender.send(nodes[0], "next", **build_fields("next")) == second
+    assert await sender.send(nodes[0], "other", **build_fields("other")) == branch
+    resent = await sender.send(nodes[1], build_messages("hello", first.text, "other"))
+    assert resent.text == branch.text
     assert (await sender.send(nodes[1], "more", previous_response_id=branch.id)).index == 1
     await verify_history(nodes[0], first.dialogue_id, 2)
 
     texts = ("question", "invented reply", "last")
     extended = await sender.send(nodes[0], build_messages(*texts), previous_response_id=branch.id)
     messages = build_messages("hello", first.text, "other", branch.text, *texts)
-    assert await sender.send(nodes[1], messages) == extended
+    assert (await sender.send(nodes[1], messages)).text == extended.text
 
 
 @pytest.mark.parametrize("system", [None, "system"])

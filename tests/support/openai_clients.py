@@ -104,3 +104,10 @@ class TurnSender:
         assert sequence_numbers == list(range(len(sequence_numbers)))
         assert (event.type, event.response.output_text) == ("response.completed", text)
         return event.response
+
+
+async def get_transcript(node, dialogue_id):
+    """Return a dialogue's messages and replies, imported ones included."""
+    turns = (await node.client.get_dialogue(dialogue_id)).turns
+    exchanges = [*(turns[0].history or ()), *turns]
+    return [text for exchange in exchanges for text in (exchange.message, exchange.reply)]

@@ -16,9 +16,20 @@ from stickymoe.api.protocol import (
     to_service_error,
 )
 from stickymoe.config.api_keys import KeyStore
+from stickymoe.dialogues.messages import TurnCall, TurnOrigin
+from stickymoe.dialogues.record_keys import build_dialogue_key
 from stickymoe.dialogues.service import DialogueService
+from stickymoe.dialogues.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError
-from stickymoe.schema import Dialogue, TurnInput, TurnRequest, decode_request
+from stickymoe.schema import (
+    Dialogue,
+    PageQuery,
+    TurnInput,
+    TurnRequest,
+    UserQuery,
+    decode_query,
+    decode_request,
+)
 
 DIALOGUE_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,128}")
 INDEX_PATTERN = re.compile(r"[0-9]{1,18}")
@@ -39,6 +50,8 @@ class DialogueRoutes:
             web.put(dialogue_path + "/turns/{index:[^/]*}", self._put_turn),
             web.get(dialogue_path, self._get_dialogue),
             web.delete(dialogue_path, self._delete_dialogue),
+            web.get("/v1/dialogues", self._list_dialogues),
+            web.delete("/v1/dialogues", self._erase_dialogues),
         ]
 
     async def _put_turn(self, request: web.Request) -> web.StreamResponse:
@@ -47,12 +60,15 @@ class DialogueRoutes:
         index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
         fields = msgspec.structs.asdict(decode_request(await read_body(request), TurnRequest))
         is_streamed = fields.pop("stream")
-        put_turn = partial(self._service.put_turn, tenant, dialogue_id, index, TurnInput(**fields))
+        origin = TurnOrigin(build_user_keys(tenant.name, [fields.pop("user")]))
+        key = build_dialogue_key(tenant.name, dialogue_id)
+        call = TurnCall(key, index, TurnInput(**fields), is_streamed, origin=origin)
+        run_turn = partial(self._service.run_turn, tenant, call)
         if not is_streamed:
-            return create_json_response(await put_turn())
+            return create_json_response(await run_turn(None))
         stream = EventStream(request, _encode_token_event)
         try:
-            final_event = encode_event(b"complete", await put_turn(stream.write_text))
+            final_event = encode_event(b"complete", await run_turn(stream.write_text))
         except Exception as error:
             if not stream.is_started:
                 raise
@@ -69,6 +85,19 @@ class DialogueRoutes:
         tenant = authenticate_tenant(request, self._key_store)
         dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
         await self._service.delete_dialogue(tenant, dialogue_id)
+        return web.Response(status=204)
+
+    async def _list_dialogues(self, request: web.Request) -> web.Response:
+        tenant = authenticate_tenant(request, self._key_store)
+        query = decode_query(request.rel_url.raw_query_string, PageQuery)
+        end_users = self._service.end_users
+        page = await end_users.list_dialogues(tenant, query.user, query.limit, query.after)
+        return create_json_response(page)
+
+    async def _erase_dialogues(self, request: web.Request) -> web.Response:
+        tenant = authenticate_tenant(request, self._key_store)
+        query = decode_query(request.rel_url.raw_query_string, UserQuery)
+        await self._service.end_users.erase_dialogues(tenant, query.user)
         return web.Response(status=204)
 
 

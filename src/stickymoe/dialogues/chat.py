@@ -1,35 +1,39 @@
 """Turns for clients that name a history, or the previous turn, instead of a dialogue and an index.
 
-A turn follows the saved turn that ends its history. If there is none, or a different request
-follows it, the turn starts a branch: a new dialogue whose turn 0 imports the history. The id of
-a new dialogue is a hash of its request, so a retry resolves to the same position at any node.
+A dialogue belongs to one conversation. A request extends it only if it names its last turn, or
+resends a history that no other conversation has received. Any other request starts a branch. Only
+a retry with the same idempotency key joins or replays a turn.
 """
 
 import asyncio
+import contextlib
+import dataclasses
 import reprlib
-import uuid
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Protocol
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
-from stickymoe.dialogues.history_index import HistoryIndex, Position
-from stickymoe.dialogues.record_keys import compute_digest
-from stickymoe.dialogues.service import DialogueService
-from stickymoe.errors import (
-    NotFoundError,
-    TurnConflictError,
-    TurnOutOfOrderError,
-    UnavailableError,
+from stickymoe.dialogues.branches import BranchBuilder, PreviousTurn, TurnPlan, remove_context
+from stickymoe.dialogues.history_index import History, HistoryIndex, UnsavedEntry
+from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
+from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
+from stickymoe.dialogues.records import decode_record
+from stickymoe.dialogues.request_claims import (
+    Claim,
+    ClaimLog,
+    Position,
+    create_request_id,
+    may_extend_dialogue,
 )
-from stickymoe.schema import DEFAULT_MAX_TOKENS, CompleteEvent, Exchange, Turn, TurnInput
+from stickymoe.dialogues.service import DialogueService
+from stickymoe.errors import NotFoundError, ServiceError, TurnConflictError, TurnOutOfOrderError
+from stickymoe.schema import DEFAULT_MAX_TOKENS, CompleteEvent, Exchange, TurnInput
 
-# Deleted ids are never reused. A request whose dialogue was deleted this often gets a random id.
-MAX_DERIVED_IDS = 16
-PARAGRAPH_SEPARATOR = "\n\n"
+FRESH_SEED = -1
 
 
 class ReplyStream(Protocol):
@@ -45,142 +49,216 @@ class ChatCall:
 
     tenant: Tenant
     turn_input: TurnInput
-    idempotency_key: bytes = b""
+    has_seed: bool
+    user_keys: tuple[str, ...]
+    idempotency_key: bytes
     stream: ReplyStream | None = None
     position: Position = field(init=False)
+    branch: TurnPlan | None = field(init=False, default=None)
+    streamed_texts: list[str] = field(init=False, default_factory=list)
+
+    @property
+    def needs_fresh_seed(self) -> bool:
+        return self.turn_input.seed == FRESH_SEED if self.has_seed else bool(self.idempotency_key)
+
+    def build_history(self, turn_input: TurnInput) -> History:
+        return History(self.tenant, self.user_keys, turn_input.system, turn_input.history or ())
+
+    def get_sink(self) -> TextSink | None:
+        return None if self.stream is None else partial(self._write_text, self.stream)
+
+    def _write_text(self, stream: ReplyStream, text: str, token_count: int) -> None:
+        self.streamed_texts.append(text)
+        stream.write_text(text, token_count)
 
 
 @dataclass(frozen=True)
-class PreviousTurn:
-    """The turn that a request follows.
+class _Context:
+    """What precedes a request. The request extends `last_turn`, if that is set and still last."""
 
-    If `replaced_length` is set, the request's `system` replaces that many leading characters of
-    the saved system message, and the rest follows as another paragraph.
-    """
-
-    position: Position
-    replaced_length: int | None = None
+    previous: PreviousTurn | None
+    last_turn: Position | None
+    build_branch: Callable[[], Awaitable[TurnPlan]]
+    saved_history: Awaitable[History] | None = None
 
 
 class ChatService:
     def __init__(self, dialogues: DialogueService, index: HistoryIndex) -> None:
         self._dialogues = dialogues
         self._index = index
+        self._branches = BranchBuilder(dialogues, index)
 
     async def continue_history(self, call: ChatCall) -> CompleteEvent:
         """Run a turn whose `system` and `history` are its whole context."""
-        tenant, turn_input = call.tenant, call.turn_input
-        history = turn_input.history or ()
-        last_turn, _ = await asyncio.gather(
-            self._find_last_turn(call, history), self._claim_idempotency_key(call, None)
+        claim_log = self._index.open_claim_log(call.tenant, call.idempotency_key)
+        record, _ = await asyncio.gather(
+            self._index.read_record(call.build_history(call.turn_input)), claim_log.prepare_ballot()
         )
-        event = None if last_turn is None else await self._try_append(call, last_turn)
-        if event is None:
-            event = await self._start_branch(call, last_turn)
-        exchanges = (*history, Exchange(turn_input.message, event.reply))
-        await self._index.add_history(tenant, turn_input.system, exchanges, call.position)
-        return event
+        last_turn = record.first_turn if record.shared_entry is None else None
+        build_branch = partial(self._branches.import_history, call.turn_input, record)
+        return await self._run_and_record(call, claim_log, _Context(None, last_turn, build_branch))
 
     async def continue_turn(self, call: ChatCall, previous: PreviousTurn) -> CompleteEvent:
         """Run a turn whose `history`, if any, follows `previous`. Raises NotFoundError."""
-        turn_input = call.turn_input
-        await self._claim_idempotency_key(call, previous)
-        can_append = previous.replaced_length is None and not turn_input.history
-        if can_append and (event := await self._try_append(call, previous.position)) is not None:
-            return event
-        saved_turns = await self._read_turns(call.tenant, previous.position)
-        if not saved_turns:
-            raise NotFoundError("the turn does not exist")
-        system = saved_turns[0].system
-        if previous.replaced_length is not None:
-            remainder = (system or "")[previous.replaced_length :]
-            system = join_paragraphs(turn_input.system, remainder or None)
-        history = (*_list_exchanges(saved_turns), *(turn_input.history or ()))
-        turn_input = replace(turn_input, system=system, history=history)
-        return await self._start_dialogue(call, turn_input, previous.position.dialogue_id)
-
-    async def _start_branch(self, call: ChatCall, last_turn: Position | None) -> CompleteEvent:
-        """Import the sent history, with the sampled token ids of the replies that are saved."""
-        turn_input, history = call.turn_input, call.turn_input.history or ()
-        # Clients alter the last reply by stripping it, or by resending a part of it.
-        last_turn = last_turn or await self._find_last_turn(call, history[:-1])
-        if last_turn is None:
-            return await self._start_dialogue(call, turn_input, None)
-        saved_exchanges = _list_exchanges(await self._read_turns(call.tenant, last_turn))
-        turn_input = replace(turn_input, history=saved_exchanges + history[len(saved_exchanges) :])
-        return await self._start_dialogue(call, turn_input, last_turn.dialogue_id)
-
-    async def _find_last_turn(
-        self, call: ChatCall, history: tuple[Exchange, ...]
-    ) -> Position | None:
-        system = call.turn_input.system
-        return await self._index.find_last_turn(call.tenant, system, history) if history else None
-
-    async def _claim_idempotency_key(self, call: ChatCall, previous: PreviousTurn | None) -> None:
-        if not (key := call.idempotency_key):
-            return
-        request_digest = compute_digest(_apply_default_max_tokens(call.turn_input), previous)
-        if not await self._index.claim_idempotency_key(call.tenant, key, request_digest):
-            text = reprlib.repr(key.decode(errors="replace"))
-            raise TurnConflictError(f"Idempotency-Key={text} was used for a different request")
-
-    async def _read_turns(self, tenant: Tenant, last_turn: Position) -> list[Turn]:
-        """Return the turns through `last_turn`, or none if it does not exist."""
-        turn_count = last_turn.index + 1
+        claim_log = self._index.open_claim_log(call.tenant, call.idempotency_key)
+        await claim_log.prepare_ballot()
+        sent = call.build_history(call.turn_input)
+        build_branch = partial(self._branches.import_turns, call.turn_input, sent, previous)
+        if previous.replaced_length is not None or sent.exchanges:
+            return await self._run_and_record(
+                call, claim_log, _Context(previous, None, build_branch)
+            )
+        saved_history = asyncio.create_task(self._read_history(call, previous.position))
+        context = _Context(previous, previous.position, build_branch, saved_history)
         try:
-            turns = await self._dialogues.get_turns(tenant, last_turn.dialogue_id, turn_count)
-        except NotFoundError:
-            return []
-        return turns if len(turns) == turn_count else []
+            return await self._run_and_record(call, claim_log, context)
+        finally:
+            saved_history.cancel()
+            await asyncio.gather(saved_history, return_exceptions=True)
 
-    async def _try_append(self, call: ChatCall, last_turn: Position) -> CompleteEvent | None:
-        position = Position(last_turn.dialogue_id, last_turn.index + 1)
-        turn_input = replace(call.turn_input, system=None, history=UNSET)
-        return await self._try_position(call, position, turn_input, None)
-
-    async def _start_dialogue(
-        self, call: ChatCall, turn_input: TurnInput, parent_id: str | None
+    async def _run_and_record(
+        self, call: ChatCall, claim_log: ClaimLog, context: _Context
     ) -> CompleteEvent:
-        dialogue_id = compute_digest(
-            call.tenant.name, call.idempotency_key, _apply_default_max_tokens(turn_input)
-        )
-        for attempt_count in range(1, MAX_DERIVED_IDS + 2):
-            position = Position(dialogue_id, 0)
-            if event := await self._try_position(call, position, turn_input, parent_id):
-                return event
-            is_derived = attempt_count < MAX_DERIVED_IDS
-            dialogue_id = compute_digest(dialogue_id) if is_derived else uuid.uuid4().hex
-        raise UnavailableError("no unused dialogue id was found")
+        try:
+            event = await self._run_request(call, claim_log, context)
+        except (ServiceError, asyncio.CancelledError):
+            if text := "".join(call.streamed_texts):
+                with contextlib.suppress(ServiceError):
+                    entry = UnsavedEntry(call.position.dialogue_id)
+                    await self._record_reply(call, context, text, entry)
+            raise
+        record_reply = partial(self._record_reply, call, context, event.reply, call.position)
+        try:
+            await record_reply()
+        except asyncio.CancelledError:
+            with contextlib.suppress(ServiceError):
+                await record_reply()
+            raise
+        return event
 
-    async def _try_position(
-        self, call: ChatCall, position: Position, turn_input: TurnInput, parent_id: str | None
+    async def _record_reply(
+        self, call: ChatCall, context: _Context, reply: str, entry: Position | UnsavedEntry
+    ) -> None:
+        """A client that has the reply's text may resend it, even if it has disconnected."""
+        if call.branch is None and context.saved_history is not None:
+            history = await context.saved_history
+        else:
+            history = call.build_history((call.branch or call).turn_input)
+        exchanges = (*history.exchanges, Exchange(call.turn_input.message, reply))
+        history = dataclasses.replace(history, exchanges=exchanges)
+        await self._index.add_entry(history, entry, self._branches.read_prefix)
+
+    async def _read_history(self, call: ChatCall, last_turn: Position) -> History:
+        payloads = await self._dialogues.read_leading_payloads(
+            call.tenant, last_turn.dialogue_id, last_turn.index + 1
+        )
+        exchanges: list[Exchange] = []
+        for record in map(decode_record, payloads):
+            exchanges += record.turn_input.history or ()
+            exchanges.append(Exchange(record.turn_input.message, record.reply))
+        system = decode_record(payloads[0]).turn_input.system
+        return History(call.tenant, call.user_keys, system, tuple(exchanges))
+
+    async def _run_request(
+        self, call: ChatCall, claim_log: ClaimLog, context: _Context
+    ) -> CompleteEvent:
+        proposal = _create_claim(call, context)
+        claim = await claim_log.propose_claim(proposal)
+        if not claim.request_id and claim.request_digest == _compute_input_digest(call, context):
+            if (event := await self._replay_legacy_turn(call, context)) is not None:
+                return event
+            claim = await claim_log.update_claim(proposal)
+        if claim.request_digest != proposal.request_digest:
+            text = reprlib.repr(call.idempotency_key.decode(errors="replace"))
+            raise TurnConflictError(f"Idempotency-Key={text} was used for a different request")
+        claim = await claim_log.pin_position(claim)
+        while claim.position is not None:
+            if (event := await self._try_extend(call, claim, claim.position)) is not None:
+                return event
+            claim = await claim_log.update_claim(replace(claim, position=None))
+        if claim_log.is_retry:
+            call.branch = await self._read_saved_branch(call, claim)
+        call.branch = call.branch or await context.build_branch()
+        return await self._put_turn(call, claim, Position(claim.request_id, 0), call.branch)
+
+    async def _try_extend(
+        self, call: ChatCall, claim: Claim, position: Position
     ) -> CompleteEvent | None:
         """Run, join or replay the turn at `position`. Returns None if it cannot be saved there."""
-        call.position = position
-        sink = None if call.stream is None else call.stream.write_text
+        turn = TurnPlan(remove_context(call.turn_input), call.user_keys)
         try:
-            return await self._dialogues.put_turn(
-                call.tenant, position.dialogue_id, position.index, turn_input, sink, parent_id
+            return await self._put_turn(call, claim, position, turn)
+        except (NotFoundError, TurnConflictError, TurnOutOfOrderError) as error:
+            # A branch would save the deleted text again.
+            is_turn_deleted = isinstance(error, NotFoundError) and (
+                claim.is_pinned or error.message == DELETED_DURING_TURN
             )
-        except (NotFoundError, TurnConflictError, TurnOutOfOrderError):
-            if call.stream is not None and call.stream.is_started:
+            if is_turn_deleted or (call.stream is not None and call.stream.is_started):
                 raise
             return None
 
+    async def _read_saved_branch(self, call: ChatCall, claim: Claim) -> TurnPlan | None:
+        """The dialogue that an earlier attempt imported may have been deleted since."""
+        if not (payloads := await self._dialogues.read_payloads(call.tenant, claim.request_id)):
+            return None
+        record = decode_record(payloads[0])
+        return TurnPlan(record.turn_input, record.origin.user_keys)
 
-def join_paragraphs(*texts: str | None) -> str | None:
-    """Join the texts that are not None, or return None if all are."""
-    present_texts = [text for text in texts if text is not None]
-    return PARAGRAPH_SEPARATOR.join(present_texts) if present_texts else None
+    async def _put_turn(
+        self, call: ChatCall, claim: Claim, position: Position, turn: TurnPlan
+    ) -> CompleteEvent:
+        call.position = position
+        seed = claim.derive_seed() if call.needs_fresh_seed else call.turn_input.seed
+        parent_id = turn.prefix.dialogue_id
+        turn_call = TurnCall(
+            build_dialogue_key(call.tenant.name, position.dialogue_id),
+            position.index,
+            replace(turn.turn_input, seed=seed),
+            is_streamed=call.stream is not None,
+            parent_key=parent_id and build_dialogue_key(call.tenant.name, parent_id),
+            parent_token_count=turn.prefix.token_count,
+            origin=TurnOrigin(turn.user_keys, claim.request_id),
+            may_wait=claim.is_pinned or claim.position is None,
+        )
+        return await self._dialogues.run_turn(call.tenant, turn_call, call.get_sink())
+
+    async def _replay_legacy_turn(self, call: ChatCall, context: _Context) -> CompleteEvent | None:
+        """A legacy claim's turn has a hash of its request as its id, or follows its history."""
+        call.branch = await context.build_branch()
+        turn_input = call.branch.turn_input
+        dialogue_id = compute_digest(
+            call.tenant.name, call.idempotency_key, _apply_default_max_tokens(turn_input)
+        )
+        candidates = [(Position(dialogue_id, 0), turn_input)]
+        last_turn = context.last_turn
+        if context.previous is None:
+            history = call.build_history(turn_input)
+            last_turn = (await self._branches.read_legacy_record(history)).first_turn
+        if last_turn is not None:
+            candidates.append((last_turn.get_successor(), remove_context(turn_input)))
+        for call.position, turn_input in candidates:
+            key = build_dialogue_key(call.tenant.name, call.position.dialogue_id)
+            turn_call = TurnCall(key, call.position.index, turn_input, is_streamed=False)
+            with contextlib.suppress(TurnConflictError):
+                if event := await self._dialogues.replay_turn(turn_call, call.get_sink()):
+                    return event
+        call.branch = None
+        return None
+
+
+def _create_claim(call: ChatCall, context: _Context) -> Claim:
+    last_turn, position, request_digest = context.last_turn, None, ""
+    if last_turn is not None and may_extend_dialogue(last_turn.dialogue_id, call.user_keys):
+        position = last_turn.get_successor()
+    if call.idempotency_key:
+        input_digest = _compute_input_digest(call, context)
+        request_digest = compute_digest(input_digest, call.user_keys, call.needs_fresh_seed)
+    return Claim(request_digest, create_request_id(call.user_keys), position)
+
+
+def _compute_input_digest(call: ChatCall, context: _Context) -> str:
+    return compute_digest(_apply_default_max_tokens(call.turn_input), context.previous)
 
 
 def _apply_default_max_tokens(turn_input: TurnInput) -> TurnInput:
     return replace(turn_input, max_tokens=turn_input.max_tokens or DEFAULT_MAX_TOKENS)
-
-
-def _list_exchanges(turns: Iterable[Turn]) -> tuple[Exchange, ...]:
-    exchanges: list[Exchange] = []
-    for turn in turns:
-        exchanges += turn.history or ()
-        exchanges.append(Exchange(turn.message, turn.reply or "", turn.reply_token_ids))
-    return tuple(exchanges)

@@ -6,6 +6,9 @@ import msgspec
 
 from stickymoe.schema import CompleteEvent, TurnInput
 
+DELETED_DURING_TURN = "the dialogue was deleted during the turn"
+"""The message of the NotFoundError of a turn that had started, and so must not start elsewhere."""
+
 TextSink = Callable[[str, int], None]
 """Receives reply text and its token count. Runs once per token: it must not block or raise.
 

@@ -1,4 +1,4 @@
-"""Hashes, and the names of the logs that hold index records instead of a dialogue's turns."""
+"""Hashes, and the names of the logs that hold dialogues and index records."""
 
 import hashlib
 
@@ -8,6 +8,11 @@ import msgspec
 def compute_digest(*values: object) -> str:
     """Return a collision-resistant hash of `values`, which is also a valid dialogue id."""
     return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()[:32]
+
+
+def build_dialogue_key(tenant_name: str, dialogue_id: str) -> str:
+    """Return the name of a dialogue's log and cache. Tenant names contain no slash."""
+    return f"{tenant_name}/{dialogue_id}"
 
 
 def build_record_key(tenant_name: str, *values: object) -> str:

@@ -4,18 +4,21 @@ import asyncio
 import itertools
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.deletion import DialogueDeleter
+from stickymoe.dialogues.end_users import EndUserService
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.record_keys import build_dialogue_key
 from stickymoe.dialogues.records import decode_record
 from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.turn_limiter import TurnLimiter
 from stickymoe.dialogues.turn_statistics import TurnStatistics
 from stickymoe.errors import NotFoundError, RetryableError
-from stickymoe.schema import CompleteEvent, Turn, TurnInput
+from stickymoe.schema import CompleteEvent, Turn
 
 
 class DialogueService:
@@ -30,30 +33,16 @@ class DialogueService:
         self._shedder = shedder
         self._limiters = defaultdict[str, TurnLimiter](TurnLimiter)
         self.statistics = TurnStatistics()
+        self.end_users = EndUserService(home, deleter)
 
-    async def put_turn(
-        self,
-        tenant: Tenant,
-        dialogue_id: str,
-        index: int,
-        turn_input: TurnInput,
-        sink: TextSink | None = None,
-        parent_id: str | None = None,
+    async def run_turn(
+        self, tenant: Tenant, call: TurnCall, sink: TextSink | None
     ) -> CompleteEvent:
         """Run, join or replay a turn, and pass its whole reply to `sink` exactly once.
 
-        Cancelling the call counts as the client's disconnect. `parent_id` names a dialogue whose
-        cache may cover a prefix of `turn_input.history`.
+        Cancelling the call counts as the client's disconnect.
         """
-        turn_input.check_index(index)
-        parent_key = None if parent_id is None else _build_key(tenant, parent_id)
-        call = TurnCall(
-            _build_key(tenant, dialogue_id),
-            index,
-            turn_input,
-            sink is not None,
-            parent_key=parent_key,
-        )
+        call.turn_input.check_index(call.index)
         with self.statistics.measure_turn(sink) as timed_sink:
             return await self._run_within_limits(tenant, call, timed_sink)
 
@@ -65,32 +54,57 @@ class DialogueService:
             self._shedder.raise_if_shedding()
             limiter.acquire_turn(tenant, time.monotonic())
         except RetryableError:
-            if (saved := await self._home.read_saved_turn(call)) is None:
+            if (saved := await self.replay_turn(call, sink)) is None:
                 raise
-            sink(saved.reply, saved.usage.completion_tokens)
             return saved
         try:
             return await self._router.run_turn(call, sink)
         finally:
             limiter.release_turn()
 
-    async def get_turns(
-        self, tenant: Tenant, dialogue_id: str, limit: int | None = None
-    ) -> list[Turn]:
-        """Read the first `limit` turns linearizably. Raises NotFoundError if there are none."""
-        view = self._home.open_view(_build_key(tenant, dialogue_id))
-        await view.read()
-        if not view.payloads:
+    async def replay_turn(self, call: TurnCall, sink: TextSink | None) -> CompleteEvent | None:
+        """Like `run_turn`, but returns None unless the turn is saved."""
+        saved = await self._home.read_saved_turn(call)
+        if saved is not None and sink is not None:
+            sink(saved.reply, saved.usage.completion_tokens)
+        return saved
+
+    async def get_turns(self, tenant: Tenant, dialogue_id: str) -> list[Turn]:
+        """Read linearizably. Raises NotFoundError if there is no turn."""
+        if not (payloads := await self.read_payloads(tenant, dialogue_id)):
             raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
+        return await self.decode_turns(payloads)
+
+    async def read_payloads(self, tenant: Tenant, dialogue_id: str) -> list[bytes]:
+        """Read linearizably. An unknown or deleted dialogue has no payloads."""
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        return view.payloads
+
+    async def read_leading_payloads(
+        self, tenant: Tenant, dialogue_id: str, turn_count: int
+    ) -> list[bytes]:
+        """Needs no round trip at the home, and so may miss a deletion. Raises NotFoundError."""
+        payloads = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id)).payloads
+        if len(payloads) < turn_count:
+            payloads = await self.read_payloads(tenant, dialogue_id)
+        if len(payloads) < turn_count:
+            raise NotFoundError(f"turn {turn_count - 1} of dialogue {dialogue_id!r} does not exist")
+        return payloads[:turn_count]
+
+    async def decode_turns(self, payloads: Sequence[bytes]) -> list[Turn]:
         # Decoding tokenizes every reply, which would stall the token streams on a long history.
-        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(view.payloads[:limit]))
+        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(payloads))
         return await asyncio.to_thread(list, turns)
+
+    def count_history_tokens(self, payloads: Sequence[bytes]) -> int:
+        return len(self._home.codec.build_history(payloads))
 
     async def get_complete_event(
         self, tenant: Tenant, dialogue_id: str, index: int
     ) -> CompleteEvent:
         """Read the outcome of one saved turn linearizably. Raises NotFoundError."""
-        view = self._home.open_view(_build_key(tenant, dialogue_id))
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
         await view.read()
         if index >= len(view.payloads):
             raise NotFoundError(f"turn {index} of dialogue {dialogue_id!r} does not exist")
@@ -98,9 +112,4 @@ class DialogueService:
 
     async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
         # A client's disconnect must not separate the tombstone from the cache purge.
-        await asyncio.shield(self._deleter.delete(_build_key(tenant, dialogue_id)))
-
-
-def _build_key(tenant: Tenant, dialogue_id: str) -> str:
-    """Return the name of a dialogue's log and cache. Tenant names contain no slash."""
-    return f"{tenant.name}/{dialogue_id}"
+        await asyncio.shield(self._deleter.delete(build_dialogue_key(tenant.name, dialogue_id)))

@@ -36,9 +36,11 @@ class Bucket:
     def list_dialogue_ids(self) -> list[str]:
         return [entry for entry in map(_decode_entry, self.view.payloads) if isinstance(entry, str)]
 
-    def count_erased_dialogues(self) -> int:
+    def list_unerased_entries(self) -> list[tuple[int, str]]:
+        """Return the index and id of each dialogue that no finished erasure covers."""
         entries = map(_decode_entry, self.view.payloads)
-        return max((entry for entry in entries if isinstance(entry, int)), default=0)
+        erased_count = max((entry for entry in entries if isinstance(entry, int)), default=0)
+        return list(enumerate(self.list_dialogue_ids()))[erased_count:]
 
     async def append_entry(self, entry: str | int) -> None:
         """Propose `entry` for the next slot, which a concurrent entry may get instead."""

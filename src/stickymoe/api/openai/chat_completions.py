@@ -6,7 +6,7 @@ import msgspec
 
 from stickymoe.api.openai.messages import Messages, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
-from stickymoe.dialogues.history_index import Position
+from stickymoe.dialogues.request_claims import Position
 from stickymoe.schema import CompleteEvent, MaxTokens, TurnInput, Usage
 
 _encode_json = msgspec.json.Encoder().encode

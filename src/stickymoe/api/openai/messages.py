@@ -7,7 +7,7 @@ from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 
-from stickymoe.dialogues.chat import PARAGRAPH_SEPARATOR, join_paragraphs
+from stickymoe.dialogues.branches import PARAGRAPH_SEPARATOR, join_paragraphs
 from stickymoe.errors import InvalidRequestError
 from stickymoe.schema import MAX_HISTORY_EXCHANGES, Exchange
 

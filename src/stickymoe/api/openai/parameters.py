@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 
 from stickymoe.api.openai.messages import Transcript
 from stickymoe.errors import InvalidRequestError
-from stickymoe.schema import TurnInput, convert_fields, decode_fields
+from stickymoe.schema import EndUser, TurnInput, convert_fields, decode_fields
 
 # These cannot change a reply.
 IGNORED_PARAMETERS = frozenset(
@@ -20,10 +20,8 @@ IGNORED_PARAMETERS = frozenset(
         "prompt_cache_key",
         "prompt_cache_options",
         "prompt_cache_retention",
-        "safety_identifier",
         "service_tier",
         "store",
-        "user",
     }
 )
 
@@ -75,6 +73,8 @@ class CommonRequest(Struct, kw_only=True):
     seed: int | None = None
     ignore_eos: bool | None = None
     stop: str | list[str] | None = None
+    user: EndUser | None = None
+    safety_identifier: EndUser | None = None
 
     def build_turn_input(self, transcript: Transcript, max_tokens: int | None) -> TurnInput:
         stop = [self.stop] if isinstance(self.stop, str) else self.stop

@@ -8,7 +8,7 @@ from aiohttp import web
 from stickymoe.api.event_stream import EventStream, encode_event
 from stickymoe.api.protocol import create_json_response, to_error_event, to_service_error
 from stickymoe.dialogues.chat import ChatCall
-from stickymoe.dialogues.history_index import Position
+from stickymoe.dialogues.request_claims import Position
 from stickymoe.schema import CompleteEvent
 
 TurnRunner = Callable[[ChatCall], Awaitable[CompleteEvent]]

@@ -11,14 +11,14 @@ import msgspec
 from stickymoe.api.event_stream import encode_event
 from stickymoe.api.openai.messages import Messages, Transcript, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
-from stickymoe.dialogues.chat import PARAGRAPH_SEPARATOR, PreviousTurn, join_paragraphs
-from stickymoe.dialogues.history_index import Position
+from stickymoe.dialogues.branches import PARAGRAPH_SEPARATOR, PreviousTurn, join_paragraphs
 from stickymoe.dialogues.record_keys import compute_digest
+from stickymoe.dialogues.request_claims import Position
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import CompleteEvent, MaxTokens, TurnInput, Usage
 
 RESPONSE_ID_PATTERN = re.compile(
-    r"resp_([0-9a-f]{32})_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
+    r"resp_([0-9a-z]{32})_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
 )
 
 _encode_json = msgspec.json.Encoder().encode

@@ -12,9 +12,10 @@ from stickymoe.api.openai.parameters import decode_parameters
 from stickymoe.api.openai.reply_writer import ReplyWriter, build_position_headers
 from stickymoe.api.openai.responses import ResponseEncoder, ResponseRequest, parse_response_id
 from stickymoe.api.protocol import authenticate_tenant, create_json_response, read_body
-from stickymoe.config.api_keys import KeyStore
+from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.dialogues.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import CompleteEvent
 
@@ -54,7 +55,7 @@ class OpenAiRoutes:
         tenant = authenticate_tenant(request, self._key_store)
         parameters = decode_parameters(await read_body(request), ChatRequest)
         self._check_model(parameters.model)
-        call = ChatCall(tenant, parameters.to_turn_input(), _get_idempotency_key(request))
+        call = _create_call(request, tenant, parameters)
         writer = ReplyWriter(request, call, partial(ChatEncoder, self._model_name, parameters))
         return await writer.send_reply(self._chat_service.continue_history, parameters.stream)
 
@@ -62,7 +63,7 @@ class OpenAiRoutes:
         tenant = authenticate_tenant(request, self._key_store)
         parameters = decode_parameters(await read_body(request), ResponseRequest)
         self._check_model(parameters.model)
-        call = ChatCall(tenant, parameters.to_turn_input(), _get_idempotency_key(request))
+        call = _create_call(request, tenant, parameters)
         tag = parameters.compute_instructions_tag()
         writer = ReplyWriter(request, call, partial(ResponseEncoder, self._model_name, tag))
         return await writer.send_reply(partial(self._run_response, parameters), parameters.stream)
@@ -107,5 +108,13 @@ class OpenAiRoutes:
             )
 
 
-def _get_idempotency_key(request: web.Request) -> bytes:
-    return request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
+def _create_call(
+    request: web.Request, tenant: Tenant, parameters: ChatRequest | ResponseRequest
+) -> ChatCall:
+    return ChatCall(
+        tenant,
+        parameters.to_turn_input(),
+        has_seed=parameters.seed is not None,
+        user_keys=build_user_keys(tenant.name, [parameters.user, parameters.safety_identifier]),
+        idempotency_key=request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape"),
+    )

@@ -1,0 +1,132 @@
+"""Builds turn 0 of a branch: a new dialogue that imports a conversation's history."""
+
+import asyncio
+import dataclasses
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord, SavedPrefix
+from stickymoe.dialogues.records import collect_user_keys, decode_record
+from stickymoe.dialogues.request_claims import Position, is_legacy_id
+from stickymoe.dialogues.service import DialogueService
+from stickymoe.errors import NotFoundError
+from stickymoe.schema import Exchange, Turn, TurnInput
+
+PARAGRAPH_SEPARATOR = "\n\n"
+
+
+@dataclass(frozen=True)
+class PreviousTurn:
+    """The turn that a request follows.
+
+    If `replaced_length` is set, the request's `system` replaces that many leading characters of
+    the saved system message, and the rest follows as another paragraph.
+    """
+
+    position: Position
+    replaced_length: int | None = None
+
+
+@dataclass(frozen=True)
+class TurnPlan:
+    """A request in the form in which its dialogue saves it."""
+
+    turn_input: TurnInput
+    user_keys: tuple[str, ...]
+    prefix: SavedPrefix = dataclasses.field(default_factory=SavedPrefix)
+
+
+class BranchBuilder:
+    def __init__(self, dialogues: DialogueService, index: HistoryIndex) -> None:
+        self._dialogues = dialogues
+        self._index = index
+
+    async def import_history(self, turn_input: TurnInput, record: HistoryRecord) -> TurnPlan:
+        """Import the sent history, with the sampled token ids of the replies that are saved."""
+        history, prefix = record.history, SavedPrefix()
+        if record.first_turn is None and record.shared_entry is None:
+            record = await self._find_similar_record(history)
+        if record.shared_entry is not None:
+            prefix = await self._index.restore_shared_prefix(record)
+        elif record.first_turn is not None:
+            messages = [*(exchange.message for exchange in history.exchanges), turn_input.message]
+            next_message = messages[len(record.history.exchanges)]
+            prefix = await self.read_prefix(history.tenant, record.first_turn, next_message)
+        exchanges = prefix.exchanges + history.exchanges[len(prefix.exchanges) :]
+        return TurnPlan(replace(turn_input, history=exchanges), history.user_keys, prefix)
+
+    async def import_turns(
+        self, turn_input: TurnInput, sent: History, previous: PreviousTurn
+    ) -> TurnPlan:
+        """Import the turns through `previous`, and their end users. Raises NotFoundError."""
+        position = previous.position
+        payloads = await self._dialogues.read_payloads(sent.tenant, position.dialogue_id)
+        prefix = await self._decode_prefix(position, payloads, turn_input.message)
+        if not prefix.exchanges:
+            raise NotFoundError("the turn does not exist")
+        system = decode_record(payloads[0]).turn_input.system
+        if previous.replaced_length is not None:
+            remainder = (system or "")[previous.replaced_length :]
+            system = join_paragraphs(sent.system, remainder or None)
+        user_keys = collect_user_keys(payloads[: position.index + 1]).union(sent.user_keys)
+        turn_input = replace(turn_input, system=system, history=prefix.exchanges + sent.exchanges)
+        return TurnPlan(turn_input, tuple(sorted(user_keys)), prefix)
+
+    async def read_prefix(
+        self, tenant: Tenant, last_turn: Position, next_message: str | None = None
+    ) -> SavedPrefix:
+        """Return the exchanges through `last_turn`, or none if it does not exist."""
+        payloads = await self._dialogues.read_payloads(tenant, last_turn.dialogue_id)
+        return await self._decode_prefix(last_turn, payloads, next_message)
+
+    async def read_legacy_record(self, history: History) -> HistoryRecord:
+        """Legacy records do not distinguish end users."""
+        record = await self._index.read_record(dataclasses.replace(history, user_keys=()))
+        is_legacy = record.first_turn is not None and is_legacy_id(record.first_turn.dialogue_id)
+        return record if is_legacy else HistoryRecord(history)
+
+    async def _find_similar_record(self, history: History) -> HistoryRecord:
+        # Clients alter the last reply by stripping it, or by resending a part of it.
+        shortened = dataclasses.replace(history, exchanges=history.exchanges[:-1])
+        if not history.user_keys:
+            return await self._index.read_record(shortened)
+        legacy_record, record = await asyncio.gather(
+            self.read_legacy_record(history), self._index.read_record(shortened)
+        )
+        return record if legacy_record.first_turn is None else legacy_record
+
+    async def _decode_prefix(
+        self, last_turn: Position, payloads: Sequence[bytes], next_message: str | None
+    ) -> SavedPrefix:
+        """A partial match of the next saved message is not reused, which would reveal it."""
+        turn_count = last_turn.index + 1
+        if len(payloads) < turn_count:
+            return SavedPrefix()
+        exchanges = _list_exchanges(await self._dialogues.decode_turns(payloads[:turn_count]))
+        if len(payloads) > turn_count:
+            turn_count += decode_record(payloads[turn_count]).turn_input.message == next_message
+        token_count = self._dialogues.count_history_tokens(payloads[:turn_count])
+        return SavedPrefix(exchanges, last_turn.dialogue_id, token_count)
+
+
+def remove_context(turn_input: TurnInput) -> TurnInput:
+    """Return the form of a request that follows its saved history in the same dialogue."""
+    return replace(turn_input, system=None, history=UNSET)
+
+
+def join_paragraphs(*texts: str | None) -> str | None:
+    """Join the texts that are not None, or return None if all are."""
+    present_texts = [text for text in texts if text is not None]
+    return PARAGRAPH_SEPARATOR.join(present_texts) if present_texts else None
+
+
+def _list_exchanges(turns: Iterable[Turn]) -> tuple[Exchange, ...]:
+    exchanges: list[Exchange] = []
+    for turn in turns:
+        exchanges += turn.history or ()
+        exchanges.append(Exchange(turn.message, turn.reply or "", turn.reply_token_ids))
+    return tuple(exchanges)

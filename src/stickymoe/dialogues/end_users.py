@@ -1,0 +1,122 @@
+"""Lists and erases the dialogues of an end user.
+
+The index names a dialogue before its turn is saved, and after it is deleted. So each operation
+confirms a dialogue by reading it.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import re
+import reprlib
+from collections.abc import AsyncGenerator
+from functools import partial
+
+from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.deletion import DialogueDeleter
+from stickymoe.dialogues.home import Home
+from stickymoe.dialogues.record_keys import build_dialogue_key
+from stickymoe.dialogues.records import collect_user_keys
+from stickymoe.dialogues.user_index import PATH_DIGITS, Bucket, build_user_keys, get_bucket_order
+from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.schema import DialoguePage, DialogueSummary
+from stickymoe.tasks import run_pipelined
+
+CURSOR_PATTERN = re.compile(rf"b([{PATH_DIGITS}]{{0,43}})-([0-9]{{1,2}})")
+MAX_CONCURRENT_DIALOGUES = 32
+
+
+class EndUserService:
+    """Each method raises ServiceError, and works at any node."""
+
+    def __init__(self, home: Home, deleter: DialogueDeleter) -> None:
+        self._home = home
+        self._deleter = deleter
+
+    async def list_dialogues(
+        self, tenant: Tenant, user: str, limit: int, after: str | None
+    ) -> DialoguePage:
+        """A dialogue keeps its rank in the order, so pages neither skip nor repeat it."""
+        page: list[DialogueSummary] = []
+        async with contextlib.aclosing(self._iterate_dialogues(tenant, user, after)) as dialogues:
+            async for dialogue_id, cursor in dialogues:
+                if len(page) == limit:
+                    return DialoguePage(page, has_more=True, next_cursor=after)
+                page.append(DialogueSummary(dialogue_id))
+                after = cursor
+        return DialoguePage(page, has_more=False, next_cursor=None)
+
+    async def erase_dialogues(self, tenant: Tenant, user: str) -> None:
+        """After a failure, a repeated call skips the buckets that this one has finished."""
+        (user_key,) = build_user_keys(tenant.name, [user])
+        # The second pass finds the branches that began to copy a dialogue during the first.
+        for _ in range(2):
+            async for buckets in self._home.user_index.read_buckets(user_key):
+                await self._erase_buckets(tenant, user_key, buckets)
+
+    async def _iterate_dialogues(
+        self, tenant: Tenant, user: str, after: str | None
+    ) -> AsyncGenerator[tuple[str, str], None]:
+        """Yield the id and cursor of each saved dialogue that follows the cursor `after`."""
+        (user_key,) = build_user_keys(tenant.name, [user])
+        start_path, start_index = _parse_cursor(after)
+        start = get_bucket_order(start_path), start_index
+        async for buckets in self._home.user_index.read_buckets(user_key, start_path):
+            entries = [
+                (dialogue_id, f"b{bucket.path}-{index}")
+                for bucket in buckets
+                for index, dialogue_id in bucket.list_unerased_entries()
+                if (get_bucket_order(bucket.path), index) > start
+            ]
+            for offset in range(0, len(entries), MAX_CONCURRENT_DIALOGUES):
+                batch = entries[offset : offset + MAX_CONCURRENT_DIALOGUES]
+                checks = (self._has_user(tenant, user_key, dialogue_id) for dialogue_id, _ in batch)
+                for entry in itertools.compress(batch, await asyncio.gather(*checks)):
+                    yield entry
+
+    async def _has_user(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        return user_key in collect_user_keys(view.payloads)
+
+    async def _erase_buckets(self, tenant: Tenant, user_key: str, buckets: list[Bucket]) -> None:
+        is_deleted: dict[str, bool] = {}
+
+        async def mark_erased(bucket: Bucket) -> None:
+            entries = bucket.list_unerased_entries()
+            if entries and all(is_deleted[dialogue_id] for _, dialogue_id in entries):
+                with contextlib.suppress(UnavailableError):  # A full disk allows only deletions.
+                    await bucket.append_entry(len(bucket.list_dialogue_ids()))
+
+        await run_pipelined(
+            partial(self._erase_dialogue, tenant, user_key),
+            is_deleted.__setitem__,
+            [
+                dialogue_id
+                for bucket in buckets
+                for _, dialogue_id in bucket.list_unerased_entries()
+            ],
+            MAX_CONCURRENT_DIALOGUES,
+        )
+        await asyncio.gather(*map(mark_erased, buckets))
+
+    async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
+        """Returns False if the user's turn was never saved, and the id has others' turns."""
+        key = build_dialogue_key(tenant.name, dialogue_id)
+        view = self._home.open_view(key)
+        await view.read()
+        if not view.payloads:
+            await view.delete_if_length(0)  # The first turn may be running.
+        if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
+            return False
+        await self._deleter.delete(key)
+        return True
+
+
+def _parse_cursor(cursor: str | None) -> tuple[str, int]:
+    """Return the bucket path and entry index of the last dialogue of the previous page."""
+    if cursor is None:
+        return "", -1
+    if (match := CURSOR_PATTERN.fullmatch(cursor)) is None:
+        raise InvalidRequestError(f"after={reprlib.repr(cursor)} is not a next_cursor")
+    return match[1], int(match[2])

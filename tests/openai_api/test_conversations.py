@@ -1,0 +1,218 @@
+"""Conversations with identical text: isolation, retries, seeds and cached tokens."""
+
+import asyncio
+import math
+
+import openai
+import pytest
+
+from stickymoe.dialogues.history_index import HistoryIndex
+from stickymoe.dialogues.request_claims import ClaimLog
+from stickymoe.errors import BusyError
+from tests.support.dialogue_cluster import verify_history
+from tests.support.openai_clients import TurnSender, build_messages, get_transcript
+from tests.support.stored_text import count_stored_copies
+from tests.support.waiting import wait_until
+
+HELLO = build_messages("hello")
+KEY = {"Idempotency-Key": "key"}
+
+
+async def start_paused_turn(cluster, sender, messages, **fields):
+    """Start a turn of 100 tokens, which pauses after 50. Shorter turns still complete."""
+    cluster.configure_engines(token_limit=50)
+    generation_count = cluster.count_generations()
+    task = asyncio.create_task(sender.send(cluster.nodes[0], messages, 100, **fields))
+    await wait_until(lambda: cluster.count_generations() > generation_count)
+    return task
+
+
+@pytest.mark.parametrize("users", [(None, None), ("ann", "ann"), ("ann", "ben")])
+@pytest.mark.parametrize("deleted_index", [0, 1])
+async def test_identical_conversations_have_separate_handles(
+    cluster, streaming_sender, users, deleted_index
+):
+    node, conversations = cluster.nodes[2], [([], set()), ([], set())]
+    for message in ("hello", "again", "secret {}"):
+        for index, (texts, dialogue_ids) in enumerate(conversations):
+            texts.append(message.format(index))
+            messages = build_messages(*texts)
+            reply = await streaming_sender.send(cluster.nodes[index], messages, user=users[index])
+            texts.append(reply.text)
+            dialogue_ids.add(reply.dialogue_id)
+    assert conversations[0][0][:4] == conversations[1][0][:4]
+    for texts, dialogue_ids in (conversations[deleted_index], conversations[1 - deleted_index]):
+        for dialogue_id in dialogue_ids:
+            transcript = await get_transcript(node, dialogue_id)
+            assert transcript == texts[: len(transcript)]
+            await node.client.delete_dialogue(dialogue_id)
+    await wait_until(lambda: not count_stored_copies(cluster, "hello"))
+
+
+async def test_simultaneous_identical_requests_get_separate_dialogues(cluster):
+    sender = TurnSender("chat", is_streamed=False)
+    replies = await asyncio.gather(*(sender.send(node, HELLO) for node in cluster.nodes * 10))
+    dialogue_ids = {reply.dialogue_id for reply in replies}
+    (text,) = {reply.text for reply in replies}
+    second = await sender.send(cluster.nodes[0], build_messages("hello", text, "next"))
+    assert len(dialogue_ids | {second.dialogue_id}) == 31
+
+
+async def test_other_end_user_branches_from_a_response_id(cluster):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first = await sender.send(node, "hello", user="ann")
+    await sender.send(node, "from ben", previous_response_id=first.id, user="ben")
+    second = await sender.send(node, "from ann", previous_response_id=first.id, user="ann")
+    expected = ["hello", first.text, "from ann", second.text]
+    assert await get_transcript(node, first.dialogue_id) == expected
+
+
+async def test_text_of_a_cancelled_stream_does_not_continue_another_conversation(
+    cluster, streaming_sender, monkeypatch
+):
+    added_entries, add_entry = [], HistoryIndex.add_entry
+
+    async def add_and_collect_entry(index, history, entry, read_prefix):
+        await add_entry(index, history, entry, read_prefix)
+        added_entries.append(entry)
+
+    monkeypatch.setattr(HistoryIndex, "add_entry", add_and_collect_entry)
+    cluster.configure_engines(forced_reply=b"x" * 100)
+    first = await streaming_sender.send(cluster.nodes[0], HELLO, 50)
+    turn = await start_paused_turn(cluster, streaming_sender, HELLO)
+    await wait_until(lambda: "".join(streaming_sender.deltas) == first.text * 2)
+    turn.cancel()
+    await wait_until(lambda: len(added_entries) == 2)
+    await streaming_sender.send(cluster.nodes[1], build_messages("hello", first.text, "secret"))
+    assert await get_transcript(cluster.nodes[0], first.dialogue_id) == ["hello", first.text]
+
+
+@pytest.mark.parametrize("headers", [None, KEY])
+@pytest.mark.parametrize("first_turn_count", [1, 2])
+async def test_turn_does_not_wait_for_another_reply(cluster, sender, headers, first_turn_count):
+    for _ in range(first_turn_count):
+        first = await sender.send(cluster.nodes[0], HELLO)
+    paused = await start_paused_turn(cluster, sender, build_messages("hello", first.text, "long"))
+    messages = build_messages("hello", first.text, "short")
+    reply = await sender.send(cluster.nodes[1], messages, headers=headers)
+    assert not paused.done()
+    paused.cancel()
+    await cluster.wait_until_idle()
+    retry = await sender.send(cluster.nodes[2], messages, headers=headers)
+    assert retry == reply if headers else retry.text == reply.text
+
+
+async def test_keyed_request_is_saved_once_if_its_retry_takes_a_freed_index(cluster, monkeypatch):
+    sender = TurnSender("chat", is_streamed=False)
+    first = await sender.send(cluster.nodes[0], HELLO)
+    paused = await start_paused_turn(cluster, sender, build_messages("hello", first.text, "long"))
+    is_refused, may_branch, update_claim = asyncio.Event(), asyncio.Event(), ClaimLog.update_claim
+
+    async def delay_branch(claim_log, claim):
+        if claim.position is None:
+            is_refused.set()
+            await may_branch.wait()
+        return await update_claim(claim_log, claim)
+
+    monkeypatch.setattr(ClaimLog, "update_claim", delay_branch)
+    messages = build_messages("hello", first.text, "short")
+    original = asyncio.create_task(sender.send(cluster.nodes[1], messages, headers=KEY))
+    await is_refused.wait()
+    paused.cancel()
+    await cluster.wait_until_idle()
+    retry = await sender.send(cluster.nodes[2], messages, headers=KEY)
+    may_branch.set()
+    assert (await original, retry.index) == (retry, 1)
+
+
+async def test_conversation_is_stored_once_and_deleted_by_its_last_handle(
+    cluster, streaming_sender
+):
+    texts = []
+    for index, node in enumerate(cluster.nodes * 3):
+        texts.append(f"private message {index}")
+        headers = {"Idempotency-Key": str(index)} if index % 2 else None
+        reply = await streaming_sender.send(node, build_messages(*texts), headers=headers)
+        texts.append(reply.text)
+    await verify_history(node, reply.dialogue_id, 9)
+    assert count_stored_copies(cluster, "private message")
+    await node.client.delete_dialogue(reply.dialogue_id)
+    await wait_until(lambda: not count_stored_copies(cluster, "private message"))
+
+
+async def test_conversation_keeps_one_dialogue_after_a_shared_opening(cluster, streaming_sender):
+    for node in cluster.nodes:
+        first = await streaming_sender.send(node, HELLO)
+    texts = ["hello", first.text, "private"]
+    second = await streaming_sender.send(node, build_messages(*texts))
+    request = node.engine.requests[-1]
+    assert request.parent_cache_key == f"alice/{first.dialogue_id}"
+    third = await streaming_sender.send(node, build_messages(*texts, second.text, "more"))
+    assert (third.dialogue_id, third.index) == (second.dialogue_id, 1)
+
+
+async def test_unkeyed_retry_keeps_its_token_ids_after_others_are_deleted(cluster):
+    node, sender = cluster.nodes[0], TurnSender("chat", is_streamed=False)
+    cluster.configure_engines(forced_reply=b"private \xff")
+    first_replies = [await sender.send(node, HELLO) for _ in range(20)]
+    cluster.configure_engines(forced_reply=None)
+    messages = build_messages("hello", first_replies[-1].text, "next")
+    reply = await sender.send(node, messages)
+    for first in first_replies:
+        await node.client.delete_dialogue(first.dialogue_id)
+    retry = await sender.send(cluster.nodes[1], messages)
+    assert retry.text == reply.text
+    for dialogue_id in (reply.dialogue_id, retry.dialogue_id):
+        await node.client.delete_dialogue(dialogue_id)
+    await wait_until(lambda: not count_stored_copies(cluster, "private"))
+
+
+@pytest.mark.parametrize("index", [0, 1])
+async def test_keyed_retry_of_a_deleted_turn_is_not_found(cluster, sender, index):
+    first = await sender.send(cluster.nodes[0], HELLO)
+    messages = build_messages(*["hello", first.text] * index, "next")
+    reply = await sender.send(cluster.nodes[0], messages, headers=KEY)
+    assert reply.index == index
+    await cluster.nodes[0].client.delete_dialogue(reply.dialogue_id)
+    for node in cluster.nodes:
+        with pytest.raises(openai.NotFoundError):
+            await sender.send(node, messages, headers=KEY)
+    await sender.send(node, messages, headers={"Idempotency-Key": "new key"})
+
+
+async def test_keyed_retry_of_a_refused_turn_continues_its_dialogue(cluster, sender):
+    first = await sender.send(cluster.nodes[0], HELLO)
+    messages = build_messages("hello", first.text, "next")
+    cluster.configure_engines(refusal=BusyError("at capacity"))
+    with pytest.raises(openai.RateLimitError):
+        await sender.send(cluster.nodes[0], messages, headers=KEY)
+    cluster.configure_engines(refusal=None)
+    assert (await sender.send(cluster.nodes[1], messages, headers=KEY)).index == 1
+
+
+async def test_turn_whose_dialogue_is_deleted_does_not_save_its_history_again(cluster, sender):
+    first = await sender.send(cluster.nodes[0], HELLO)
+    turn = await start_paused_turn(cluster, sender, build_messages("hello", first.text, "next"))
+    await cluster.nodes[1].client.delete_dialogue(first.dialogue_id)
+    cluster.configure_engines(token_limit=math.inf)
+    with pytest.raises(openai.APIError, match="deleted"):
+        await turn
+
+
+async def test_fresh_seed_is_saved_with_its_turn(cluster, streaming_sender):
+    node, seeds = cluster.nodes[0], []
+    for key, seed in [(None, None), ("a", 0), (None, -1), (None, -1), ("b", -1), ("c", None)]:
+        fields = {"headers": key and {"Idempotency-Key": key}, "seed": seed}
+        reply = await streaming_sender.send(node, HELLO, **fields)
+        if key:
+            assert await streaming_sender.send(cluster.nodes[1], HELLO, **fields) == reply
+        seeds += [turn.seed for turn in await verify_history(node, reply.dialogue_id, 1)]
+    assert seeds[:2] == [0, 0]
+    assert len(set(seeds)) == 5
+    assert all(0 <= seed < 1 << 53 for seed in seeds)
+
+
+async def test_idempotency_key_of_another_end_user_is_a_conflict(cluster, streaming_sender):
+    await streaming_sender.send(cluster.nodes[0], HELLO, headers=KEY, user="ann")
+    with pytest.raises(openai.ConflictError):
+        await streaming_sender.send(cluster.nodes[0], HELLO, headers=KEY, user="ben")
