@@ -1,11 +1,14 @@
 """Sends turns with the official OpenAI SDK, through either endpoint, streamed or not."""
 
+import ssl
 from dataclasses import dataclass, field
 
 import openai
 
 MODEL_NAME = "synthetic-small"
 TIMEOUT_S = 120
+# Otherwise each client loads the CA certificates again.
+SSL_CONTEXT = ssl.create_default_context()
 
 
 @dataclass(frozen=True)
@@ -27,6 +30,7 @@ def create_client(url, key="alice", max_retries=0):
         api_key=key,
         max_retries=max_retries,
         timeout=TIMEOUT_S,
+        http_client=openai.DefaultAsyncHttpxClient(verify=SSL_CONTEXT),
         _strict_response_validation=True,
     )
 
