@@ -27,6 +27,7 @@ from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.scrubber import Scrubber
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from stickymoe.turn_log.synchronizer import Synchronizer
+from stickymoe.turn_log.watch_server import WatchServer
 
 MAX_DIALOGUE_BYTES = 16 << 20
 OPERATION_TIMEOUT_S = 5.0
@@ -155,6 +156,10 @@ class TurnLog:
         self._environment = NodeEnvironment(config.name, transport, self._worker)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
         self._scrubber = Scrubber(self._environment, self._worker, self._log_file)
+        watch_server = WatchServer(
+            transport, membership, self._worker.find_purged_keys, self._environment.tasks
+        )
+        self._worker.on_purge = watch_server.notify_watchers
         for method in METHODS.values():
             transport.register(method, self._handle_request)
 
@@ -201,12 +206,15 @@ class TurnLog:
         return DialogueLog(Proposer(self._environment, key))
 
     async def scan_last_payloads(self) -> AsyncIterator[tuple[str, bytes]]:
-        """Yield each local key with its last payload, which may be stale or undecided."""
+        """Yield each local key with its last payload, which may be stale or undecided.
+
+        An empty payload is the tombstone of an interrupted deletion, which a read completes.
+        """
         after_id = 0
         while page := await self._worker.list_last_entries(after_id):
             after_id = page[-1][0]
             for _, key, entries in page:
-                if key != SHARD_MAP_KEY and entries and entries[-1].payload != TOMBSTONE:
+                if key != SHARD_MAP_KEY and entries:
                     yield key, entries[-1].payload
             await asyncio.sleep(SCAN_PAGE_INTERVAL_S)
 
