@@ -126,7 +126,7 @@ async def time_responses(label, node, is_finished, requires_vote):
     start, start_cpu = time.perf_counter(), time.process_time()
     while not latencies_ms or not is_finished():
         request_start = time.perf_counter()
-        while not (await read_key()).incarnations and requires_vote:
+        while (await read_key()).generation is None and requires_vote:
             await asyncio.sleep(0.001)
         latencies_ms.append(1000 * (time.perf_counter() - request_start))
         await asyncio.sleep(0.005)

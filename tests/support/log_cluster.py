@@ -35,6 +35,12 @@ class LogNode:
             await self.log.close()
             self.log = None
 
+    def release_address(self):
+        """Let another process listen there. This one can still open connections."""
+        self.transport._server.close()
+        for connection in list(self.transport._context.connections):
+            connection.close("the address was released")
+
     async def wipe_disk(self):
         await self.stop()
         shutil.rmtree(self.config.data_dir)

@@ -8,14 +8,23 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import synchronizer
+from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
 
 
 async def rebalance_until_complete(node, **arguments):
     async with asyncio.timeout(WAIT_TIMEOUT_S):
-        while not (await node.log.rebalance_shards(**arguments)).is_complete:
+        while not (status := await node.log.rebalance_shards(**arguments)).is_complete:
             await asyncio.sleep(0.05)
+    return status
+
+
+async def read_when_available(node, key):
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while True:
+            with suppress(UnavailableError):
+                return (await node.read_dialogue(key)).payloads
 
 
 @asynccontextmanager
@@ -74,7 +83,7 @@ async def test_retired_site_erases_its_copies(cluster):
     retired, home, wiped = cluster.nodes[:3]
     async with append_concurrently(cluster, home):
         await rebalance_until_complete(retired, retiring_sites=[retired.site])
-        await wait_until(lambda: b"confidential" not in retired.read_disk_bytes())
+        assert b"confidential" not in retired.read_disk_bytes()
         await retired.stop()
         await wiped.wipe_disk()
         await wiped.start()
@@ -93,6 +102,61 @@ async def test_dead_site_is_replaced_only_when_declared_lost(cluster):
         await rebalance_until_complete(home, lost_sites=[dead.site])
 
     assert dead.name not in home.log.shard_map.locations
+
+
+@pytest.mark.parametrize("step_count", [1, 2, 3])
+async def test_one_crash_during_a_rebalance_leaves_every_dialogue_readable(
+    stopped_cluster, step_count
+):
+    cluster = stopped_cluster
+    *initial_nodes, added = cluster.nodes
+    await bootstrap_cluster(initial_nodes)
+    await added.start(is_joining=True)
+    home, crashed, _ = cluster.get_replicas(SHARD_MAP_KEY)
+    keys = [f"key-{index}" for index in range(60)]
+    await asyncio.gather(*(home.append_payloads(key, [b"saved"]) for key in keys))
+    for _ in range(step_count):
+        await cluster.wait_until_caught_up()
+        await home.log.rebalance_shards()
+
+    await crashed.stop()
+    for _ in range(3):
+        await home.log.rebalance_shards()
+
+    for key in keys:
+        assert await read_when_available(home, key) == [b"saved"]
+
+
+@pytest.mark.parametrize("lost_map_replica_count", [0, 2])
+async def test_two_lost_replicas_need_the_data_loss_option(cluster, lost_map_replica_count):
+    map_replicas = cluster.get_replicas(SHARD_MAP_KEY)
+    nodes = sorted(cluster.nodes, key=lambda node: node in map_replicas)
+    lost = nodes[lost_map_replica_count : lost_map_replica_count + 2]
+    lost_sites = [node.site for node in lost]
+    keys = (f"key-{index}" for index in range(200))
+    key = next(key for key in keys if set(lost) < set(cluster.get_replicas(key)))
+    (survivor,) = set(cluster.get_replicas(key)) - set(lost)
+    await survivor.append_payloads(key, [b"on three sites"])
+    await survivor.wait_until_stored(key, [b"on three sites"])
+    cluster.isolate_node(survivor)
+    await lost[0].append_payloads(key, [b"on two sites", b"on two sites"])
+    for node in lost:
+        await node.stop()
+    survivor.transport.set_blocked_sites([])
+
+    for _ in range(4):
+        assert not (await survivor.log.rebalance_shards(lost_sites=lost_sites[:1])).is_complete
+    with pytest.raises(UsageError, match="accept-data-loss"):
+        await survivor.log.rebalance_shards(lost_sites=lost_sites)
+    await rebalance_until_complete(survivor, lost_sites=lost_sites, accept_data_loss=True)
+
+    expected = (await survivor.append_payloads(key, [b"later"])).payloads
+    assert expected == [b"on three sites", b"later"]
+    await asyncio.gather(*(node.start() for node in lost))
+    await rebalance_until_complete(survivor)
+    for node in lost:
+        assert await read_when_available(node, key) == expected
+    await wait_until(lambda: not any(b"on two sites" in node.read_disk_bytes() for node in lost))
 
 
 async def test_joining_node_catches_up_once_a_peer_supplies_the_map(cluster):

@@ -4,10 +4,12 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import ranges
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
+from tests.support.log_cluster import LogNode
 from tests.support.waiting import wait_until
 
 KEY = "tenant/dialogue"
@@ -97,6 +99,34 @@ async def test_isolated_replica_is_unavailable_and_later_repaired(cluster):
         await stale_home.take_over()
     isolated.transport.set_blocked_sites([])
     await isolated.wait_until_stored(KEY, dialogue.payloads)
+
+
+async def test_replaced_process_is_fenced_and_still_applies_deletions(cluster, tmp_path):
+    old, second, third = cluster.get_replicas(KEY)
+    await old.append_payloads(KEY, [b"confidential"])
+    await old.wait_until_stored(KEY, [b"confidential"])
+    cluster.isolate_node(old)
+    old.release_address()
+    successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"))
+    cluster.nodes.append(successor)
+    await successor.start()
+    await cluster.wait_until_caught_up()
+    cluster.isolate_node(second)
+    dialogue = await third.append_payloads(KEY, [b"saved by the successor"])
+
+    old.transport.set_blocked_sites([third.site])
+    successor.transport.set_blocked_sites([second.site])
+    second.transport.set_blocked_sites([third.site])
+    with pytest.raises(UnavailableError):
+        await old.append_payloads(KEY, [b"saved by the old process"])
+
+    await wait_until(lambda: old.log.get_statistics().is_fenced)
+    for node in cluster.nodes:
+        node.transport.set_blocked_sites([])
+    await second.wait_until_stored(KEY, dialogue.payloads)
+    await dialogue.delete()
+    await wait_until(lambda: b"confidential" not in old.read_disk_bytes())
+    assert not successor.log.get_statistics().is_fenced
 
 
 async def test_full_disks_refuse_appends_but_serve_reads(cluster):

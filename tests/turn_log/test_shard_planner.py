@@ -1,16 +1,22 @@
 """Properties of the first shard map and of each sequence of changes."""
 
 import random
+import zlib
 from collections import Counter
 from pathlib import Path
 
+import msgspec
 import pytest
 from xxhash import xxh3_64_hexdigest
 
 from stickymoe.config.topology import load_topology
 from stickymoe.errors import UsageError
-from stickymoe.turn_log.core.shard_map import SHARD_COUNT, Location, get_bucket
+from stickymoe.turn_log.core.data_loss import check_lost_nodes, plan_recovery_map
+from stickymoe.turn_log.core.fences import NO_GENERATION
+from stickymoe.turn_log.core.messages import ReplicaReport
+from stickymoe.turn_log.core.shard_map import SHARD_COUNT, Location, decode_shard_map, get_bucket
 from stickymoe.turn_log.core.shard_planner import create_shard_map, plan_next_map
+from stickymoe.turn_log.core.shard_state import Role, ShardReport
 
 
 def load_nodes(scenario):
@@ -33,11 +39,20 @@ def count_distinct(shard_map, attribute):
     }
 
 
+def create_ready_reports(shard_map, lost=()):
+    shards = dict.fromkeys(shard_map.shards, ShardReport(Role.VOTER, True, NO_GENERATION, {}))
+    return {
+        node: ReplicaReport(node, 1, shard_map.version, shards, [], False, None)
+        for node in shard_map.locations.keys() - lost
+    }
+
+
 def apply_all_steps(shard_map, targets, lost=()):
     """Return the final map and the number of replaced replicas."""
     move_count = 0
-    while planned := plan_next_map(shard_map, targets, lost, is_caught_up=True):
-        assert planned.version == shard_map.version + 1 < 100
+    while planned := plan_next_map(shard_map, targets, lost, create_ready_reports(shard_map, lost)):
+        assert planned.version == shard_map.version + 1
+        assert planned.log_index < 100
         assert count_distinct(planned, "site") == {3}
         for shard, replicas in planned.shards.items():
             added = set(replicas.members) - set(shard_map.shards[shard].members)
@@ -103,6 +118,39 @@ def test_impossible_targets_are_refused():
     shard_map = create_shard_map(nodes)
 
     with pytest.raises(UsageError, match="at least 3 sites"):
-        plan_next_map(shard_map, {name: nodes[name] for name in "ab"}, (), True)
+        plan_next_map(shard_map, {name: nodes[name] for name in "ab"}, (), {})
     with pytest.raises(UsageError, match="only copies"):
-        plan_next_map(shard_map, {name: nodes[name] for name in "abc"}, {"d", "e"}, True)
+        check_lost_nodes(shard_map, {"d", "e"})
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_recovery_during_a_move_keeps_every_surviving_source(seed):
+    rng = random.Random(seed)
+    sites = [Location(f"site-{index}", "zone") for index in range(6)]
+    nodes = {f"{site.site}-{index}": site for site in sites for index in range(2)}
+    shard_map = create_shard_map({node: nodes[node] for node in nodes if node.endswith("-0")})
+    for _ in range(rng.randrange(3)):
+        shard_map = plan_next_map(shard_map, nodes, (), create_ready_reports(shard_map))
+    lost_sites = rng.sample(sites, rng.randint(2, 3))
+    targets = {node: site for node, site in nodes.items() if site not in lost_sites}
+    lost = nodes.keys() - targets
+
+    recovered = plan_recovery_map(shard_map, targets, lost, create_ready_reports(shard_map, lost))
+
+    check_lost_nodes(recovered, lost)
+    assert count_distinct(recovered, "site") == {3}
+    for shard, replicas in shard_map.shards.items():
+        assert set(replicas.sources) - lost <= set(recovered.shards[shard].sources)
+    assert apply_all_steps(recovered, targets, lost)[0].locations == targets
+
+
+def test_maps_without_epochs_share_no_epoch():
+    def decode_replicas(version, *replica_set):
+        data = zlib.compress(msgspec.msgpack.encode([7, version, {}, {0: replica_set}]))
+        return decode_shard_map(data).shards[0]
+
+    copying = decode_replicas(1, ["a", "b", "c"], "d", "c", [])
+    joining = decode_replicas(2, ["a", "b", "d"], None, "c", ["d"])
+
+    assert (copying.epoch, copying.is_transitional) == (1, False)
+    assert (joining.epoch, joining.is_transitional, joining.old_members) == (2, True, tuple("abc"))

@@ -2,12 +2,19 @@
 
 import pytest
 
+from tests.turn_log.simulation.membership_races import MEMBERSHIP_RACES, SteppedCluster
 from tests.turn_log.simulation.mutations import MUTATIONS
 from tests.turn_log.simulation.races import RACES, ScriptedCluster
 from tests.turn_log.simulation.schedule import run_schedule
 from tests.turn_log.simulation.search import find_violation
 
 SCRIPTED_MUTATIONS = {mutation: race for race in RACES for mutation in RACES[race]}
+MEMBERSHIP_MUTATIONS = {
+    mutation: (race, violation)
+    for race, (violation, mutations) in MEMBERSHIP_RACES.items()
+    for mutation in mutations
+}
+RANDOM_MUTATIONS = sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS - MEMBERSHIP_MUTATIONS.keys())
 
 
 @pytest.mark.parametrize("first_seed", range(0, 300, 50))
@@ -41,6 +48,19 @@ def test_scripted_race_fails_without_its_rule(mutation):
         ScriptedCluster().run_script(SCRIPTED_MUTATIONS[mutation])
 
 
-@pytest.mark.parametrize("mutation", sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS))
+@pytest.mark.parametrize("race", MEMBERSHIP_RACES)
+def test_membership_race_has_no_violation(race):
+    for seed in range(20):
+        SteppedCluster(seed).run_script(race)
+
+
+@pytest.mark.parametrize("mutation", MEMBERSHIP_MUTATIONS)
+def test_membership_race_fails_without_its_rule(mutation):
+    race, violation = MEMBERSHIP_MUTATIONS[mutation]
+    with MUTATIONS[mutation], pytest.raises(AssertionError, match=violation):
+        SteppedCluster().run_script(race)
+
+
+@pytest.mark.parametrize("mutation", RANDOM_MUTATIONS)
 def test_random_schedules_fail_without_a_rule(mutation):
     assert any(find_violation(seed, mutation)[0] for seed in range(1000))

@@ -35,7 +35,9 @@ class ShardRoutes:
         if unknown_sites := {*body.retiring_sites, *body.lost_sites} - self._site_names:
             raise InvalidRequestError(f"unknown site {reprlib.repr(min(unknown_sites))}")
         try:
-            status = await self._turn_log.rebalance_shards(body.retiring_sites, body.lost_sites)
+            status = await self._turn_log.rebalance_shards(
+                body.retiring_sites, body.lost_sites, body.accept_data_loss
+            )
         except UsageError as error:
             raise InvalidRequestError(str(error)) from None
         return create_json_response(status)

@@ -6,7 +6,7 @@ from stickymoe.dialogues.turn_statistics import RecentTurns
 from stickymoe.engine.interface import EngineLoad
 from stickymoe.kv_cache.manager import CacheUsage
 from stickymoe.placement.forecast import Forecast
-from stickymoe.turn_log.service import LogStatistics
+from stickymoe.turn_log.statistics import LogStatistics
 
 
 class NodeSnapshot(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,6 +7,7 @@ import typer
 
 from stickymoe.cli import options
 from stickymoe.config.cluster_file import load_cluster_file
+from stickymoe.errors import UsageError
 from stickymoe.schema import RebalanceRequest
 
 
@@ -18,12 +19,29 @@ def run_rebalance(
     ] = None,
     lost_sites: Annotated[
         list[str] | None,
-        typer.Option("--lost", metavar="SITE", help="Replace a site that will never run again."),
+        typer.Option("--lost", metavar="SITE", help="Replace a site without waiting for it."),
     ] = None,
+    accept_data_loss: Annotated[
+        bool,
+        typer.Option(
+            "--accept-data-loss",
+            help="Give up the turns and deletions that only the --lost sites may hold.",
+        ),
+    ] = False,
 ) -> None:
     """Spread the log shards evenly over the sites. Safe to interrupt and to run again."""
     from stickymoe.cluster.site_changes import rebalance_shards
 
-    request = RebalanceRequest(tuple(retiring_sites or ()), tuple(lost_sites or ()))
-    asyncio.run(rebalance_shards(load_cluster_file(cluster_file), request, typer.echo))
+    if accept_data_loss and not lost_sites:
+        raise UsageError("--accept-data-loss needs at least one --lost site")
+    request = RebalanceRequest(
+        tuple(retiring_sites or ()), tuple(lost_sites or ()), accept_data_loss
+    )
+    status = asyncio.run(rebalance_shards(load_cluster_file(cluster_file), request, typer.echo))
     typer.echo("The log shards are balanced")
+    for node, write_error in sorted(status.unerased_nodes.items()):
+        typer.echo(
+            f"warning: the data remains on the disk of {node}, which has failed ({write_error}); "
+            "erase or destroy that disk",
+            err=True,
+        )

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import itertools
+from collections import deque
 from collections.abc import Callable, Collection
 
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
@@ -10,9 +10,12 @@ from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import RetryableError, ServiceError, UsageError
 from stickymoe.schema import RebalanceRequest, ShardAssignment
 from stickymoe.turn_log.core.reconfiguration import RebalanceStatus
+from stickymoe.turn_log.core.shard_map import SHARD_COUNT
+from stickymoe.turn_log.service import REBALANCE_STEP_TIMEOUT_S
 
 POLL_INTERVAL_S = 0.5
 QUERY_TIMEOUT_S = 5.0
+STEP_TIMEOUT_S = REBALANCE_STEP_TIMEOUT_S + QUERY_TIMEOUT_S
 
 
 async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str]) -> None:
@@ -38,42 +41,49 @@ async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str])
 
 async def rebalance_shards(
     cluster: ClusterFile, request: RebalanceRequest, on_progress: Callable[[str], object]
-) -> None:
-    """Advance the rebalance until it is complete, changing the coordinator after a failure."""
+) -> RebalanceStatus:
+    """Advance the rebalance until it is complete. A coordinator that is cut off is replaced."""
     excluded_sites = {*request.retiring_sites, *request.lost_sites}
-    urls = [node.url for node in cluster.nodes if node.site not in excluded_sites]
+    urls = deque(node.url for node in cluster.nodes if node.site not in excluded_sites)
     if not urls:
         raise UsageError("--retire and --lost name every site")
+    lost_nodes = {node.name for node in cluster.nodes if node.site in request.lost_sites}
+    previous_status = None
     async with create_session() as session:
-        for url in itertools.cycle(urls):
+        while True:
+            client = NodeClient(session, urls[0], cluster.admin_key, STEP_TIMEOUT_S)
             try:
-                await _poll_rebalance(
-                    NodeClient(session, url, cluster.admin_key), request, on_progress
+                status = await client.request_json(
+                    "POST", "/admin/shards/rebalance", RebalanceStatus, request
                 )
-                return
             except (RetryableError, ConnectionFailedError) as error:
                 on_progress(f"retrying: {error}")
-                await asyncio.sleep(POLL_INTERVAL_S)
+                status = None
             except ServiceError as error:
                 raise UsageError(error.message) from None
+            if status is None or not status.has_quorum:
+                urls.rotate(-1)
+            elif status.is_complete:
+                return status
+            if status is not None and status != previous_status:
+                on_progress(_describe_status(status, lost_nodes))
+                previous_status = status
+            await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def _poll_rebalance(
-    client: NodeClient, request: RebalanceRequest, on_progress: Callable[[str], object]
-) -> None:
-    previous_status = None
-    while True:
-        status = await client.request_json(
-            "POST", "/admin/shards/rebalance", RebalanceStatus, request
+def _describe_status(status: RebalanceStatus, lost_nodes: set[str]) -> str:
+    text = f"shard map {status.map_version}: "
+    if status.recovered_shards:
+        return (
+            f"{text}{status.recovered_shards} of {SHARD_COUNT} shards continue from their "
+            "surviving replicas; turns and deletions that only the lost sites held are gone"
         )
-        if status.is_complete:
-            return
-        if status != previous_status:
-            waiting_for = (
-                f"; waiting for {', '.join(status.waiting_for)}" if status.waiting_for else ""
-            )
-            on_progress(
-                f"shard map {status.map_version}: {status.moving_shards} shards moving{waiting_for}"
-            )
-        previous_status = status
-        await asyncio.sleep(POLL_INTERVAL_S)
+    text += f"{status.moving_shards} shards moving"
+    if status.waiting_for:
+        text += f"; waiting for {', '.join(status.waiting_for)}"
+    if needed_nodes := sorted(lost_nodes.intersection(status.waiting_for)):
+        text += (
+            f". A node that restarted must catch up from the lost {', '.join(needed_nodes)}: "
+            "start that node, with an empty disk if need be, or use --accept-data-loss"
+        )
+    return text

@@ -5,8 +5,6 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 
-import msgspec
-
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership import Membership
@@ -14,37 +12,35 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import GetProgress, Read, Register, Request, Vote
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import (
-    SHARD_MAP_KEY,
+    RebalanceGoal,
     RebalanceStatus,
     advance_shard_map,
 )
 from stickymoe.turn_log.core.records import TOMBSTONE
-from stickymoe.turn_log.core.shard_map import SHARD_COUNT, UNKNOWN_SHARD_MAP, Location, ShardMap
+from stickymoe.turn_log.core.shard_map import (
+    SHARD_COUNT,
+    SHARD_MAP_KEY,
+    UNKNOWN_SHARD_MAP,
+    Location,
+    ShardMap,
+)
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.scrubber import Scrubber
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
+from stickymoe.turn_log.statistics import LogStatistics
 from stickymoe.turn_log.synchronizer import Synchronizer
 from stickymoe.turn_log.watch_server import WatchServer
 
 MAX_DIALOGUE_BYTES = 16 << 20
 OPERATION_TIMEOUT_S = 5.0
-REBALANCE_STEP_TIMEOUT_S = 15.0
+# Longer than a read of the map whose every attempt times out, which a recovery must outlast.
+REBALANCE_STEP_TIMEOUT_S = 45.0
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
 SCAN_PAGE_INTERVAL_S = 0.02
-
-
-class LogStatistics(msgspec.Struct, frozen=True):
-    """The state of this node's replica. A batch is one transaction, with at most one fsync."""
-
-    catching_up_shards: int
-    shard_map_version: int
-    file_bytes: int
-    batch_count: int
-    batch_time_s: float
 
 
 class DialogueLog:
@@ -76,6 +72,11 @@ class DialogueLog:
     def home(self) -> str | None:
         """The home hint (a node name) seen by the last operation."""
         return self._proposer.home
+
+    @property
+    def has_full_replica(self) -> bool:
+        """Whether the last quorum included a full disk. `take_over` needs two that are not."""
+        return self._proposer.has_full_replica
 
     async def read(self) -> bool:
         """Update the view linearizably. Returns whether it was already current."""
@@ -188,20 +189,11 @@ class TurnLog:
         await self._environment.tasks.cancel_tasks()
 
     def get_statistics(self) -> LogStatistics:
-        file_bytes = 0
-        with suppress(OSError):  # The file is absent while a corrupt one is replaced.
-            file_bytes = self._log_file.path.stat().st_size
-        return LogStatistics(
-            self.catching_up_shards,
-            self.shard_map.version,
-            file_bytes,
-            self._worker.batch_count,
-            self._worker.batch_time_s,
-        )
+        return self._worker.get_statistics(self.catching_up_shards)
 
     def open_dialogue(self, key: str) -> DialogueLog:
         """Return an empty view of the log named `key`, without any I/O."""
-        if key in ("", SHARD_MAP_KEY):
+        if not key or key.startswith(SHARD_MAP_KEY):
             raise ValueError(f"key={key!r} is reserved")
         return DialogueLog(Proposer(self._environment, key))
 
@@ -214,7 +206,7 @@ class TurnLog:
         while page := await self._worker.list_last_entries(after_id):
             after_id = page[-1][0]
             for _, key, entries in page:
-                if key != SHARD_MAP_KEY and entries:
+                if entries and not key.startswith(SHARD_MAP_KEY):
                     yield key, entries[-1].payload
             await asyncio.sleep(SCAN_PAGE_INTERVAL_S)
 
@@ -235,27 +227,34 @@ class TurnLog:
         return vote.head.home if vote else None
 
     async def rebalance_shards(
-        self, retiring_sites: Collection[str] = (), lost_sites: Collection[str] = ()
+        self,
+        retiring_sites: Collection[str] = (),
+        lost_sites: Collection[str] = (),
+        accept_data_loss: bool = False,
     ) -> RebalanceStatus:
         """Take one step toward an even spread of the shards over the other configured sites.
 
         Repeat the call, at any node, until the status is complete. `retiring_sites` must run
-        until then; `lost_sites` are replaced without being read. Raises UsageError for an
-        impossible target.
+        until then; `lost_sites` need not. Raises UsageError for an impossible goal.
         """
         configured = _get_locations(self._transport.config)
         known = self.shard_map.locations | configured
-        excluded = {*retiring_sites, *lost_sites}
-        targets = {node: known[node] for node in configured if known[node].site not in excluded}
-        lost = {node for node, location in known.items() if location.site in lost_sites}
+        retiring = {node for node in known if known[node].site in retiring_sites}
+        lost = {node for node in known if known[node].site in lost_sites}
+        targets = {node: known[node] for node in configured.keys() - retiring - lost}
+        goal = RebalanceGoal(targets, retiring, lost, accept_data_loss)
         try:
             async with asyncio.timeout(REBALANCE_STEP_TIMEOUT_S):
-                return await advance_shard_map(self._environment, targets, lost)
+                return await advance_shard_map(self._environment, goal)
         except (UnavailableError, TimeoutError):
             shard_map = self.shard_map
-            waiting_for = list(shard_map.get_members(SHARD_MAP_KEY))
+            waiting_for = list(shard_map.get_members(shard_map.log_key))
             return RebalanceStatus(
-                False, shard_map.version, shard_map.count_moving_shards(), waiting_for
+                False,
+                shard_map.version,
+                shard_map.count_moving_shards(),
+                waiting_for,
+                has_quorum=False,
             )
 
     def _get_distance(self, node: str) -> tuple[bool, float]:
@@ -267,7 +266,7 @@ class TurnLog:
         self, key: str, nodes: list[str], timeout_s: float
     ) -> Vote | None:
         def find_vote(votes: list[Vote]) -> Vote | None:
-            return next((vote for vote in votes if vote.incarnations), None)
+            return next((vote for vote in votes if vote.generation is not None), None)
 
         requests = dict.fromkeys(nodes, Read(key, start_index=None))
         with suppress(TimeoutError):

@@ -14,7 +14,6 @@ import msgspec
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core.fences import FenceTable
-from stickymoe.turn_log.core.reconfiguration import SHARD_MAP_KEY
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     ROOT_DIGEST,
@@ -25,6 +24,7 @@ from stickymoe.turn_log.core.records import (
     is_valid_chain,
 )
 from stickymoe.turn_log.core.shard_map import (
+    SHARD_MAP_KEY,
     UNKNOWN_SHARD_MAP,
     ShardMap,
     decode_shard_map,

@@ -18,6 +18,8 @@ from stickymoe.turn_log.replica_worker import ReplicaStatus, ReplicaWorker
 logger = logging.getLogger(__name__)
 
 REPAIR_INTERVAL_S = 2.0
+# Every peer is compared within this time, which bounds the life of a copy that missed its purge.
+MAX_REPAIR_CYCLE_S = 15.0
 FIRST_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
 START_TIMEOUT_S = 10.0
@@ -55,7 +57,7 @@ class Synchronizer:
             await self._fetch_shard_map()
         self._worker.on_status_change = self._handle_status_change
         self._request_all_syncs()
-        self._environment.tasks.spawn_task(self._repair_periodically())
+        self._environment.tasks.spawn_essential_task(self._repair_periodically())
         with suppress(TimeoutError):
             async with asyncio.timeout(START_TIMEOUT_S):
                 await asyncio.gather(*map(self._wait_for_mutual_sync, self._worker.status.peers))
@@ -109,9 +111,10 @@ class Synchronizer:
                 sync.is_requested = False
                 sync.retry_now.clear()
                 error = await self._try_pass(peer)
-                if error is None:
+                is_awaited = await self._request_awaited_syncs(peer)
+                if error is None and not is_awaited:
                     continue
-                if delay_s < MAX_RETRY_DELAY_S <= 2 * delay_s:
+                if error is not None and delay_s < MAX_RETRY_DELAY_S <= 2 * delay_s:
                     logger.warning("turn log sync fails", extra={"peer": peer, "reason": error})
                 sync.is_requested = True
                 with suppress(TimeoutError):
@@ -120,6 +123,15 @@ class Synchronizer:
                 delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
         finally:
             del self._pending[peer]
+
+    async def _request_awaited_syncs(self, peer: str) -> bool:
+        """Return whether `peer` is still awaited. A pass can void earlier ones with other peers."""
+        awaited_peers = [peer]
+        with suppress(UnavailableError):
+            awaited_peers = await self._worker.run_job(Replica.list_awaited_peers)
+        for other in set(awaited_peers).difference(self._pending):
+            self.request_sync(other)
+        return peer in awaited_peers
 
     async def _try_pass(self, peer: str) -> str | None:
         """Return the error message of a failed pass."""
@@ -136,9 +148,10 @@ class Synchronizer:
         await asyncio.gather(*map(self._try_pass, seeds))
 
     async def _repair_periodically(self) -> None:
-        """Compare digests with one peer per interval, whatever the size of the cluster."""
+        """Compare digests with one peer at a time."""
         for round_index in itertools.count():
-            await asyncio.sleep(REPAIR_INTERVAL_S)
+            peer_count = len(self._worker.status.peers) or 1
+            await asyncio.sleep(min(REPAIR_INTERVAL_S, MAX_REPAIR_CYCLE_S / peer_count))
             if peers := self._worker.status.peers:
                 self.request_sync(peers[round_index % len(peers)])
             else:

@@ -2,13 +2,24 @@
 
 from itertools import combinations
 
+from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import Accept, ExchangeMaps
 from stickymoe.turn_log.core.records import NO_BALLOT
 from stickymoe.turn_log.core.shard_map import get_shard
+from stickymoe.turn_log.core.shard_state import Role
 
 
 def get_payloads(entries):
     return [entry.payload for entry in entries]
+
+
+def can_vote_together(first, second):
+    return all(
+        process.name != other_process.name
+        and state.replicas.epoch == other_state.replicas.epoch
+        and other_state.fences.get(process.name, NO_GENERATION) <= state.generation
+        for (process, state), (other_process, other_state) in ((first, second), (second, first))
+    )
 
 
 class KeyChecker:
@@ -18,7 +29,7 @@ class KeyChecker:
         self.key = key
         self.decided = []
         self.is_deleted = False
-        self._processes = network.processes
+        self._network = network
         self._histories = {}
         self._homes = {None}
         self._is_delete_requested = False
@@ -79,16 +90,16 @@ class KeyChecker:
 
     def check_voters(self):
         """Any two replicas that can vote together must know each decision and used ballot."""
-        images = [
-            process.store.durable_image
-            for name, process in self._processes.items()
-            if name in process.shard_map.get_members(self.key)
-            and get_shard(self.key) not in process.replica.catching_up
+        voters = [
+            (process, state)
+            for process in self._network.list_processes()
+            if process.name in process.shard_map.get_members(self.key)
+            and (state := process.replica.shards[get_shard(self.key)]).role is Role.VOTER
+            and not process.replica.is_fenced
         ]
-        for first, second in combinations(images, 2):
-            logs = [first.get_log(self.key), second.get_log(self.key)]
-            is_purged = any(head.is_purged for head, _ in logs)
-            if first.shard_map.version == second.shard_map.version and not is_purged:
+        for pair in combinations(voters, 2):
+            logs = [process.store.durable_image.get_log(self.key) for process, _ in pair]
+            if can_vote_together(*pair) and not any(head.is_purged for head, _ in logs):
                 assert not self.is_deleted, "a quorum lacks the tombstone"
                 _, entries = max(logs, key=lambda log: log[0].rank)
                 recovered = get_payloads(entries)[: len(self.decided)]
@@ -96,9 +107,17 @@ class KeyChecker:
                 promised = max(head.promised for head, _ in logs)
                 assert promised >= self._highest_ballot, "a quorum lacks a promise"
 
+    def accept_data_loss(self, surviving_images):
+        """From now on, expect only the decisions that `surviving_images` hold."""
+        logs = [image.get_log(self.key) for image in surviving_images]
+        stored = {payload for _, entries in logs for payload in get_payloads(entries)}
+        self.decided = [payload for payload in self.decided if payload in stored]
+        self.is_deleted = any(head.is_purged for head, _ in logs)
+        self._highest_ballot = NO_BALLOT
+
     def check_convergence(self):
         """After repair, the three members and no other nodes store the decided log."""
-        for name, process in self._processes.items():
+        for name, process in self._network.processes.items():
             head, entries = process.store.durable_image.get_log(self.key)
             is_member = name in process.shard_map.get_members(self.key)
             expected = self.decided if is_member and not self.is_deleted else []

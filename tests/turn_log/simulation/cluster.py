@@ -8,9 +8,14 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.catch_up import sync_from_peer
-from stickymoe.turn_log.core.reconfiguration import SHARD_MAP_KEY
+from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard_map
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, Location, get_shard
+from stickymoe.turn_log.core.shard_map import (
+    UNKNOWN_SHARD_MAP,
+    VERSIONS_PER_LOG,
+    Location,
+    get_shard,
+)
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from tests.turn_log.simulation.checker import KeyChecker
 from tests.turn_log.simulation.memory_store import DiskImage
@@ -19,6 +24,7 @@ from tests.turn_log.simulation.scheduler import Scheduler
 
 LIVENESS_TIMEOUT_MS = 10_000
 MAX_SCRUB_DELAY_MS = 200
+MAX_REBALANCE_STEPS = 200
 
 
 def create_locations(nodes):
@@ -29,7 +35,8 @@ def create_locations(nodes):
 def create_sparse_map(initial_nodes, keys):
     """Return the real first map, reduced to the shards in use."""
     shard_map = create_shard_map(create_locations(initial_nodes))
-    shards = sorted(map(get_shard, (*keys, SHARD_MAP_KEY)))
+    map_keys = shard_map.log_key, replace(shard_map, version=VERSIONS_PER_LOG).log_key
+    shards = sorted(map(get_shard, (*keys, *map_keys)))
     return replace(shard_map, shards={shard: shard_map.shards[shard] for shard in shards})
 
 
@@ -42,6 +49,7 @@ class SimulatedCluster:
         self.nodes = [*initial_nodes, *later_nodes]
         self.checkers = [KeyChecker(key, self.network) for key in keys]
         self.repair_interval_ms = 1000
+        self.syncs_in_background = True
         self.salvage_count = 0
         first_map = create_sparse_map(initial_nodes, keys)
         # Per node: the empty disk first, and the image for the next start last.
@@ -56,6 +64,7 @@ class SimulatedCluster:
         finally:
             for node in self.nodes:
                 self.crash_node(node)
+                self.stop_old_process(node)
 
     def start_node(self, node):
         process = self.processes[node] = Process(node, self.network, self.disk_images[node][-1])
@@ -83,7 +92,7 @@ class SimulatedCluster:
             image = self.disk_images[node][-1]
             lost_keys = store.damaged_keys | {key for key, _ in image.unreadable_slots}
             logs = {key: log for key, log in image.logs.items() if key not in lost_keys}
-            self.disk_images[node].append(DiskImage(image.shard_map, logs))
+            self.disk_images[node].append(DiskImage(image.shard_map, logs, image.fences))
             self.salvage_count += 1
             self.start_node(node)
 
@@ -91,13 +100,44 @@ class SimulatedCluster:
         if node in self.processes:
             self.disk_images[node].append(self.processes.pop(node).crash())
 
+    def restart_node(self, node, image_index=-1):
+        """`image_index=0` selects the empty disk."""
+        self.crash_node(node)
+        self.disk_images[node].append(self.disk_images[node][image_index])
+        self.start_node(node)
+
+    def detach_process(self, node):
+        """Leave the process running, as on a partitioned machine, and free its name."""
+        process = self.network.old_processes[node] = self.processes.pop(node)
+        self.disk_images[node].append(process.store.durable_image)
+        return process
+
+    def stop_old_process(self, node):
+        if node in self.network.old_processes:
+            self.network.old_processes.pop(node).crash()
+
+    def create_goal(self, retiring="", lost="", accept_data_loss=False):
+        targets = create_locations(node for node in self.nodes if node not in {*retiring, *lost})
+        return RebalanceGoal(targets, set(retiring), set(lost), accept_data_loss)
+
+    async def rebalance_shards(self, goal):
+        for _ in range(MAX_REBALANCE_STEPS):
+            with suppress(UnavailableError):
+                status = await advance_shard_map(self.processes[max(goal.targets)], goal)
+                if status.is_complete:
+                    return status
+            await self.scheduler.sleep(50)
+        raise AssertionError("rebalancing never finished")
+
     def is_caught_up(self, node):
         process = self.processes.get(node)
-        if process is None or process.replica.catching_up:
+        if process is None or process.replica.catching_up or process.replica.is_fenced:
             return False
         if process.store.unreadable_slots or process.store.damaged_keys:
             return False
-        stores = [*self.processes.values(), *(images[-1] for images in self.disk_images.values())]
+        stores = self.network.list_processes() + [
+            images[-1] for images in self.disk_images.values()
+        ]
         return all(store.shard_map.version <= process.shard_map.version for store in stores)
 
     async def wait_until_caught_up(self):
@@ -108,15 +148,19 @@ class SimulatedCluster:
 
     async def _sync_repeatedly(self, process, peer):
         while True:
+            while not self.syncs_in_background:
+                await self.scheduler.sleep(50)
             map_version = process.shard_map.version
             try:
                 await sync_from_peer(process, peer)
+                for checker in self.checkers:
+                    checker.check_voters()
+                await process.run_on_replica(Replica.erase_moved_shards)
             except UnavailableError:
                 await self.scheduler.sleep(self.rng.random() * 50)
                 continue
-            for checker in self.checkers:
-                checker.check_voters()
-            await process.run_on_replica(Replica.erase_moved_shards)
             due_ms = self.scheduler.now_ms + self.rng.random() * self.repair_interval_ms
             while self.scheduler.now_ms < due_ms and process.shard_map.version == map_version:
                 await self.scheduler.sleep(self.rng.random() * 100)
+                if peer in process.replica.list_awaited_peers():
+                    break

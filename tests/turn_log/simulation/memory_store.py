@@ -1,15 +1,27 @@
 """An in-memory store, whose snapshots serve as disk images."""
 
+import enum
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple
 
+from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
-from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
-from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
+from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap, get_bucket
+from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError, RangeDigests
+
+
+class DiskState(enum.Enum):
+    HEALTHY = enum.auto()
+    FULL = enum.auto()
+    NO_PAYLOAD_SPACE = enum.auto()
+    FAILED = enum.auto()
 
 
 class DiskImage(NamedTuple):
     shard_map: ShardMap
     logs: dict
+    fences: Mapping = MappingProxyType({})
     unreadable_slots: frozenset = frozenset()
 
     def get_log(self, key):
@@ -18,8 +30,12 @@ class DiskImage(NamedTuple):
 
 
 class MemoryStore:
+    has_residue = False
+
     def __init__(self, image):
+        self.disk_state = DiskState.HEALTHY
         self.durable_image = image
+        self.fences = image.fences
         self.shard_map = image.shard_map
         self.digests = RangeDigests()
         self.damaged_keys = set()
@@ -28,6 +44,18 @@ class MemoryStore:
         for key, (head, entries) in image.logs.items():
             self.put_head(key, head, entries)
         self.unreadable_slots = image.unreadable_slots
+
+    @property
+    def is_full(self):
+        return self.disk_state in (DiskState.FULL, DiskState.NO_PAYLOAD_SPACE)
+
+    @property
+    def write_error(self):
+        return "the disk has failed" if self.disk_state is DiskState.FAILED else None
+
+    def _check_writable(self):
+        if self.write_error:
+            raise UnavailableError(self.write_error)
 
     def damage_entry(self, key, index):
         self.unreadable_slots |= {(key, index)}
@@ -52,6 +80,11 @@ class MemoryStore:
         return [(key, self.get_head(key)) for key in keys[:limit]]
 
     def put_head(self, key, head, last_entries=()):
+        self._check_writable()
+        has_payload = any(entry.payload for entry in last_entries)
+        is_refused = self.disk_state is DiskState.NO_PAYLOAD_SPACE and has_payload
+        if is_refused and not key.startswith(SHARD_MAP_KEY):
+            raise DiskFullError("the disk is full")
         start_index = head.length - len(last_entries)
         entries = [*self._get_written_entries(key)[:start_index], *last_entries]
         self.unreadable_slots -= self._find_unreadable_slots(key, start_index)
@@ -66,11 +99,18 @@ class MemoryStore:
             self.digests.toggle_checksum(get_bucket(key), compute_head_checksum(key, head))
 
     def commit_shard_map(self, shard_map):
+        self._check_writable()
         self.shard_map = shard_map
         self.commit()
 
+    def commit_fences(self, fences):
+        self._check_writable()
+        self.fences = fences
+        self.commit()
+
     def commit(self):
-        self.durable_image = DiskImage(self.shard_map, dict(self._logs), self.unreadable_slots)
+        logs = dict(self._logs)
+        self.durable_image = DiskImage(self.shard_map, logs, self.fences, self.unreadable_slots)
 
     def has_uncommitted_writes(self):
         image = self.durable_image

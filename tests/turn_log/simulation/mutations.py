@@ -5,14 +5,28 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core import acceptor, proposer, quorum, reconfiguration, replica
+from stickymoe.turn_log.core import (
+    acceptor,
+    catch_up,
+    data_loss,
+    proposer,
+    quorum,
+    reconfiguration,
+    shard_planner,
+)
+from stickymoe.turn_log.core.messages import Purge
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
 from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_planner import _StepPlanner
+from stickymoe.turn_log.core.shard_state import Role, ShardState
 from tests.turn_log.simulation import memory_store
 from tests.turn_log.simulation.process import Process
 
-MUTATIONS = {"erase_tombstone": patch.object(replica, "PURGED_HEAD", EMPTY_HEAD)}
+MUTATIONS = {
+    "erase_tombstone": patch.object(acceptor, "PURGED_HEAD", EMPTY_HEAD),
+    "finish_with_one_seal": patch.object(shard_planner, "QUORUM_SIZE", 1),
+}
 
 
 def register_mutation(owner, attribute):
@@ -70,21 +84,22 @@ def count_copied_accept_as_vote(original, votes):
 
 
 @register_mutation(Proposer, "_try_prepare")
-def move_home_on_read(original, self, home):
-    return original(self, self._environment.name)
+def move_home_on_read(original, self, home, needs_space):
+    return original(self, self._environment.name, needs_space)
 
 
 @register_mutation(Replica, "__init__")
 def trust_nonempty_disk(original, self, name, incarnation, store):
     original(self, name, incarnation, store)
-    if store.digests.shards:
-        self.catching_up = frozenset()
+    for state in self.shards.values():
+        if store.digests.shards and state.role is Role.CATCHING_UP:
+            state.role = Role.VOTER
 
 
-@register_mutation(Replica, "_get_missing_sources")
-def catch_up_from_one_peer(original, self, shard):
-    missing = original(self, shard)
-    return missing if len(missing) > 1 else set()
+@register_mutation(ShardState, "get_awaited_sources")
+def catch_up_from_one_peer(original, self):
+    missing = original(self)
+    return missing if len(missing) > 1 or self.role is not Role.CATCHING_UP else set()
 
 
 @register_mutation(Replica, "_register_peer")
@@ -129,33 +144,187 @@ def omit_incarnation_from_ballot(original, process, minimum_round):
     return replace(original(process, minimum_round), incarnation=ord(process.name))
 
 
-@register_mutation(quorum, "agree_on_incarnations")
-def ignore_incarnations_in_votes(original, first, second):
-    return True
+@register_mutation(quorum, "is_superseded")
+def ignore_fences_in_votes(original, vote, witness):
+    return False
 
 
-@register_mutation(quorum, "agree_on_incarnations")
-def compare_third_incarnation(original, first, second):
-    return first.incarnations == second.incarnations
+@register_mutation(quorum, "is_superseded")
+def compare_third_fence(original, vote, witness):
+    return vote.fences != witness.fences
 
 
-@register_mutation(Replica, "register_incarnation")
-def register_without_compare_and_swap(original, self, node, incarnation, previous):
-    return original(self, node, incarnation, self._incarnations.get(node))
+@register_mutation(memory_store.MemoryStore, "commit_fences")
+def keep_fences_in_memory(original, self, fences):
+    pass
+
+
+@register_mutation(Replica, "merge_fences")
+def skip_third_fence_in_sync(original, self, session, reports):
+    def select_fences(report):
+        nodes = report.fences.keys() & {self.name, session.peer}
+        return replace(report, fences={node: report.fences[node] for node in nodes})
+
+    original(self, session, {shard: select_fences(report) for shard, report in reports.items()})
+
+
+@register_mutation(ShardState, "raise_fences")
+def register_again_when_superseded(original, self, fences):
+    original(self, fences)
+    if self.is_superseded:
+        self._raise_generation()
+
+
+@register_mutation(ShardState, "_discard_syncs")
+def count_superseded_source(original, self, superseded_nodes):
+    pass
+
+
+@register_mutation(ShardState, "_is_current_sync")
+def sync_from_superseded_source(original, self, node, source):
+    return original(self, node, replace(source, generation=self.fences[node]))
+
+
+@register_mutation(ShardState, "_is_current_sync")
+def count_sync_of_earlier_generation(original, self, node, source):
+    fences = source.fences | {self._name: self.generation}
+    return original(self, node, replace(source, fences=fences))
+
+
+@register_mutation(Replica, "_check_scope")
+def continue_sync_at_another_process(original, self, scope):
+    original(self, replace(scope, incarnation=self.incarnation))
+
+
+@register_mutation(Replica, "_check_scope")
+def count_sync_of_earlier_epoch(original, self, scope):
+    original(self, replace(scope, epochs={}))
+
+
+@register_mutation(quorum, "can_pair_votes")
+def ignore_epochs_in_votes(original, first, second):
+    return original(first, replace(second, epoch=first.epoch))
+
+
+@register_mutation(ShardState, "get_awaited_sources")
+def skip_outgoing_source(original, self):
+    return original(self) - ({self.replicas.outgoing} if self.role is Role.CATCHING_UP else set())
+
+
+@register_mutation(ShardState, "get_awaited_sources")
+def skip_newcomer_source(original, self):
+    return original(self) - set(self.replicas.joining)
+
+
+@register_mutation(ShardState, "record_sync")
+def seal_from_restarted_source(original, self, node, source):
+    original(self, node, replace(source, role=Role.VOTER))
+
+
+@register_mutation(ShardState, "_advance_role")
+def seal_from_all_old_members(original, self):
+    if not (self._is_sealing() and self.get_awaited_sources()):
+        original(self)
+
+
+@register_mutation(ShardState, "_join_sources")
+def newcomer_votes_before_seal(original, self):
+    original(self)
+    if self.role is Role.NEWCOMER:
+        self.role = Role.VOTER
+
+
+@register_mutation(ShardState, "_join_sources")
+def newcomer_needs_every_source(original, self):
+    self.role = Role.CATCHING_UP
+    self._raise_generation()
+
+
+@register_mutation(ShardState, "_join_sources")
+def exempt_restarted_newcomer(original, self):
+    original(self)
+    if self._name in self.replicas.joining:
+        self.role = Role.NEWCOMER
+
+
+@register_mutation(_StepPlanner, "_finish_replacement")
+def overlap_replacements(original, self, replicas, reports):
+    if any(node in self._failed for node in replicas.members):
+        return replace(replicas, outgoing=None, joining=(), epoch=self._version)
+    return original(self, replicas, reports)
+
+
+@register_mutation(shard_planner, "merge_fences")
+def omit_fences_from_map(original, first, second):
+    return first
+
+
+@register_mutation(_StepPlanner, "_promote_learner")
+def promote_without_staying_voters(original, self, replicas, learner, reports):
+    voters = {
+        node: replace(report, role=Role.VOTER)
+        for report in reports.values()
+        for node in replicas.members
+    }
+    return original(self, replicas, learner, reports | voters)
+
+
+@register_mutation(reconfiguration, "_collect_reports")
+async def count_earlier_reports(original, environment, current, nodes):
+    def has_same_shards(report):
+        shards = current.shards.items()
+        return report.shards.keys() == {
+            shard for shard, item in shards if report.node in item.holders
+        }
+
+    return [
+        replace(report, map_version=current.version) if has_same_shards(report) else report
+        for report in await original(environment, current, nodes)
+    ]
+
+
+@register_mutation(Replica, "_create_report")
+def retire_before_erasure(original, self):
+    return replace(original(self), is_erased=True)
+
+
+@register_mutation(Replica, "_create_report")
+def wait_for_failed_disk(original, self):
+    return replace(original(self), write_error=None)
 
 
 @register_mutation(Replica, "install_shard_map")
-def promote_learner_without_catch_up(original, self, shard_map):
-    caught_up = self._held_shards - self.catching_up
-    original(self, shard_map)
-    self.catching_up -= caught_up
+def keep_old_copy_on_rejoining(original, self, shard_map):
+    with patch("stickymoe.turn_log.core.ranges.erase_other_shards", return_value=False):
+        original(self, shard_map)
 
 
-@register_mutation(Replica, "_get_missing_sources")
-def skip_outgoing_replica(original, self, shard):
-    return original(self, shard) - {self.store.shard_map.shards[shard].outgoing}
+@register_mutation(data_loss, "_remove_lost_nodes")
+def recover_without_catch_up(original, replicas, lost, allocator, version):
+    recovered = original(replicas, lost, allocator, version)
+    return replace(recovered, recovery_epoch=replicas.recovery_epoch)
 
 
-@register_mutation(reconfiguration, "plan_next_map")
-def change_map_without_waiting(original, current, targets, lost, is_caught_up):
-    return original(current, targets, lost, True)
+@register_mutation(Replica, "_can_vote")
+def refuse_all_writes_when_full(original, self, state, request):
+    return original(self, state, replace(request, needs_space=True))
+
+
+@register_mutation(Replica, "_can_vote")
+def save_new_turns_in_reserve(original, self, state, request):
+    return original(self, state, replace(request, needs_space=False))
+
+
+@register_mutation(catch_up._SyncPass, "_copy_suffixes")
+async def abort_sync_on_full_disk(original, self, positions):
+    try:
+        await original(self, positions)
+    except UnavailableError as error:
+        raise UnavailableError(error.message) from None
+
+
+@register_mutation(Replica, "_cast_vote")
+def purge_only_at_voters(original, self, request):
+    if isinstance(request, Purge) and self.catching_up:
+        raise UnavailableError("catching up")
+    return original(self, request)

@@ -25,12 +25,16 @@ class Network:
 
     `faults` has rates per message type: several races need a fast catch-up beside a slow accept.
     They also apply within a node, where they stand for a slow or failed write.
+
+    `old_processes` still run under a name that `processes` has too. `old_routes` has the (caller,
+    node) pairs whose requests reach them.
     """
 
     def __init__(self, scheduler, rng):
         self.scheduler = scheduler
         self.rng = rng
         self.processes = {}
+        self.old_processes = {}
         self.request_counts = Counter()
         self.response_callbacks = []
         self.heal_links()
@@ -38,7 +42,11 @@ class Network:
     def heal_links(self):
         self.faults = defaultdict(MessageFaults)
         self.blocked_links = set()
+        self.old_routes = set()
         self.holds = {}
+
+    def list_processes(self):
+        return [*self.processes.values(), *self.old_processes.values()]
 
     @contextmanager
     def hold_messages(self, message_type, destinations):
@@ -74,8 +82,9 @@ class Network:
             for callback in self.response_callbacks:
                 callback(node, request, response)
 
-        if node in self.processes:
-            self.processes[node].submit_job(send_response, Replica.handle_request, request)
+        is_old_route = (caller, node) in self.old_routes and node in self.old_processes
+        if process := (self.old_processes if is_old_route else self.processes).get(node):
+            process.submit_job(send_response, Replica.handle_request, request)
         else:
             self._send_message(node, caller, UnavailableError("connection refused"), future.resolve)
 

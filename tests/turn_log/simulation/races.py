@@ -9,7 +9,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.messages import Accept, Prepare, Read, Register
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import advance_shard_map
-from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
+from tests.turn_log.simulation.cluster import SimulatedCluster
 
 KEY = "key"
 DELIVERY_TIME_MS = 20
@@ -56,16 +56,10 @@ class ScriptedCluster(SimulatedCluster):
             (await self.start_append(home)).cancel()
         return home
 
-    def restart_node(self, node, image_index=-1):
-        """`image_index=0` selects the empty disk."""
-        self.crash_node(node)
-        self.disk_images[node].append(self.disk_images[node][image_index])
-        self.start_node(node)
-
     async def advance_replacement(self):
         """Take one step of replacing c with d."""
         with suppress(UnavailableError):
-            await advance_shard_map(self.processes["d"], create_locations("abd"), lost=())
+            await advance_shard_map(self.processes["d"], self.create_goal(retiring="c"))
         await self.scheduler.sleep(500)
 
 
@@ -153,16 +147,12 @@ RACES = {
     repair_from_peer_with_superseded_entry: ["restore_entries_without_digest_check"],
     edit_retry_after_unknown_outcome: ["reuse_ballot_after_unknown_outcome"],
     restart_home_after_partial_accept: ["omit_incarnation_from_ballot"],
-    wipe_replica_between_two_accepts: ["ignore_incarnations_in_votes"],
+    wipe_replica_between_two_accepts: ["ignore_fences_in_votes"],
     wipe_replica_after_promise: ["skip_promises_in_catch_up"],
     restore_disk_with_superseded_entry: [
         "compare_sequence_numbers",
         "skip_undecided_accepts_in_catch_up",
     ],
     copy_accept_after_higher_promise: ["count_copied_accept_as_vote"],
-    wipe_replica_during_replacement: [
-        "skip_outgoing_replica",
-        "change_map_without_waiting",
-        "promote_learner_without_catch_up",
-    ],
+    wipe_replica_during_replacement: ["newcomer_votes_before_seal"],
 }

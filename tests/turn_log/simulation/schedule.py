@@ -9,15 +9,22 @@ import random
 from collections import Counter, defaultdict
 from contextlib import suppress
 
-from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core.messages import Accept, ExchangeMaps, Fetch, Prepare
+from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log.core.messages import (
+    Accept,
+    ExchangeMaps,
+    Fetch,
+    Prepare,
+    Register,
+    Registration,
+)
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import advance_shard_map
-from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
+from tests.turn_log.simulation.cluster import SimulatedCluster
+from tests.turn_log.simulation.memory_store import DiskState
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
 
 FAULT_PHASE_MS = 1500
-MAX_REBALANCE_STEPS = 200
 
 
 def run_schedule(seed, has_damage=False):
@@ -45,13 +52,16 @@ class Schedule:
         self.crash_after_vote_rate = rng.choice([0, 0.03, 0.2])
         self.is_fault_phase = True
         self.node_with_lost_writes = None
-        self.lost_nodes = []
-        self.targets = self.cluster.nodes
+        self.goals = dict.fromkeys(self.homes, self.cluster.create_goal())
+        self.disk_states = defaultdict(lambda: DiskState.HEALTHY)
 
     async def run_phases(self):
         await self._run_fault_phase()
         await self._recover_cluster()
         await self._check_availability()
+        await self.cluster.wait_until_caught_up()
+        if self.rng.random() < 0.2:
+            await self._check_full_disks()
         await self.cluster.wait_until_caught_up()
         await self.scheduler.sleep(2 * self.cluster.repair_interval_ms + 4 * CALL_TIMEOUT_MS)
         for checker in self.cluster.checkers:
@@ -64,16 +74,20 @@ class Schedule:
         rng, network = self.rng, self.cluster.network
         if rng.random() < 0.4:
             network.faults = defaultdict(self._draw_message_faults)
-        for message_type in (Accept, rng.choice([Prepare, ExchangeMaps, Fetch])):
+        for message_type in (
+            Accept,
+            rng.choice([Prepare, ExchangeMaps, Fetch, Register, Registration]),
+        ):
             network.faults[message_type] = self._draw_message_faults()
         network.response_callbacks.append(self._crash_after_vote)
         self.cluster.repair_interval_ms = rng.choice([200, 1000])
         for node in self.cluster.nodes:
             self._start_node(node)
         faults = [self._restart_node, self._replace_disk, self._block_links, self._restart_cluster]
-        faults = rng.sample(faults, rng.randint(1, 3)) + [self._change_targets] * self.has_operators
+        faults += [self._start_duplicate, self._change_disk_state]
+        faults = rng.sample(faults, rng.randint(1, 4)) + [self._change_goals] * self.has_operators
         if self.has_operators:
-            self._change_targets(rng.choice(self.cluster.nodes))
+            self._change_goals(rng.choice(self.cluster.nodes))
         interval_ms = rng.choice([100, 400])
         while self.scheduler.now_ms < FAULT_PHASE_MS:
             await self.scheduler.sleep(rng.random() * interval_ms)
@@ -83,21 +97,24 @@ class Schedule:
         self.is_fault_phase = False
 
     async def _recover_cluster(self):
-        self.cluster.network.heal_links()
-        self._restart_cluster(None)
+        cluster = self.cluster
+        cluster.network.heal_links()
+        self.disk_states.clear()
+        for node in cluster.nodes:
+            cluster.stop_old_process(node)
+            cluster.crash_node(node)
+        # A delayed registration of a process whose disk is gone would fence its successor.
         await self.scheduler.sleep(3 * CALL_TIMEOUT_MS)
+        self._restart_cluster(None)
+        await self.scheduler.sleep(CALL_TIMEOUT_MS)
         if self.has_operators:
-            process = self.cluster.processes[self.targets[0]]
-            for step in itertools.count():
-                assert step < MAX_REBALANCE_STEPS, "rebalancing never finished"
-                if await self._try_rebalance(process):
-                    break
-                await self.scheduler.sleep(50)
-            holders = {
-                node for shard in process.shard_map.shards.values() for node in shard.holders
-            }
-            assert holders <= set(self.targets), "a retired node still has shards"
-        await self.cluster.wait_until_caught_up()
+            goal = cluster.create_goal(**{self.rng.choice(["retiring", "lost"]): self.homes[0]})
+            await cluster.rebalance_shards(goal)
+            holders = cluster.processes[max(goal.targets)].shard_map.locations
+            assert holders.keys() <= goal.targets.keys(), "a retired node still has shards"
+            for node in goal.retiring:
+                assert not cluster.processes[node].store.durable_image.logs, "a disk was not erased"
+        await cluster.wait_until_caught_up()
 
     async def _check_availability(self):
         """Crash one node during its catch-up. The others must keep serving."""
@@ -115,6 +132,21 @@ class Schedule:
                 raise AssertionError("unavailable with one node down") from None
         self._start_node(node)
 
+    async def _check_full_disks(self):
+        """With no space for a payload on any disk, a restart, a read and a deletion still work."""
+        self.disk_states.update(dict.fromkeys(self.cluster.nodes, DiskState.NO_PAYLOAD_SPACE))
+        await self.scheduler.sleep(2 * self.cluster.repair_interval_ms)
+        self._restart_cluster(None)
+        await self.scheduler.sleep(CALL_TIMEOUT_MS)
+        await self.cluster.wait_until_caught_up()
+        checker = self.rng.choice(self.cluster.checkers)
+        proposer = Proposer(self.cluster.processes["a"], checker.key)
+        try:
+            await checker.run_read(proposer)
+            await checker.run_delete(proposer)
+        except UnavailableError:
+            raise AssertionError("no read or deletion on full disks") from None
+
     def _draw_message_faults(self):
         return MessageFaults(
             *(self.rng.choice([0, 0, 0.1, 0.3, 0.5]) for _ in MessageFaults._fields)
@@ -124,6 +156,7 @@ class Schedule:
         if node in self.cluster.processes:
             return
         process = self.cluster.start_node(node)
+        process.store.disk_state = self.disk_states[node]
         if self.is_fault_phase:
             for _ in range(self.clients_per_node):
                 process.spawn_task(self._run_client(process))
@@ -160,25 +193,41 @@ class Schedule:
     async def _run_operator(self, process):
         while True:
             await self.scheduler.sleep(self.rng.random() * 80)
-            await self._try_rebalance(process)
+            with suppress(UnavailableError, UsageError):
+                await advance_shard_map(process, self.goals[process.name])
 
-    async def _try_rebalance(self, process):
-        targets = create_locations(self.targets)
-        try:
-            return (await advance_shard_map(process, targets, self.lost_nodes)).is_complete
-        except UnavailableError:
-            return False
+    def _change_goals(self, _):
+        """Give some operators any command but the data-loss one. Lost nodes keep running."""
+        rng, nodes = self.rng, self.cluster.nodes
+        excluded = rng.sample(nodes, rng.choice([0, 1, 1, len(nodes) - 3]))
+        lost_count = rng.randint(0, len(excluded))
+        goal = self.cluster.create_goal(excluded[lost_count:], excluded[:lost_count])
+        self.goals.update(dict.fromkeys(self.homes[: rng.choice([1, 3, 3])], goal))
+        self.counts["lost nodes"] += lost_count
 
-    def _change_targets(self, node):
-        """Retire `node` and add all the others, or declare it lost although it keeps running."""
-        if not self.lost_nodes:
-            self.targets = [other for other in self.cluster.nodes if other != node]
-            is_stable = all(map(self.cluster.is_caught_up, self.cluster.nodes))
-            if is_stable and self.rng.random() < 0.3:
-                self.lost_nodes = [node]
-                self.counts["lost nodes"] += 1
+    def _change_disk_state(self, node):
+        state = self.rng.choice([*DiskState, DiskState.HEALTHY, DiskState.HEALTHY])
+        self.disk_states[node] = state
+        if node in self.cluster.processes:
+            self.cluster.processes[node].store.disk_state = state
+        self.counts["disk faults"] += state is not DiskState.HEALTHY
+
+    def _start_duplicate(self, node):
+        """Start `node` on another disk while its process runs, and choose who reaches which."""
+        network = self.cluster.network
+        is_single = node in network.processes and node not in network.old_processes
+        if is_single and self._may_lose_writes(node):
+            self.cluster.detach_process(node)
+            self._replace_disk(node)
+            self.counts["duplicates"] += 1
+        routes = itertools.product(self.cluster.nodes, network.old_processes)
+        network.old_routes = {route for route in routes if self.rng.random() < 0.3}
 
     def _restart_node(self, node):
+        if node in self.cluster.network.old_processes:  # The other disk may have later writes.
+            if not self._may_lose_writes(node):
+                return
+            self.node_with_lost_writes = node
         self.cluster.crash_node(node)
         downtime_ms = self.rng.random() * self.rng.choice([1, 1, 1, 1, CALL_TIMEOUT_MS])
         self.scheduler.call_later(downtime_ms, self._start_node, node)
@@ -190,8 +239,7 @@ class Schedule:
 
     def _may_lose_writes(self, node):
         previous = self.node_with_lost_writes
-        is_only_loss = previous in (None, node) or self.cluster.is_caught_up(previous)
-        return is_only_loss and not self.lost_nodes
+        return previous in (None, node) or self.cluster.is_caught_up(previous)
 
     def _damage_entries(self, node):
         """Make one entry of each key unreadable, without notifying the running replica."""

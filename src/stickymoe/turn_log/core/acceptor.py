@@ -5,7 +5,13 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from stickymoe.turn_log.core.messages import Accept, LogSuffix, Prepare
-from stickymoe.turn_log.core.records import ROOT_DIGEST, Head, is_valid_chain, merge_heads
+from stickymoe.turn_log.core.records import (
+    PURGED_HEAD,
+    ROOT_DIGEST,
+    Head,
+    is_valid_chain,
+    merge_heads,
+)
 from stickymoe.turn_log.core.store import DamagedEntriesError, Store
 
 
@@ -35,6 +41,11 @@ def apply_accept(store: Store, head: Head, request: Accept) -> bool:
     )
     _write_suffix(store, head, LogSuffix(key, updated, request.start_index, entries))
     return True
+
+
+def apply_purge(store: Store, key: str) -> None:
+    if not store.get_head(key).is_purged:
+        store.put_head(key, PURGED_HEAD)
 
 
 def merge_suffix(store: Store, suffix: LogSuffix) -> None:

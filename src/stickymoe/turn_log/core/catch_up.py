@@ -1,24 +1,28 @@
-"""Copies what a peer has and the local replica lacks. Catch-up and repair are the same pass."""
+"""Copies what a peer has and this replica lacks. Catch-up, seals and repair are the same pass."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 
 from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core import ranges
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.messages import (
     ExchangeMaps,
     Fetch,
     HeadPage,
     ListHeads,
-    Register,
+    LogSuffix,
     Registration,
+    SyncScope,
 )
+from stickymoe.turn_log.core.records import merge_heads
 from stickymoe.turn_log.core.replica import Replica, SyncSession
+from stickymoe.turn_log.core.shard_map import get_shard
+from stickymoe.turn_log.core.store import DiskFullError
 
 SHARDS_PER_REQUEST = 32
-MAX_REGISTER_ATTEMPTS = 4
+MAX_REGISTER_ATTEMPTS = 5
 
 
 async def exchange_maps(environment: Environment, node: str) -> None:
@@ -33,65 +37,106 @@ async def sync_from_peer(environment: Environment, peer: str) -> None:
     Raises UnavailableError if interrupted; what was merged is not transferred again.
     """
     session, registration = await _register_at_peer(environment, peer)
-    with suppress(UnavailableError):  # Damage in the peer's copy must not block catch-up.
-        await _copy_suffixes(environment, session, [(key, 0) for key in session.damaged_keys])
-    shards = [
-        shard
-        for shard, digest in registration.shard_digests.items()
-        if digest != session.shard_digests.get(shard)
-    ]
-    # A different order per peer keeps parallel passes from fetching one shard twice.
-    shards.sort(key=lambda shard: xxh3_64_intdigest(peer.encode(), seed=shard))
-    for offset in range(0, len(shards), SHARDS_PER_REQUEST):
-        await _copy_shards(environment, session, shards[offset : offset + SHARDS_PER_REQUEST])
-    await environment.run_on_replica(Replica.finish_sync, session)
+    await _SyncPass(environment, session, registration).merge_shards()
 
 
 async def _register_at_peer(
     environment: Environment, peer: str
 ) -> tuple[SyncSession, Registration]:
-    """Return once both replicas have the same map and know each other's incarnation."""
-    previous = None
+    """Return once both replicas have the same map, and `peer` has accepted any generations sent."""
+    has_other_fences = False
     for _ in range(MAX_REGISTER_ATTEMPTS):
-        session = await environment.run_on_replica(Replica.begin_sync, peer)
-        request = Register(environment.name, session.cluster_id, session.incarnation, previous)
-        response = await environment.call(peer, request)
-        previous = response.registered
-        peer_incarnation = await environment.run_on_replica(
-            Replica.register_incarnation, peer, response.incarnation, session.peer_incarnation
-        )
-        if response.map_version != session.map_version:
+        session = await environment.run_on_replica(Replica.begin_sync, peer, has_other_fences)
+        response = await environment.call(peer, session.request)
+        if response.map_version != session.shard_map.version:
             await exchange_maps(environment, peer)
-        elif (previous, peer_incarnation) == (session.incarnation, response.incarnation):
+        elif response.reports:
+            await environment.run_on_replica(Replica.merge_fences, session, response.reports)
+            if all(
+                response.reports[shard].fences.get(environment.name, generation) == generation
+                for shard, generation in session.request.generations.items()
+            ):
+                return session, response
+        elif response.has_other_fences and not has_other_fences:
+            has_other_fences = True
+        else:
             return session, response
     raise UnavailableError(f"registration at peer={peer} failed {MAX_REGISTER_ATTEMPTS} times")
 
 
-async def _copy_shards(environment: Environment, session: SyncSession, shards: list[int]) -> None:
-    after_key = None
-    while True:
-        digests = await environment.run_on_replica(_copy_bucket_digests, shards)
-        request = ListHeads(session.map_version, digests, after_key)
-        page = await environment.call(session.peer, request)
-        positions = await environment.run_on_replica(_find_missing_positions, page)
-        await _copy_suffixes(environment, session, positions)
-        if page.is_last:
-            return
-        after_key, _ = page.heads[-1]
+class _SyncPass:
+    def __init__(
+        self, environment: Environment, session: SyncSession, registration: Registration
+    ) -> None:
+        self._environment = environment
+        self._session = session
+        self._registration = registration
+        self._disk_full_reason: str | None = None
 
+    async def merge_shards(self) -> None:
+        session, peer_digests = self._session, self._registration.shard_digests
+        with suppress(UnavailableError):  # Damage in the peer's copy must not block catch-up.
+            await self._copy_suffixes([(key, 0) for key in session.damaged_keys])
+        shards = [shard for shard, _ in peer_digests.items() - session.shard_digests.items()]
+        await self._finish_shards(self._registration.reports.keys() - shards)
+        # A different order per peer keeps parallel passes from fetching one shard twice.
+        shards.sort(key=lambda shard: xxh3_64_intdigest(session.peer.encode(), seed=shard))
+        for offset in range(0, len(shards), SHARDS_PER_REQUEST):
+            await self._copy_shards(shards[offset : offset + SHARDS_PER_REQUEST])
+        if self._disk_full_reason is not None:
+            raise DiskFullError(self._disk_full_reason)
 
-async def _copy_suffixes(
-    environment: Environment, session: SyncSession, positions: list[tuple[str, int]]
-) -> None:
-    while positions:
-        suffixes = await environment.call(session.peer, Fetch(session.map_version, positions))
-        await environment.run_on_replica(Replica.merge_suffixes, session, suffixes)
-        positions = positions[len(suffixes) :]
+    async def _finish_shards(self, shards: Iterable[int]) -> None:
+        reports = self._registration.reports
+        if merged := {shard: reports[shard] for shard in shards if shard in reports}:
+            await self._environment.run_on_replica(Replica.finish_sync, self._session, merged)
+
+    def _create_scope(self, shards: Iterable[int]) -> SyncScope:
+        return SyncScope(self._registration.incarnation, self._session.shard_map.get_epochs(shards))
+
+    async def _copy_shards(self, shards: list[int]) -> None:
+        """On a full disk the pass continues without entries, so that it applies every deletion."""
+        environment, session = self._environment, self._session
+        after_key, complete_shards = None, set(shards)
+        while True:
+            digests = await environment.run_on_replica(_copy_bucket_digests, shards)
+            request = ListHeads(self._create_scope(shards), digests, after_key)
+            page = await environment.call(session.peer, request)
+            positions = await environment.run_on_replica(_merge_heads, session, page)
+            try:
+                if self._disk_full_reason is None:
+                    await self._copy_suffixes(positions)
+            except DiskFullError as error:
+                self._disk_full_reason = error.message
+            if self._disk_full_reason is not None:
+                complete_shards -= {get_shard(key) for key, _ in positions}
+            if page.is_last:
+                return await self._finish_shards(complete_shards)
+            after_key, _ = page.heads[-1]
+
+    async def _copy_suffixes(self, positions: list[tuple[str, int]]) -> None:
+        environment, session = self._environment, self._session
+        scope = self._create_scope(get_shard(key) for key, _ in positions)
+        while positions:
+            suffixes = await environment.call(session.peer, Fetch(scope, positions))
+            await environment.run_on_replica(Replica.merge_suffixes, session, suffixes)
+            positions = positions[len(suffixes) :]
 
 
 def _copy_bucket_digests(replica: Replica, shards: list[int]) -> dict[int, dict[int, int]]:
     return {shard: dict(replica.store.digests.buckets[shard]) for shard in shards}
 
 
-def _find_missing_positions(replica: Replica, page: HeadPage) -> list[tuple[str, int]]:
-    return ranges.find_missing_positions(replica.store, page)
+def _merge_heads(replica: Replica, session: SyncSession, page: HeadPage) -> list[tuple[str, int]]:
+    """Merge the heads that need no entries, and return the (key, start index) pairs of the rest."""
+    suffixes, positions = [], []
+    for key, peer_head in page.heads:
+        head = replica.store.get_head(key)
+        if (merged := merge_heads(head, peer_head)) == head:
+            continue
+        if merged.is_purged or merged.digest == head.digest:
+            suffixes.append(LogSuffix(key, merged, head.decided_length, []))
+        else:
+            positions.append((key, head.decided_length))
+    replica.merge_suffixes(session, suffixes)
+    return positions

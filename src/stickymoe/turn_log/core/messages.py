@@ -2,8 +2,12 @@
 
 from typing import Any, Generic, TypeVar
 
+import msgspec
+
+from stickymoe.turn_log.core.fences import Fences, Generation
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Ballot, Entry, Head, Record
 from stickymoe.turn_log.core.shard_map import ShardMap
+from stickymoe.turn_log.core.shard_state import ShardReport
 
 ResponseT = TypeVar("ResponseT")
 
@@ -15,20 +19,26 @@ class Request(Record, Generic[ResponseT], frozen=True):
 class Vote(Record, frozen=True):
     """A replica's answer to a proposer. `head` is its state before the request.
 
-    `incarnations` lists those that it knows of the shard's members, including its own. It is
-    empty if the replica abstains, because it is catching up, has damaged entries for the key,
-    or is not a member.
+    `generation` is None if the replica abstains: it is catching up, is not a member, has damaged
+    entries for the key, or lacks the space that the request needs.
     """
 
     node: str
-    map_version: int
-    incarnations: dict[str, int]
+    epoch: int
+    generation: Generation | None = None
+    fences: Fences = msgspec.field(default_factory=dict)
     is_granted: bool = False
     head: Head = EMPTY_HEAD
     entries: tuple[Entry, ...] = ()
+    is_full: bool = False
 
 
-class VoteRequest(Request[Vote], frozen=True):
+class _VoteOptions(Request[Vote], frozen=True, kw_only=True):
+    needs_space: bool = False
+    """The request leads to a new payload, so it may not use a replica's reserved disk space."""
+
+
+class VoteRequest(_VoteOptions, frozen=True):
     key: str
 
 
@@ -59,21 +69,31 @@ class Purge(VoteRequest, frozen=True):
 
 
 class Registration(Record, frozen=True):
-    """`registered` is the caller's incarnation as known to the replica after the request."""
+    """`reports` has the state of each shard after the registration, which needs equal maps."""
 
     map_version: int
     incarnation: int
-    registered: int
+    has_other_fences: bool
+    reports: dict[int, ShardReport]
     shard_digests: dict[int, int]
 
 
 class Register(Request[Registration], frozen=True):
-    """Compare-and-swap the known incarnation of `node` from `previous` to `incarnation`."""
+    """Begin a sync, and durably raise the fence of `node` in each shard of `generations`."""
 
     node: str
-    cluster_id: int
     incarnation: int
-    previous: int | None
+    cluster_id: int
+    map_version: int
+    fence_digest: int
+    generations: dict[int, Generation]
+
+
+class SyncScope(Record, frozen=True):
+    """The process, and the epoch of each shard, with which a sync began."""
+
+    incarnation: int
+    epochs: dict[int, int]
 
 
 class HeadPage(Record, frozen=True):
@@ -87,7 +107,7 @@ class ListHeads(Request[HeadPage], frozen=True):
     The order is by bucket and then by key, starting after `after_key`.
     """
 
-    map_version: int
+    scope: SyncScope
     bucket_digests: dict[int, dict[int, int]]
     after_key: str | None
 
@@ -102,7 +122,7 @@ class LogSuffix(Record, frozen=True):
 class Fetch(Request[list[LogSuffix]], frozen=True):
     """Return suffixes for as many leading (key, start index) pairs as fit in one page."""
 
-    map_version: int
+    scope: SyncScope
     positions: list[tuple[str, int]]
 
 
@@ -113,13 +133,25 @@ class ExchangeMaps(Request[ShardMap], frozen=True):
 
 
 class Progress(Record, frozen=True):
-    node: str
-    map_version: int
     missing_sources: list[str]
 
 
 class GetProgress(Request[Progress], frozen=True):
     """Report the peers from which the replica has yet to catch up."""
+
+
+class ReplicaReport(Record, frozen=True):
+    node: str
+    incarnation: int
+    map_version: int
+    shards: dict[int, ShardReport]
+    missing_sources: list[str]
+    is_erased: bool
+    write_error: str | None
+
+
+class GetReport(Request[ReplicaReport], frozen=True):
+    """Report all that a coordinator needs to plan the next map."""
 
 
 RESPONSE_TYPES: dict[type[Request[Any]], Any] = {
@@ -132,4 +164,5 @@ RESPONSE_TYPES: dict[type[Request[Any]], Any] = {
     Fetch: list[LogSuffix],
     ExchangeMaps: ShardMap,
     GetProgress: Progress,
+    GetReport: ReplicaReport,
 }

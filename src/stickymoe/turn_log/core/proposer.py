@@ -24,15 +24,18 @@ class Proposer:
 
     An operation may be abandoned at any await. It raises UnavailableError after MAX_ATTEMPTS.
     Each `_try_*` method is one attempt, and returns whether it succeeded.
+    With `needs_space=False`, new payloads may use the replicas' reserved disk space.
     """
 
-    def __init__(self, environment: Environment, key: str) -> None:
+    def __init__(self, environment: Environment, key: str, needs_space: bool = True) -> None:
         self.entries: list[Entry] = []
         self.is_deleted = False
         self.home: str | None = None
         self.saved_on: list[str] = []
+        self.has_full_replica = False
         self._environment = environment
         self._key = key
+        self._needs_space = needs_space
         self._highest_promise = NO_BALLOT
         self._quorum_sites: list[str] = []
         # A ballot that a quorum promised, and that has no proposal for slot `len(entries)`.
@@ -69,26 +72,28 @@ class Proposer:
         members = list(self._environment.shard_map.get_members(self._key))
         return UnavailableError(f"no quorum among the turn log replicas {members}")
 
-    async def _try_read(self) -> bool:
-        quorum = await self._send_to_members(Read(self._key, len(self.entries)))
-        if quorum is None:
+    async def _try_read(self, needs_space: bool = False) -> bool:
+        request = Read(self._key, len(self.entries), needs_space=needs_space)
+        if (quorum := await self._send_to_members(request)) is None:
             return False
-        return await self._try_learn(quorum, None) or await self._try_prepare(home=None)
+        return await self._try_learn(quorum, None) or await self._try_prepare(None, needs_space)
 
     async def _try_take_over(self) -> bool:
-        if self._ballot is not None and not await self._try_read():
+        if self._ballot is not None and not await self._try_read(self._needs_space):
             return False
         name = self._environment.name
-        return (self._ballot is not None and self.home == name) or await self._try_prepare(name)
+        is_home = self._ballot is not None and self.home == name
+        return is_home or await self._try_prepare(name, self._needs_space)
 
     async def _try_append(self, index: int, payload: bytes) -> bool:
-        if self._ballot is None and not await self._try_prepare(home=None):
+        needs_space = self._needs_space and payload != TOMBSTONE
+        if self._ballot is None and not await self._try_prepare(None, needs_space):
             return False
         if self.is_deleted or index < len(self.entries):
             return True
         ballot = self._consume_ballot()
         entries = [*self.entries, create_entry(get_last_digest(self.entries), payload)]
-        if not await self._try_accept(ballot, entries):
+        if not await self._try_accept(ballot, entries, needs_space):
             return False
         self._ballot = ballot
         return await self._try_adopt(entries)
@@ -100,14 +105,15 @@ class Proposer:
         return ballot
 
     async def _try_delete(self) -> bool:
-        if self._ballot is None and not await self._try_prepare(home=None):
+        if self._ballot is None and not await self._try_prepare(None, needs_space=False):
             return False
         return await self._try_append(len(self.entries), TOMBSTONE)
 
-    async def _try_prepare(self, home: str | None) -> bool:
+    async def _try_prepare(self, home: str | None, needs_space: bool) -> bool:
         self._ballot = None
         ballot = self._environment.create_ballot(self._highest_promise.round + 1)
-        quorum = await self._send_to_members(Prepare(self._key, len(self.entries), ballot, home))
+        request = Prepare(self._key, len(self.entries), ballot, home, needs_space=needs_space)
+        quorum = await self._send_to_members(request)
         if quorum is None or not all(vote.is_granted or vote.head.is_purged for vote in quorum):
             return False
         if not await self._try_learn(quorum, ballot):
@@ -136,15 +142,17 @@ class Proposer:
             return await self._try_adopt(entries)
         return False
 
-    async def _try_accept(self, ballot: Ballot, entries: list[Entry]) -> bool:
+    async def _try_accept(
+        self, ballot: Ballot, entries: list[Entry], needs_space: bool = False
+    ) -> bool:
         """Propose the last of `entries`, resending earlier ones to replicas that lack them."""
         members = self._environment.shard_map.get_members(self._key)
         start_indices = dict.fromkeys(members, len(entries) - 1)
         while True:
             quorum = await self._send_requests(
                 {
-                    node: Accept(self._key, start_index, ballot, entries[start_index:])
-                    for node, start_index in start_indices.items()
+                    node: Accept(self._key, index, ballot, entries[index:], needs_space=needs_space)
+                    for node, index in start_indices.items()
                 }
             )
             if quorum is None:
@@ -167,7 +175,8 @@ class Proposer:
 
     async def _try_purge(self) -> bool:
         self._ballot = None
-        if await self._send_to_members(Purge(self._key)) is None:
+        holders = self._environment.shard_map.get_replicas(self._key).holders
+        if await self._send_requests(dict.fromkeys(holders, Purge(self._key))) is None:
             return False
         self.entries, self.is_deleted = [], True
         return True
@@ -177,10 +186,12 @@ class Proposer:
         return await self._send_requests(dict.fromkeys(members, request))
 
     async def _send_requests(self, requests: dict[str, VoteRequest]) -> Quorum | None:
-        locations = self._environment.shard_map.locations
-        quorum = await request_quorum(self._environment, requests)
+        shard_map = self._environment.shard_map
+        epoch = shard_map.get_replicas(self._key).epoch
+        quorum = await request_quorum(self._environment, epoch, requests)
         if quorum is not None:
-            self._quorum_sites = [locations[vote.node].site for vote in quorum]
+            self._quorum_sites = [shard_map.locations[vote.node].site for vote in quorum]
+            self.has_full_replica = any(vote.is_full for vote in quorum)
             self._highest_promise = max(vote.head.promised for vote in quorum)
             if self._ballot is not None and self._ballot < self._highest_promise:
                 self._ballot = None

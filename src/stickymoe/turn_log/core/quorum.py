@@ -7,28 +7,30 @@ from itertools import combinations
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.catch_up import exchange_maps
 from stickymoe.turn_log.core.environment import Environment
+from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import Vote, VoteRequest
 
 Quorum = tuple[Vote, Vote]
 
 
-def agree_on_incarnations(first: Vote, second: Vote) -> bool:
-    """Return whether each voter knows the other's incarnation.
+def is_superseded(vote: Vote, witness: Vote) -> bool:
+    """Return whether `witness` knows a later process of the replica that cast `vote`.
 
-    The third replica's is not compared: if it crashes after registering at only one of the two,
-    they must still form a quorum.
+    The third replica's fence is not compared: if it crashes after registering at only one of the
+    two, they must still form a quorum.
     """
-    return all(
-        first.incarnations.get(node) == second.incarnations.get(node)
-        for node in (first.node, second.node)
-    )
+    assert vote.generation is not None
+    return witness.fences.get(vote.node, NO_GENERATION) > vote.generation
+
+
+def can_pair_votes(first: Vote, second: Vote) -> bool:
+    is_fenced = is_superseded(first, second) or is_superseded(second, first)
+    return first.epoch == second.epoch and not is_fenced
 
 
 def find_quorum(votes: list[Vote]) -> Quorum | None:
-    for first, second in combinations([vote for vote in votes if vote.incarnations], 2):
-        if first.map_version == second.map_version and agree_on_incarnations(first, second):
-            return first, second
-    return None
+    pairs = combinations([vote for vote in votes if vote.generation is not None], 2)
+    return next((pair for pair in pairs if can_pair_votes(*pair)), None)
 
 
 def is_decided(quorum: Quorum) -> bool:
@@ -41,19 +43,21 @@ def is_decided(quorum: Quorum) -> bool:
 
 
 async def request_quorum(
-    environment: Environment, requests: Mapping[str, VoteRequest]
+    environment: Environment, epoch: int, requests: Mapping[str, VoteRequest]
 ) -> Quorum | None:
-    """Return the first quorum, granted or not. Without one, update stale maps for the retry."""
-    version = environment.shard_map.version
+    """Return the first quorum among the members of `epoch`, granted or not.
+
+    Stale maps are updated for the retry.
+    """
 
     def is_sufficient(votes: list[Vote]) -> bool:
-        return find_quorum(votes) is not None or any(vote.map_version > version for vote in votes)
+        return find_quorum(votes) is not None or any(vote.epoch > epoch for vote in votes)
 
     votes = await environment.broadcast(requests, is_sufficient)
     quorum = find_quorum(votes)
     for vote in votes:
-        is_newer = vote.map_version > environment.shard_map.version
-        if is_newer or (quorum is None and vote.map_version < version):
+        is_newer = vote.epoch > environment.shard_map.version
+        if is_newer or (quorum is None and vote.epoch < epoch):
             with suppress(UnavailableError):
                 await exchange_maps(environment, vote.node)
-    return quorum if quorum and quorum[0].map_version == version else None
+    return quorum

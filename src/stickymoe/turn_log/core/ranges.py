@@ -3,7 +3,7 @@
 from collections.abc import Container
 
 from stickymoe.turn_log.core.messages import Fetch, HeadPage, ListHeads, LogSuffix
-from stickymoe.turn_log.core.records import EMPTY_HEAD, Head, merge_heads
+from stickymoe.turn_log.core.records import EMPTY_HEAD, Head
 from stickymoe.turn_log.core.shard_map import get_bucket
 from stickymoe.turn_log.core.store import Store
 
@@ -27,16 +27,6 @@ def list_different_heads(store: Store, request: ListHeads) -> HeadPage:
         if len(heads) == PAGE_HEAD_COUNT:
             return HeadPage(heads, is_last=False)
     return HeadPage(heads, is_last=True)
-
-
-def find_missing_positions(store: Store, page: HeadPage) -> list[tuple[str, int]]:
-    """Return the (key, start index) pairs to fetch from the peer that sent `page`."""
-    positions = []
-    for key, peer_head in page.heads:
-        head = store.get_head(key)
-        if merge_heads(head, peer_head) != head:
-            positions.append((key, head.decided_length))
-    return positions
 
 
 def fetch_suffixes(store: Store, request: Fetch) -> list[LogSuffix]:

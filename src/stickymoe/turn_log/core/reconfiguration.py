@@ -1,56 +1,131 @@
 """Changes the shard map of a live cluster.
 
-Version `n + 1` of the map is the value of slot `n` of a reserved key in the log itself. So any
+The successor of each map is the value of one slot of a reserved key in the log itself. So any
 node can coordinate, concurrent coordinators agree, and an interrupted change can be resumed.
 """
 
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.catch_up import exchange_maps
+from stickymoe.turn_log.core.data_loss import check_lost_nodes, plan_recovery_map
 from stickymoe.turn_log.core.environment import Environment
-from stickymoe.turn_log.core.messages import GetProgress
+from stickymoe.turn_log.core.messages import ExchangeMaps, GetReport, ReplicaReport
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import Location, ShardMap, decode_shard_map, encode_shard_map
 from stickymoe.turn_log.core.shard_planner import plan_next_map
+from stickymoe.turn_log.core.shard_state import Role
 
-SHARD_MAP_KEY = "#shard-map"
+
+class RebalanceGoal(NamedTuple):
+    """`retiring` nodes must confirm that they erased their data. `lost` ones are never asked."""
+
+    targets: Mapping[str, Location]
+    retiring: Collection[str] = ()
+    lost: Collection[str] = ()
+    accept_data_loss: bool = False
 
 
 class RebalanceStatus(msgspec.Struct, frozen=True):
-    """`waiting_for` names the unreachable incoming nodes, and the sources still being read."""
+    """`waiting_for` names the unreachable nodes, and those that copy, are copied or erase."""
 
     is_complete: bool
     map_version: int
     moving_shards: int
     waiting_for: list[str]
+    has_quorum: bool = True
+    """Whether the coordinator could read the map's log."""
+    unerased_nodes: dict[str, str] = msgspec.field(default_factory=dict)
+    """The write error of each retiring node that cannot erase its data."""
+    recovered_shards: int = 0
+    """The number of shards that this step continued from their surviving replicas alone."""
 
 
-async def advance_shard_map(
-    environment: Environment, targets: Mapping[str, Location], lost: Collection[str]
-) -> RebalanceStatus:
-    """Decide at most one new map version. Repeat the call until the status is complete."""
+async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> RebalanceStatus:
+    """Decide at most one new map version. Repeat the call until the status is complete.
+
+    Raises UsageError for a goal that is impossible, or that needs `accept_data_loss`.
+    """
+    current, proposer = await _read_shard_map(environment)
+    if not goal.accept_data_loss:
+        check_lost_nodes(current, goal.lost)
+    nodes = {*current.locations, *goal.retiring}.difference(goal.lost)
+    responses = await _collect_reports(environment, current, nodes)
+    reports = {report.node: report for report in responses if report.map_version == current.version}
+    unerased_nodes = {
+        report.node: report.write_error
+        for report in responses
+        if report.node in goal.retiring and report.write_error is not None
+    }
+    silent_nodes = nodes.difference(reports, unerased_nodes)
+    waiting_for = {node for report in reports.values() for node in _list_awaited_nodes(report)}
+
+    if goal.accept_data_loss and not silent_nodes:
+        recovered = await _recover_shards(environment, current, proposer, goal, reports)
+        if recovered is not None:
+            count = sum(
+                shard.recovery_epoch > current.version for shard in recovered.shards.values()
+            )
+            return RebalanceStatus(False, recovered.version, count, [], recovered_shards=count)
+
+    planned = None
+    if proposer is not None:
+        plan = partial(plan_next_map, current, goal.targets, {*goal.lost, *unerased_nodes}, reports)
+        # Planning takes milliseconds, too long for a node's event loop.
+        if planned := await environment.run_on_replica(lambda _: plan()):
+            current = await _decide_shard_map(environment, proposer, current, planned)
+            await _send_shard_map(environment, current, reports)
+    moving_count = current.count_moving_shards()
+    is_settled = proposer is not None and planned is None and moving_count == 0
+    if is_settled:
+        erased_nodes = [node for node, report in reports.items() if report.is_erased]
+        waiting_for |= set(goal.retiring).difference(erased_nodes, unerased_nodes, goal.lost)
+    else:
+        waiting_for |= silent_nodes
+    is_complete = is_settled and not waiting_for
+    return RebalanceStatus(
+        is_complete,
+        current.version,
+        moving_count,
+        sorted(waiting_for),
+        proposer is not None,
+        unerased_nodes,
+    )
+
+
+def _list_awaited_nodes(report: ReplicaReport) -> list[str]:
+    if all(shard.role is Role.VOTER or shard.is_ready for shard in report.shards.values()):
+        return []
+    return report.missing_sources or [report.node]
+
+
+async def _read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer | None]:
+    """Return the latest map and its log's proposer, or without a quorum only the local map."""
     # Taken before the read, which therefore returns this version or a later one.
     current = environment.shard_map
-    proposer = Proposer(environment, SHARD_MAP_KEY)
-    await proposer.read()
-    if proposer.entries:
-        current = await _install_last_map(environment, proposer)
-    waiting_for = await _find_awaited_nodes(environment, current)
-    # Planning takes milliseconds, too long for a node's event loop.
-    planned = await environment.run_on_replica(
-        lambda _: plan_next_map(current, targets, lost, is_caught_up=not waiting_for)
-    )
-    if planned is not None:
-        await proposer.append(current.version, encode_shard_map(planned))
-        current = await _install_last_map(environment, proposer)
-    moving_count = current.count_moving_shards()
-    is_complete = planned is None and moving_count == 0
-    return RebalanceStatus(is_complete, current.version, moving_count, waiting_for)
+    with suppress(UnavailableError):
+        while True:
+            log_key = current.log_key
+            proposer = Proposer(environment, log_key, needs_space=False)
+            await proposer.read()
+            if proposer.entries:
+                current = await _install_last_map(environment, proposer)
+            if current.log_key == log_key:
+                return current, proposer
+    return current, None
+
+
+async def _decide_shard_map(
+    environment: Environment, proposer: Proposer, current: ShardMap, planned: ShardMap
+) -> ShardMap:
+    await proposer.append(current.log_index, encode_shard_map(planned))
+    return await _install_last_map(environment, proposer)
 
 
 async def _install_last_map(environment: Environment, proposer: Proposer) -> ShardMap:
@@ -59,18 +134,42 @@ async def _install_last_map(environment: Environment, proposer: Proposer) -> Sha
     return shard_map
 
 
-async def _find_awaited_nodes(environment: Environment, shard_map: ShardMap) -> list[str]:
-    """Return the incoming nodes that lack `shard_map`, and the sources that others still need."""
-    incoming_nodes = sorted(
-        {node for shard in shard_map.shards.values() for node in shard.incoming_nodes}
-    )
-    requests = dict.fromkeys(incoming_nodes, GetProgress())
-    missing_sources = []
-    for progress in await environment.broadcast(requests, lambda _: False):
-        if progress.map_version == shard_map.version:
-            incoming_nodes.remove(progress.node)
-            missing_sources += progress.missing_sources
-        else:
-            with suppress(UnavailableError):
-                await exchange_maps(environment, progress.node)
-    return sorted({*incoming_nodes, *missing_sources})
+async def _send_shard_map(
+    environment: Environment, shard_map: ShardMap, nodes: Collection[str]
+) -> None:
+    await environment.broadcast(dict.fromkeys(nodes, ExchangeMaps(shard_map)), lambda _: False)
+
+
+async def _collect_reports(
+    environment: Environment, current: ShardMap, nodes: Collection[str]
+) -> list[ReplicaReport]:
+    """Also exchanges maps where they differ, so that the next reports are on one version."""
+    requests = dict.fromkeys(sorted(nodes), GetReport())
+    reports = await environment.broadcast(requests, lambda _: False)
+    stale_nodes = [report.node for report in reports if report.map_version < current.version]
+    await _send_shard_map(environment, current, stale_nodes)
+    for report in reports:
+        if report.map_version > environment.shard_map.version:
+            await exchange_maps(environment, report.node)
+    return reports
+
+
+async def _recover_shards(
+    environment: Environment,
+    current: ShardMap,
+    proposer: Proposer | None,
+    goal: RebalanceGoal,
+    reports: Mapping[str, ReplicaReport],
+) -> ShardMap | None:
+    """Install and return a map in which no shard needs a lost node, unless `current` is one."""
+    plan = partial(plan_recovery_map, current, goal.targets, goal.lost, reports)
+    if (planned := await environment.run_on_replica(lambda _: plan())) is None:
+        return None
+    if proposer is not None:
+        return await _decide_shard_map(environment, proposer, current, planned)
+    if planned.log_key == current.log_key:
+        return None
+    # The map's own shard is lost. Equal commands ask the same node, which keeps its first map.
+    decided = await environment.call(min(goal.targets), ExchangeMaps(planned))
+    await environment.run_on_replica(Replica.install_shard_map, decided)
+    return decided

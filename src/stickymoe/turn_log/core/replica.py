@@ -1,20 +1,18 @@
-"""One node's replica of its shards: answers requests, and decides when it may vote.
-
-A node cannot tell that its disk is old, so a new Replica abstains on each shard until it has
-copied that shard from all the other sources. It registers its incarnation at a source before it
-reads from it. Take a write that its previous incarnation and that source both acknowledge: the
-source either had it before the registration, and it is copied, or names the new incarnation in
-its vote, and the two votes form no quorum.
-"""
+"""One process's replica of its node's shards: answers requests, and merges its peers' state."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any, cast
+
+import msgspec
+from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import acceptor, messages, ranges
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
-from stickymoe.turn_log.core.records import PURGED_HEAD, Record
+from stickymoe.turn_log.core.records import Record
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
+from stickymoe.turn_log.core.shard_state import Role, ShardReport, ShardState
 from stickymoe.turn_log.core.store import Store
 
 
@@ -22,50 +20,81 @@ class SyncSession(Record, frozen=True):
     """The local state at the start of one pass over the shards shared with `peer`."""
 
     peer: str
-    peer_incarnation: int | None
-    incarnation: int
-    cluster_id: int
-    map_version: int
+    shard_map: ShardMap
+    request: messages.Register
     shard_digests: dict[int, int]
     damaged_keys: list[str]
 
 
 class Replica:
-    """Not thread-safe, except that `peers` and `catching_up` are immutable snapshots."""
+    """Not thread-safe, except that `peers` and `catching_up` are immutable snapshots.
+
+    `is_fenced` means that another process has taken over this node's name. It is final: the replica
+    then only follows its peers, so that deletions still reach its disk.
+    """
 
     def __init__(self, name: str, incarnation: int, store: Store) -> None:
         self.name = name
         self.incarnation = incarnation
         self.store = store
-        self._incarnations = {name: incarnation}
         self.is_fenced = False
-        self._index_shard_map()
-        self.catching_up = self._held_shards
+        self.shards: dict[int, ShardState] = {}
+        self._index_shard_map(store.shard_map)
 
-    def _index_shard_map(self) -> None:
-        shards_by_node = defaultdict(set)
-        for shard, replicas in self.store.shard_map.shards.items():
-            if self.name in replicas.holders:
-                for node in replicas.holders:
-                    shards_by_node[node].add(shard)
-        self._held_shards = frozenset(shards_by_node.pop(self.name, ()))
+    def _index_shard_map(self, previous: ShardMap) -> None:
+        shard_map, shards, shards_by_node = self.store.shard_map, {}, defaultdict(list)
+        for shard, replicas in shard_map.shards.items():
+            if self.name not in replicas.holders:
+                continue
+            if shard in self.shards and shard_map.has_same_replica(previous, shard, self.name):
+                shards[shard] = self.shards[shard]
+                shards[shard].adopt_replicas(replicas)
+            else:
+                fences = self.store.fences.get(shard, {})
+                shards[shard] = ShardState(self.name, self.incarnation, replicas, fences)
+            for node in replicas.holders:
+                shards_by_node[node].append(shard)
+        shards_by_node.pop(self.name, None)
+        self.shards = shards
         self._shared_shards = dict(shards_by_node)
-        self._synced_nodes = {self.name}
         self.peers = tuple(shards_by_node)
+        self._summarize_shards()
 
-    def install_shard_map(self, shard_map: ShardMap) -> None:
-        """Adopt `shard_map` if it is newer. Unfinished catch-up restarts from its sources."""
-        self._check_cluster_id(shard_map.cluster_id)
-        if shard_map.version <= self.store.shard_map.version:
-            return
-        caught_up = self._held_shards - self.catching_up
-        self.store.commit_shard_map(shard_map)
-        self._index_shard_map()
+    def _summarize_shards(self) -> None:
+        self.is_fenced |= any(state.is_superseded for state in self.shards.values())
         self.catching_up = frozenset(
             shard
-            for shard in self._held_shards
-            if shard not in caught_up or self.name in shard_map.shards[shard].incoming_nodes
+            for shard, state in self.shards.items()
+            if state.role is not Role.VOTER and not state.is_ready
         )
+        awaited = (state.get_awaited_sources() for state in self.shards.values())
+        self._awaited_peers = set[str]() if self.is_fenced else set[str]().union(*awaited)
+
+    def _commit_fences(self) -> None:
+        self._summarize_shards()
+        fences = {shard: state.fences for shard, state in self.shards.items()}
+        if fences != self.store.fences:
+            self.store.commit_fences(fences)
+
+    def install_shard_map(self, shard_map: ShardMap) -> None:
+        """Adopt `shard_map` if it is newer.
+
+        A new replica starts empty: after a declared data loss, an old copy has another history.
+        """
+        self._check_cluster_id(shard_map.cluster_id)
+        previous = self.store.shard_map
+        if shard_map.version <= previous.version:
+            return
+        retained_shards = {
+            shard
+            for shard, replicas in shard_map.shards.items()
+            if self.name not in replicas.holders
+            or shard_map.has_same_replica(previous, shard, self.name)
+        }
+        while ranges.erase_other_shards(self.store, retained_shards):
+            pass
+        self.store.commit_shard_map(shard_map)
+        self._index_shard_map(previous)
 
     def _check_cluster_id(self, cluster_id: int) -> None:
         own_id = self.store.shard_map.cluster_id
@@ -75,100 +104,144 @@ class Replica:
                 "their turn logs were created from different lists of nodes"
             )
 
-    def register_incarnation(self, node: str, incarnation: int, previous: int | None) -> int:
-        """Compare-and-swap the incarnation of `node`, and return the resulting one.
+    def list_awaited_peers(self) -> list[str]:
+        """Return the peers from which a catch-up, a copy or a seal still needs a sync."""
+        return sorted(self._awaited_peers)
 
-        Incarnations are random, so naming `previous` is the proof that `incarnation` is later.
-        """
-        if self._incarnations.get(node) in (None, previous):
-            self._incarnations[node] = incarnation
-        return self._incarnations[node]
-
-    def begin_sync(self, peer: str) -> SyncSession:
-        shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, ())
+    def begin_sync(self, peer: str, has_other_fences: bool) -> SyncSession:
+        """Register only where that can change something, so that a repair pass stays small."""
+        shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, [])
+        generations = {}
+        if peer in self._awaited_peers or (has_other_fences and not self.is_fenced):
+            self._commit_fences()  # The next process on this disk then starts above this one.
+            generations = {shard: self.shards[shard].generation for shard in shared_shards}
         return SyncSession(
             peer,
-            self._incarnations.get(peer),
-            self.incarnation,
-            shard_map.cluster_id,
-            shard_map.version,
+            shard_map,
+            messages.Register(
+                self.name,
+                self.incarnation,
+                shard_map.cluster_id,
+                shard_map.version,
+                self._compute_fence_digest(peer),
+                generations,
+            ),
             self._get_shared_digests(peer),
             sorted(key for key in self.store.damaged_keys if get_shard(key) in shared_shards),
         )
 
+    def merge_fences(self, session: SyncSession, reports: dict[int, ShardReport]) -> None:
+        self._check_session(session, reports)
+        for shard, report in reports.items():
+            self.shards[shard].raise_fences(report.fences)
+        self._commit_fences()
+
     def merge_suffixes(self, session: SyncSession, suffixes: list[messages.LogSuffix]) -> None:
-        self._check_session(session)
+        self._check_session(session, {get_shard(suffix.key) for suffix in suffixes})
         for suffix in suffixes:
             acceptor.merge_suffix(self.store, suffix)
 
-    def finish_sync(self, session: SyncSession) -> None:
-        self._check_session(session)
-        self._synced_nodes.add(session.peer)
-        self.catching_up = frozenset(filter(self._get_missing_sources, self.catching_up))
+    def finish_sync(self, session: SyncSession, reports: dict[int, ShardReport]) -> None:
+        """Count the sync for the shards of `reports`, which have been merged completely."""
+        self._check_session(session, reports)
+        for shard, report in reports.items():
+            self.shards[shard].record_sync(session.peer, report)
+        self._summarize_shards()
 
     def erase_moved_shards(self) -> bool:
         """Erase some keys of the shards that moved away. Returns whether any may remain."""
-        return ranges.erase_other_shards(self.store, self._held_shards)
+        return ranges.erase_other_shards(self.store, self.shards)
 
-    def _get_missing_sources(self, shard: int) -> set[str]:
-        return set(self.store.shard_map.shards[shard].sources) - self._synced_nodes
+    def _check_session(self, session: SyncSession, shards: Iterable[int]) -> None:
+        shards = list(shards)
+        self._check_scope(
+            messages.SyncScope(session.request.incarnation, session.shard_map.get_epochs(shards))
+        )
+        for shard in shards if session.shard_map is not self.store.shard_map else ():
+            if not self.store.shard_map.has_same_replica(session.shard_map, shard, self.name):
+                raise UnavailableError(f"shard={shard} left {self.name} during a sync")
 
-    def _check_session(self, session: SyncSession) -> None:
-        self._check_map_version(session.map_version)
-        if session.incarnation != self.incarnation:
-            raise UnavailableError(f"the log was reopened during a sync from peer={session.peer}")
-
-    def _check_map_version(self, map_version: int) -> None:
-        """Abort a sync that spans two maps: either side may have erased a moved shard."""
-        if map_version != self.store.shard_map.version:
-            raise UnavailableError(f"map_version={map_version} is not current at {self.name}")
+    def _check_scope(self, scope: messages.SyncScope) -> None:
+        """Abort a sync that spans two processes or two epochs, on either side."""
+        if scope.incarnation != self.incarnation:
+            raise UnavailableError(f"the log of {self.name} was reopened during a sync")
+        if scope.epochs != self.store.shard_map.get_epochs(scope.epochs):
+            raise UnavailableError(f"a shard of {self.name} changed its epoch during a sync")
 
     def _get_shared_digests(self, peer: str) -> dict[int, int]:
         digests = self.store.digests.shards
         shards = self._shared_shards.get(peer, ())
         return {shard: digests[shard] for shard in shards if shard in digests}
 
+    def _compute_fence_digest(self, peer: str) -> int:
+        fences = [self.shards[shard].fences for shard in self._shared_shards.get(peer, ())]
+        return xxh3_64_intdigest(msgspec.msgpack.encode(fences, order="deterministic"))
+
     def handle_request(self, request: Request[ResponseT]) -> ResponseT:
         return cast(ResponseT, self._dispatch_request(request))
 
     def _dispatch_request(self, request: Request[Any]) -> object:
+        if self.is_fenced:
+            raise UnavailableError(f"another process has taken over the node name {self.name}")
         match request:
             case messages.VoteRequest():
                 return self._cast_vote(request)
             case messages.Register():
                 return self._register_peer(request)
             case messages.ListHeads():
-                self._check_map_version(request.map_version)
+                self._check_scope(request.scope)
                 return ranges.list_different_heads(self.store, request)
             case messages.Fetch():
-                self._check_map_version(request.map_version)
+                self._check_scope(request.scope)
                 return ranges.fetch_suffixes(self.store, request)
             case messages.ExchangeMaps():
                 self.install_shard_map(request.shard_map)
                 return self.store.shard_map
             case messages.GetProgress():
-                return self._get_progress()
+                return messages.Progress(self._list_missing_sources())
+            case messages.GetReport():
+                return self._create_report()
         raise TypeError(f"unknown request type {type(request).__name__}")
 
-    def _get_progress(self) -> messages.Progress:
-        missing = {node for shard in self.catching_up for node in self._get_missing_sources(shard)}
-        return messages.Progress(self.name, self.store.shard_map.version, sorted(missing))
+    def _list_missing_sources(self) -> list[str]:
+        states = [state for state in self.shards.values() if state.role is Role.CATCHING_UP]
+        return sorted({node for state in states for node in state.get_awaited_sources()})
+
+    def _create_report(self) -> messages.ReplicaReport:
+        store = self.store
+        return messages.ReplicaReport(
+            self.name,
+            self.incarnation,
+            store.shard_map.version,
+            {shard: state.create_report() for shard, state in self.shards.items()},
+            self._list_missing_sources(),
+            is_erased=not (store.digests.shards or store.has_residue),
+            write_error=store.write_error,
+        )
 
     def _register_peer(self, request: messages.Register) -> messages.Registration:
         self._check_cluster_id(request.cluster_id)
+        map_version, reports = self.store.shard_map.version, {}
+        if request.generations and request.map_version == map_version:
+            for shard, generation in request.generations.items():
+                self.shards[shard].raise_fences({request.node: generation})
+                reports[shard] = self.shards[shard].create_report()
+            self._commit_fences()
         return messages.Registration(
-            self.store.shard_map.version,
+            map_version,
             self.incarnation,
-            self.register_incarnation(request.node, request.incarnation, request.previous),
+            request.fence_digest != self._compute_fence_digest(request.node),
+            reports,
             self._get_shared_digests(request.node),
         )
 
     def _cast_vote(self, request: messages.VoteRequest) -> Vote:
         store, key = self.store, request.key
-        members = store.shard_map.get_members(key)
-        is_incomplete = get_shard(key) in self.catching_up or key in store.damaged_keys
-        if self.name not in members or is_incomplete:
-            return Vote(self.name, store.shard_map.version, incarnations={})
+        state = self.shards.get(get_shard(key))
+        if state is not None and isinstance(request, messages.Purge):
+            acceptor.apply_purge(store, key)
+        if state is None or not self._can_vote(state, request):
+            return Vote(self.name, store.shard_map.get_replicas(key).epoch)
         head = store.get_head(key)
         is_granted, start_index = True, None
         match request:
@@ -179,8 +252,22 @@ class Replica:
                 start_index = request.start_index if is_granted else None
             case messages.Accept():
                 is_granted = acceptor.apply_accept(store, head, request)
-            case messages.Purge() if not head.is_purged:
-                store.put_head(key, PURGED_HEAD)
-        entries = [] if start_index is None else store.get_entries(key, start_index)
-        known = {node: self._incarnations[node] for node in members if node in self._incarnations}
-        return Vote(self.name, store.shard_map.version, known, is_granted, head, tuple(entries))
+        entries = () if start_index is None else tuple(store.get_entries(key, start_index))
+        return Vote(
+            self.name,
+            state.replicas.epoch,
+            state.generation,
+            state.fences,
+            is_granted,
+            head,
+            entries,
+            store.is_full,
+        )
+
+    def _can_vote(self, state: ShardState, request: messages.VoteRequest) -> bool:
+        return (
+            state.role is Role.VOTER
+            and self.name in state.replicas.members
+            and request.key not in self.store.damaged_keys
+            and not (request.needs_space and self.store.is_full)
+        )

@@ -1,14 +1,23 @@
 """Which nodes replicate which keys. A key hashes to a bucket; a shard is a range of buckets."""
 
 import zlib
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from stickymoe.turn_log.core.fences import NO_GENERATION, Fences
 from stickymoe.turn_log.core.records import Record
 
 SHARD_COUNT = 1024
 BUCKETS_PER_SHARD = 64
+REPLICA_COUNT = 3
+QUORUM_SIZE = 2
+NO_EPOCH = -1
+SHARD_MAP_KEY = "#shard-map"
+# More than one log can hold. The version skips to the next multiple when the map's log is lost.
+VERSIONS_PER_LOG = 100_000
 
 
 def get_bucket(key: str) -> int:
@@ -19,6 +28,10 @@ def get_shard(key: str) -> int:
     return get_bucket(key) // BUCKETS_PER_SHARD
 
 
+def exclude_nodes(nodes: Iterable[str], excluded: Collection[str | None]) -> tuple[str, ...]:
+    return tuple(node for node in nodes if node not in excluded)
+
+
 class Location(Record, frozen=True):
     site: str
     zone: str
@@ -27,18 +40,28 @@ class Location(Record, frozen=True):
 class ReplicaSet(Record, frozen=True):
     """The nodes of one shard. Only `members` vote; they are at distinct sites.
 
-    Replacing C with D takes three versions of the map:
+    Replacing C with D takes three steps:
 
-        members   learner  outgoing  joining
-        A B C     D        C                   D copies the shard while C still votes
-        A B D              C         D         C stops voting; D catches up from A, B and C
-        A B D                                  C deletes its copy
+        members  learner  outgoing  joining  epoch
+        A B C    D        C                  old           D copies the shard while C still votes
+        A B D             C         D        transitional  two members each merge two of A, B and C
+        A B D                                final         C erases its copy
     """
 
     members: tuple[str, ...]
     learner: str | None = None
     outgoing: str | None = None
     joining: tuple[str, ...] = ()
+    epoch: int = NO_EPOCH
+    """The map version that last changed `sources`."""
+    fences: Fences = msgspec.field(default_factory=dict)
+    """Gives each node's join version. A fence of round 0 names a new member's first process."""
+    recovery_epoch: int = 0
+    """The last epoch that dropped sources without a seal."""
+
+    @property
+    def is_transitional(self) -> bool:
+        return self.outgoing is not None and self.outgoing not in self.members
 
     @property
     def sources(self) -> tuple[str, ...]:
@@ -52,9 +75,18 @@ class ReplicaSet(Record, frozen=True):
         return self.sources if self.learner is None else (*self.sources, self.learner)
 
     @property
-    def incoming_nodes(self) -> tuple[str, ...]:
-        """The nodes that must catch up before the next stage of a replacement."""
-        return self.joining if self.learner is None else (self.learner,)
+    def old_members(self) -> tuple[str, ...]:
+        return exclude_nodes(self.sources, self.joining)
+
+    @property
+    def planned_members(self) -> tuple[str, ...]:
+        return exclude_nodes(self.holders, [self.outgoing])
+
+    def get_join_version(self, node: str) -> int:
+        return self.fences.get(node, NO_GENERATION).join_version
+
+
+NO_REPLICAS = ReplicaSet(members=())
 
 
 class ShardMap(Record, frozen=True):
@@ -65,12 +97,39 @@ class ShardMap(Record, frozen=True):
     locations: dict[str, Location]
     shards: dict[int, ReplicaSet]
 
+    @property
+    def log_key(self) -> str:
+        """The log whose slot `log_index` decides the successor of this map."""
+        log_number = self.version // VERSIONS_PER_LOG
+        return f"{SHARD_MAP_KEY}-{log_number}" if log_number > 0 else SHARD_MAP_KEY
+
+    @property
+    def log_index(self) -> int:
+        return self.version % VERSIONS_PER_LOG
+
+    def get_replicas(self, key: str) -> ReplicaSet:
+        return self.shards.get(get_shard(key), NO_REPLICAS)
+
     def get_members(self, key: str) -> tuple[str, ...]:
-        replica_set = self.shards.get(get_shard(key))
-        return replica_set.members if replica_set else ()
+        return self.get_replicas(key).members
+
+    def get_epochs(self, shards: Iterable[int]) -> dict[int, int]:
+        return {shard: self.shards.get(shard, NO_REPLICAS).epoch for shard in shards}
+
+    def has_same_replica(self, other: "ShardMap", shard: int, node: str) -> bool:
+        """Return whether `node` holds `shard` in both maps, and in all versions between them."""
+        first, second = self.shards[shard], other.shards.get(shard, NO_REPLICAS)
+        is_holder = node in first.holders and node in second.holders
+        return is_holder and first.get_join_version(node) == second.get_join_version(node)
 
     def count_moving_shards(self) -> int:
-        return sum(bool(replicas.incoming_nodes) for replicas in self.shards.values())
+        return sum(replicas.outgoing is not None for replicas in self.shards.values())
+
+    def create_successor(
+        self, version: int, locations: Mapping[str, Location], shards: dict[int, ReplicaSet]
+    ) -> "ShardMap":
+        used = {node: locations[node] for replicas in shards.values() for node in replicas.holders}
+        return ShardMap(self.cluster_id, version, used, shards)
 
 
 UNKNOWN_SHARD_MAP = ShardMap(cluster_id=0, version=-1, locations={}, shards={})
@@ -81,5 +140,15 @@ def encode_shard_map(shard_map: ShardMap) -> bytes:
 
 
 def decode_shard_map(data: bytes) -> ShardMap:
-    """Raises zlib.error if `data` fails its checksum."""
-    return msgspec.msgpack.decode(zlib.decompress(data), type=ShardMap)
+    """Raises zlib.error if `data` fails its checksum.
+
+    A map that was stored without epochs begins an epoch of every shard.
+    """
+    shard_map = msgspec.msgpack.decode(zlib.decompress(data), type=ShardMap)
+    shards = {
+        shard: replace(replicas, epoch=shard_map.version)
+        if replicas.epoch == NO_EPOCH
+        else replicas
+        for shard, replicas in shard_map.shards.items()
+    }
+    return replace(shard_map, shards=shards)

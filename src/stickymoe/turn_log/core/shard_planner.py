@@ -1,150 +1,145 @@
-"""Computes the first shard map and its successors: distinct sites, then zones, then equal load."""
+"""Computes the first shard map, and its successors from the replicas' reports.
 
-import bisect
-from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+Each shard advances by itself, so a blocked one delays no other.
+"""
+
+from collections.abc import Collection, Mapping
+from functools import reduce
 
 import msgspec
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from stickymoe.errors import UsageError
-from stickymoe.turn_log.core.shard_map import SHARD_COUNT, Location, ReplicaSet, ShardMap
-
-REPLICA_COUNT = 3
+from stickymoe.turn_log.core.fences import Generation, merge_fences
+from stickymoe.turn_log.core.messages import ReplicaReport
+from stickymoe.turn_log.core.shard_allocator import ShardAllocator
+from stickymoe.turn_log.core.shard_map import (
+    QUORUM_SIZE,
+    REPLICA_COUNT,
+    SHARD_COUNT,
+    Location,
+    ReplicaSet,
+    ShardMap,
+    exclude_nodes,
+)
+from stickymoe.turn_log.core.shard_state import Role, ShardReport
 
 
 def create_shard_map(nodes: Mapping[str, Location]) -> ShardMap:
     """Return version 0. Every initial node computes it alone, so it is part of the format."""
     locations = dict(sorted(nodes.items()))
-    allocator = _Allocator(locations, locations, ())
+    allocator = ShardAllocator(locations, locations, ())
     shards = {}
     for shard in range(SHARD_COUNT):
         members: list[str] = []
         for _ in range(REPLICA_COUNT):
             members.append(allocator.select_node(members))
             allocator.add_load(members[-1], 1)
-        shards[shard] = ReplicaSet(tuple(members))
+        shards[shard] = ReplicaSet(tuple(members), epoch=0)
     return ShardMap(xxh3_64_intdigest(msgspec.msgpack.encode(locations)), 0, locations, shards)
 
 
 def plan_next_map(
-    current: ShardMap, targets: Mapping[str, Location], lost: Collection[str], is_caught_up: bool
+    current: ShardMap,
+    targets: Mapping[str, Location],
+    failed: Collection[str],
+    reports: Mapping[str, ReplicaReport],
 ) -> ShardMap | None:
     """Return the next map on the way to a balance over `targets`, or None if nothing can change.
 
-    `lost` nodes are replaced at once and never read again. `is_caught_up` says that every
-    incoming node of `current` has caught up.
+    `failed` nodes are replaced first, and before their replacements have a copy. Every step is safe
+    whatever `targets` and `failed` say, but `reports` must be on the version of `current`.
     """
     locations = {**current.locations, **targets}
-    replica_sets = current.shards.values()
-    allocator = _Allocator(targets, locations, replica_sets)
-    if any(node in lost for replicas in replica_sets for node in replicas.holders):
-        planned = [_replace_lost_nodes(replicas, lost, allocator) for replicas in replica_sets]
-    elif not current.count_moving_shards():
-        planned = [_start_replacement(replicas, allocator) for replicas in replica_sets]
-    elif is_caught_up:
-        planned = [_advance_replacement(replicas) for replicas in replica_sets]
-    else:
-        return None
-    shards = dict(zip(current.shards, planned, strict=True))
+    allocator = ShardAllocator(targets, locations, current.shards.values())
+    planner = _StepPlanner(current.version + 1, allocator, failed, reports)
+    shards = {shard: planner.plan_shard(shard, old) for shard, old in current.shards.items()}
     if shards == current.shards:
         return None
-    locations = {node: locations[node] for replicas in planned for node in replicas.holders}
-    return ShardMap(current.cluster_id, current.version + 1, locations, shards)
+    return current.create_successor(current.version + 1, locations, shards)
 
 
-class _Allocator:
-    """Keeps the target nodes sorted by their number of shards."""
-
+class _StepPlanner:
     def __init__(
         self,
-        targets: Mapping[str, Location],
-        locations: Mapping[str, Location],
-        replica_sets: Iterable[ReplicaSet],
+        version: int,
+        allocator: ShardAllocator,
+        failed: Collection[str],
+        reports: Mapping[str, ReplicaReport],
     ) -> None:
-        sites = sorted({location.site for location in targets.values()})
-        if len(sites) < REPLICA_COUNT:
-            raise UsageError(f"the turn log needs at least {REPLICA_COUNT} sites, got {sites}")
-        self.targets = targets
-        self._locations = locations
-        self._loads = Counter(node for replicas in replica_sets for node in replicas.members)
-        self._queue = sorted(self._get_sort_key(node) for node in targets)
+        self._version = version
+        self._allocator = allocator
+        self._failed = failed
+        self._reports = reports
 
-    def _get_sort_key(self, node: str) -> tuple[int, int, str]:
-        # Ties are reshuffled at each load, which spreads a node's shards over many peers.
-        load = self._loads[node]
-        return load, xxh3_64_intdigest(f"{node}/{load}".encode()), node
+    def plan_shard(self, shard: int, replicas: ReplicaSet) -> ReplicaSet:
+        reports = {
+            node: self._reports[node].shards[shard]
+            for node in replicas.holders
+            if node in self._reports
+        }
+        if replicas.is_transitional:
+            planned = self._finish_replacement(replicas, reports)
+        elif replicas.learner is None:
+            planned = self._add_learner(replicas)
+        elif self._is_obsolete(replicas):
+            planned = replace(replicas, learner=None, outgoing=None)
+        else:
+            planned = self._promote_learner(replicas, replicas.learner, reports)
+        fences = {node: fence for node, fence in planned.fences.items() if node in planned.holders}
+        return replace(planned, fences=fences)
 
-    def add_load(self, node: str, shard_count: int) -> None:
-        if node in self.targets:
-            self._queue.remove(self._get_sort_key(node))
-            self._loads[node] += shard_count
-            bisect.insort(self._queue, self._get_sort_key(node))
+    def _list_outgoing_candidates(self, replicas: ReplicaSet) -> Collection[str]:
+        members, targets = replicas.members, self._allocator.targets
+        failed_members = [node for node in members if node in self._failed]
+        return failed_members or exclude_nodes(members, targets) or members
 
-    def _shares_zone(self, node: str, others: Collection[str]) -> bool:
-        return any(self._locations[node].zone == self._locations[other].zone for other in others)
+    def _is_obsolete(self, replicas: ReplicaSet) -> bool:
+        is_candidate = replicas.outgoing in self._list_outgoing_candidates(replicas)
+        return not is_candidate or replicas.learner not in self._allocator.targets
 
-    def select_node(self, others: Collection[str]) -> str:
-        """Return the least loaded node outside the sites, and if possible zones, of `others`."""
-        sites = {self._locations[other].site for other in others}
-        same_zone_nodes = []
-        for _, _, node in self._queue:
-            if self._locations[node].site not in sites:
-                if not self._shares_zone(node, others):
-                    return node
-                same_zone_nodes.append(node)
-        return same_zone_nodes[0]
-
-    def compute_gain(self, old: str, new: str, others: Collection[str]) -> tuple[int, int, int]:
-        """Return a value above (0, 0, 0) if `new` should replace `old` beside `others`."""
-        return (
-            old not in self.targets,
-            self._shares_zone(old, others) - self._shares_zone(new, others),
-            self._loads[old] - self._loads[new] - 1,
-        )
-
-
-def _exclude_nodes(nodes: Iterable[str], excluded: Collection[str | None]) -> tuple[str, ...]:
-    return tuple(node for node in nodes if node not in excluded)
-
-
-def _start_replacement(replicas: ReplicaSet, allocator: _Allocator) -> ReplicaSet:
-    options = []
-    for old in replicas.members:
-        others = _exclude_nodes(replicas.members, [old])
-        new = allocator.select_node(others)
-        options.append((allocator.compute_gain(old, new, others), old, new))
-    gain, old, new = max(options)
-    if gain <= (0, 0, 0):
-        return replicas
-    allocator.add_load(old, -1)
-    allocator.add_load(new, 1)
-    return ReplicaSet(replicas.members, learner=new, outgoing=old)
-
-
-def _advance_replacement(replicas: ReplicaSet) -> ReplicaSet:
-    if replicas.learner is None:
-        return ReplicaSet(replicas.members)
-    members = (*_exclude_nodes(replicas.members, [replicas.outgoing]), replicas.learner)
-    return ReplicaSet(members, outgoing=replicas.outgoing, joining=(replicas.learner,))
-
-
-def _replace_lost_nodes(
-    replicas: ReplicaSet, lost: Collection[str], allocator: _Allocator
-) -> ReplicaSet:
-    if not any(node in lost for node in replicas.holders):
-        return replicas
-    lost_sources = [node for node in replicas.sources if node in lost]
-    if len(lost_sources) > 1:
-        raise UsageError(
-            f"lost nodes {lost_sources} replicate the same shard and may hold the only copies of "
-            "saved turns; start one of them first"
-        )
-    members = _exclude_nodes(replicas.members, lost)
-    joining = _exclude_nodes(replicas.joining, lost)
-    if len(members) < REPLICA_COUNT:
-        new = allocator.select_node(members)
+    def _add_learner(self, replicas: ReplicaSet) -> ReplicaSet:
+        allocator, options = self._allocator, []
+        for old in self._list_outgoing_candidates(replicas):
+            others = exclude_nodes(replicas.members, [old])
+            new = allocator.select_node(others)
+            options.append((allocator.compute_gain(old, new, others), old, new))
+        gain, old, new = max(options)
+        if gain <= (0, 0, 0):
+            return replicas
+        allocator.add_load(old, -1)
         allocator.add_load(new, 1)
-        members, joining = (*members, new), (*joining, new)
-    is_source = replicas.outgoing not in lost and replicas.outgoing not in members
-    return ReplicaSet(members, outgoing=replicas.outgoing if is_source else None, joining=joining)
+        fences = replicas.fences | {new: Generation(self._version)}
+        return replace(replicas, learner=new, outgoing=old, joining=(), fences=fences)
+
+    def _promote_learner(
+        self, replicas: ReplicaSet, learner: str, reports: Mapping[str, ShardReport]
+    ) -> ReplicaSet:
+        """Wait until the two staying members can serve the shard alone."""
+        staying = exclude_nodes(replicas.members, [replicas.outgoing])
+        if not all(node in reports and reports[node].role is Role.VOTER for node in staying):
+            return replicas
+        if learner not in reports or not (
+            reports[learner].is_ready or replicas.outgoing in self._failed
+        ):
+            return replicas
+        incarnation = self._reports[learner].incarnation
+        first_generation = Generation(replicas.get_join_version(learner), 0, incarnation)
+        return replace(
+            replicas,
+            members=(*staying, learner),
+            learner=None,
+            joining=(learner,),
+            epoch=self._version,
+            fences=replicas.fences | {learner: first_generation},
+        )
+
+    def _finish_replacement(
+        self, replicas: ReplicaSet, reports: Mapping[str, ShardReport]
+    ) -> ReplicaSet:
+        """Once two members hold every write of the old epoch, so does every quorum."""
+        seals = [report.fences for report in reports.values() if report.is_ready]
+        if len(seals) < QUORUM_SIZE:
+            return replicas
+        fences = reduce(merge_fences, seals, replicas.fences)
+        return replace(replicas, outgoing=None, joining=(), epoch=self._version, fences=fences)

@@ -1,0 +1,88 @@
+"""Finds the shards that cannot replace their lost nodes safely, and plans their recovery."""
+
+from collections.abc import Collection, Mapping
+
+from stickymoe.errors import UsageError
+from stickymoe.turn_log.core.fences import Generation
+from stickymoe.turn_log.core.messages import ReplicaReport
+from stickymoe.turn_log.core.shard_allocator import ShardAllocator
+from stickymoe.turn_log.core.shard_map import (
+    REPLICA_COUNT,
+    VERSIONS_PER_LOG,
+    Location,
+    ReplicaSet,
+    ShardMap,
+    exclude_nodes,
+    get_shard,
+)
+from stickymoe.turn_log.core.shard_state import Role
+
+
+def check_lost_nodes(shard_map: ShardMap, lost: Collection[str]) -> None:
+    """Raise UsageError if two of the `lost` nodes may have saved a turn together."""
+    for replicas in shard_map.shards.values():
+        if lost_quorum := _find_lost_quorum(replicas, lost):
+            raise UsageError(
+                f"lost nodes {lost_quorum} replicate the same shard and may hold the only copies "
+                "of saved turns; start one of them first, or give those turns up with "
+                "--accept-data-loss"
+            )
+
+
+def plan_recovery_map(
+    current: ShardMap,
+    targets: Mapping[str, Location],
+    lost: Collection[str],
+    reports: Mapping[str, ReplicaReport],
+) -> ShardMap | None:
+    """Continue each blocked shard from its surviving sources. Returns None if none is blocked."""
+    blocked_shards = [
+        shard
+        for shard, replicas in current.shards.items()
+        if _find_lost_quorum(replicas, lost) or _awaits_lost_source(shard, replicas, lost, reports)
+    ]
+    if not blocked_shards:
+        return None
+    version = current.version + 1
+    if get_shard(current.log_key) in blocked_shards:  # The survivors may lack slots of that log.
+        version = current.version - current.log_index + VERSIONS_PER_LOG
+    locations = {**current.locations, **targets}
+    allocator = ShardAllocator(targets, locations, current.shards.values())
+    shards = current.shards | {
+        shard: _remove_lost_nodes(current.shards[shard], lost, allocator, version)
+        for shard in blocked_shards
+    }
+    return current.create_successor(version, locations, shards)
+
+
+def _find_lost_quorum(replicas: ReplicaSet, lost: Collection[str]) -> list[str]:
+    for voters in (replicas.members, replicas.old_members):
+        if len(lost_voters := [node for node in voters if node in lost]) > 1:
+            return lost_voters
+    return []
+
+
+def _awaits_lost_source(
+    shard: int, replicas: ReplicaSet, lost: Collection[str], reports: Mapping[str, ReplicaReport]
+) -> bool:
+    roles = [reports[node].shards[shard].role for node in replicas.sources if node in reports]
+    return Role.CATCHING_UP in roles and any(node in lost for node in replicas.sources)
+
+
+def _remove_lost_nodes(
+    replicas: ReplicaSet, lost: Collection[str], allocator: ShardAllocator, version: int
+) -> ReplicaSet:
+    """In a recovery epoch every source catches up again, so all continue on one history."""
+    members = exclude_nodes(replicas.members, lost)
+    while len(members) < REPLICA_COUNT:
+        members = (*members, allocator.select_node(members))
+        allocator.add_load(members[-1], 1)
+    extra_sources = exclude_nodes(replicas.sources, [*members, *lost])
+    fences = {
+        node: Generation(replicas.get_join_version(node) if node in replicas.holders else version)
+        for node in (*members, *extra_sources)
+    }
+    outgoing = extra_sources[0] if extra_sources else None
+    return ReplicaSet(
+        members, outgoing=outgoing, epoch=version, fences=fences, recovery_epoch=version
+    )

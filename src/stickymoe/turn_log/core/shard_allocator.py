@@ -1,0 +1,63 @@
+"""Chooses the nodes of a shard: distinct sites, then distinct zones, then equal load."""
+
+import bisect
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+
+from xxhash import xxh3_64_intdigest
+
+from stickymoe.errors import UsageError
+from stickymoe.turn_log.core.shard_map import REPLICA_COUNT, Location, ReplicaSet
+
+
+class ShardAllocator:
+    """Keeps the target nodes sorted by their number of shards."""
+
+    def __init__(
+        self,
+        targets: Mapping[str, Location],
+        locations: Mapping[str, Location],
+        replica_sets: Iterable[ReplicaSet],
+    ) -> None:
+        sites = sorted({location.site for location in targets.values()})
+        if len(sites) < REPLICA_COUNT:
+            raise UsageError(f"the turn log needs at least {REPLICA_COUNT} sites, got {sites}")
+        self.targets = targets
+        self._locations = locations
+        self._loads = Counter(
+            node for replicas in replica_sets for node in replicas.planned_members
+        )
+        self._queue = sorted(self._get_sort_key(node) for node in targets)
+
+    def _get_sort_key(self, node: str) -> tuple[int, int, str]:
+        # Ties are reshuffled at each load, which spreads a node's shards over many peers.
+        load = self._loads[node]
+        return load, xxh3_64_intdigest(f"{node}/{load}".encode()), node
+
+    def add_load(self, node: str, shard_count: int) -> None:
+        if node in self.targets:
+            self._queue.remove(self._get_sort_key(node))
+            self._loads[node] += shard_count
+            bisect.insort(self._queue, self._get_sort_key(node))
+
+    def _shares_zone(self, node: str, others: Collection[str]) -> bool:
+        return any(self._locations[node].zone == self._locations[other].zone for other in others)
+
+    def select_node(self, others: Collection[str]) -> str:
+        """Return the least loaded node outside the sites, and if possible zones, of `others`."""
+        sites = {self._locations[other].site for other in others}
+        same_zone_nodes = []
+        for _, _, node in self._queue:
+            if self._locations[node].site not in sites:
+                if not self._shares_zone(node, others):
+                    return node
+                same_zone_nodes.append(node)
+        return same_zone_nodes[0]
+
+    def compute_gain(self, old: str, new: str, others: Collection[str]) -> tuple[int, int, int]:
+        """Return a value above (0, 0, 0) if `new` should replace `old` beside `others`."""
+        return (
+            old not in self.targets,
+            self._shares_zone(old, others) - self._shares_zone(new, others),
+            self._loads[old] - self._loads[new] - 1,
+        )

@@ -1,0 +1,134 @@
+"""When one process may vote on one shard. journal/turn-log-fencing.md has the counterexamples.
+
+A process cannot tell that its disk is old, or that another process has run under its name. So it
+abstains until it has merged the shard from all the other sources. It registers its generation at
+a source before it reads from it. Take a write that an earlier process and that source both
+acknowledge: the source either had it before the registration, and it is merged, or names the
+higher generation in its vote, and the two votes form no quorum.
+
+A transitional epoch ends the old membership in the same way. A source that serves a sync in that
+epoch casts no more votes in the previous one, so two old members have all of its writes.
+"""
+
+import enum
+
+from stickymoe.turn_log.core.fences import NO_GENERATION, Fences, Generation, merge_fences
+from stickymoe.turn_log.core.records import Record
+from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, ReplicaSet
+
+
+class Role(enum.IntEnum):
+    LEARNER = enum.auto()
+    """Copies the shard before it becomes a member."""
+    NEWCOMER = enum.auto()
+    """The first process of a new member. It has no earlier votes to recover."""
+    CATCHING_UP = enum.auto()
+    VOTER = enum.auto()
+
+
+class ShardReport(Record, frozen=True):
+    """What a process tells a reading peer, or a coordinator, about one of its shards."""
+
+    role: Role
+    is_ready: bool
+    generation: Generation
+    fences: Fences
+
+
+class ShardState:
+    """`is_ready` means that a learner has its copy, or that a member has sealed the old members."""
+
+    def __init__(self, name: str, incarnation: int, replicas: ReplicaSet, fences: Fences) -> None:
+        self.replicas = replicas
+        self.fences = fences
+        self.role = Role.LEARNER
+        self.generation = Generation(replicas.get_join_version(name))
+        self.is_ready = False
+        self._name = name
+        self._incarnation = incarnation
+        self._merged_sources: set[str] = set()
+        self.adopt_replicas(replicas)
+
+    @property
+    def is_superseded(self) -> bool:
+        return self.fences.get(self._name, NO_GENERATION) > self.generation
+
+    def create_report(self) -> ShardReport:
+        return ShardReport(self.role, self.is_ready, self.generation, self.fences)
+
+    def adopt_replicas(self, replicas: ReplicaSet) -> None:
+        """Follow a newer map, in which this node has the same join version."""
+        previous, self.replicas = self.replicas, replicas
+        if replicas.epoch != previous.epoch:
+            self._restart_syncs()
+        if replicas.recovery_epoch != previous.recovery_epoch:
+            self.role = Role.LEARNER
+        self.raise_fences(replicas.fences)
+        if self.role is Role.LEARNER and self._name in replicas.sources:
+            self._join_sources()
+
+    def raise_fences(self, fences: Fences) -> None:
+        """Only a process that is still catching up may answer a higher fence with a new round."""
+        holders, merged = self.replicas.holders, merge_fences(self.fences, fences)
+        self._discard_syncs({node for node in merged if merged[node] != self.fences.get(node)})
+        self.fences = {node: merged[node] for node in holders if node in merged}
+        if self.role is Role.CATCHING_UP and self.is_superseded:
+            self._raise_generation()
+
+    def record_sync(self, node: str, source: ShardReport) -> None:
+        """The store now has all that `node` had when it sent `source`, in the current epoch."""
+        if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
+            return
+        if self.role is Role.CATCHING_UP or source.role is Role.VOTER:
+            self._merged_sources.add(node)
+            self._advance_role()
+
+    def get_awaited_sources(self) -> set[str]:
+        """Return the nodes from which a sync would bring the next role or stage closer."""
+        if self.is_ready or (self.role is Role.VOTER and not self._is_sealing()):
+            return set()
+        sources = self.replicas.old_members if self._is_sealing() else self.replicas.sources
+        return set(sources) - self._merged_sources - {self._name}
+
+    def _join_sources(self) -> None:
+        first_generation = Generation(self.generation.join_version, 0, self._incarnation)
+        if self.replicas.fences.get(self._name) == first_generation:
+            self.role, self.generation = Role.NEWCOMER, first_generation
+        else:
+            self.role = Role.CATCHING_UP
+            self._raise_generation()
+
+    def _raise_generation(self) -> None:
+        fence = self.fences.get(self._name, NO_GENERATION)
+        self.generation = Generation(fence.join_version, fence.round + 1, self._incarnation)
+        self.fences = self.fences | {self._name: self.generation}
+        self._restart_syncs()
+
+    def _restart_syncs(self) -> None:
+        self._merged_sources, self.is_ready = set(), False
+
+    def _discard_syncs(self, superseded_nodes: set[str]) -> None:
+        self._merged_sources -= superseded_nodes
+
+    def _is_current_sync(self, node: str, source: ShardReport) -> bool:
+        is_registered = source.fences.get(self._name, NO_GENERATION) == self.generation
+        return is_registered and source.generation >= self.fences.get(node, NO_GENERATION)
+
+    def _is_sealing(self) -> bool:
+        replicas = self.replicas
+        if self.role is Role.NEWCOMER:
+            return self._name in replicas.joining
+        is_voting = self.role is Role.VOTER and self._name in replicas.members
+        return is_voting and replicas.is_transitional
+
+    def _advance_role(self) -> None:
+        if self._is_sealing():
+            merged = {self._name, *self._merged_sources}.intersection(self.replicas.old_members)
+            if len(merged) >= QUORUM_SIZE:
+                self.role, self.is_ready = Role.VOTER, True
+        elif self.role is Role.LEARNER:
+            self.is_ready = len(self._merged_sources) >= QUORUM_SIZE
+        # After the seal, which any later epoch proves, one voter has all that a newcomer lacks.
+        elif self.role is Role.NEWCOMER or not self.get_awaited_sources():
+            self.role = Role.VOTER
+            self._restart_syncs()
