@@ -81,7 +81,8 @@ class HistoryCodec:
     def __init__(self, model: Model, context_limit: int) -> None:
         self.model = model
         self.tokenizer = model.tokenizer
-        self._context_limit = context_limit
+        self._context_limit = model.config.get_context_limit(context_limit)
+        self._chat_format = model.chat_format
         self._token_dtype = np.min_scalar_type(model.config.vocab_size - 1).newbyteorder("<")
         self._packed_suffix_ids = self.pack_token_ids(self.tokenizer.reply_suffix_token_ids)
 
@@ -112,6 +113,7 @@ class HistoryCodec:
         record = decode_record(payload)
         reply_ids = self._unpack_token_ids(record.packed_reply_ids)
         is_canonical = np.array_equal(self.tokenizer.encode_text(record.reply), reply_ids)
+        has_current_format = record.chat_format == self._chat_format
         return Turn(
             **msgspec.structs.asdict(record.turn_input),
             index=index,
@@ -119,6 +121,7 @@ class HistoryCodec:
             finish_reason=record.finish_reason,
             state_digest=record.state_digest,
             reply_token_ids=msgspec.UNSET if is_canonical else reply_ids.tolist(),
+            chat_format=msgspec.UNSET if has_current_format else record.chat_format,
         )
 
     def _unpack_token_ids(self, packed_ids: bytes) -> Int32Array:
