@@ -17,7 +17,7 @@ from stickymoe.turn_log.core.records import (
 from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store, verify_store
-from stickymoe.turn_log.sqlite_store import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from tests.support.disks import limit_file_size, read_file_bytes
 from tests.support.log_stores import SHARD_MAP, create_log_file, dump_logs, write_payload
 from tests.turn_log.simulation.memory_store import DiskImage, MemoryStore

@@ -10,7 +10,8 @@ from pathlib import Path
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import EMPTY_HEAD
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
+from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_store import SqliteStore
 
 logger = logging.getLogger(__name__)
 

@@ -16,7 +16,8 @@ from stickymoe.turn_log.core.records import Entry
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.log_file import LogFile
-from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
+from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_store import SqliteStore
 from stickymoe.turn_log.statistics import LogStatistics
 
 logger = logging.getLogger(__name__)

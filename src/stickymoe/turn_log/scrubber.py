@@ -23,7 +23,8 @@ from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
-from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
+from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_store import SqliteStore
 
 logger = logging.getLogger(__name__)
 

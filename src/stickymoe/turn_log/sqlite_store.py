@@ -1,18 +1,17 @@
 """The replica's store on SQLite, with checksums on every record."""
 
 import math
-import sqlite3
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import reduce
+from contextlib import contextmanager
+from functools import partial, reduce
 from itertools import starmap
 from operator import ne, xor
 from pathlib import Path
 
 import msgspec
 
-from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
@@ -31,9 +30,9 @@ from stickymoe.turn_log.core.shard_map import (
     encode_shard_map,
     get_bucket,
 )
-from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError, RangeDigests
-from stickymoe.turn_log.disk_reserve import PAGE_BYTES, DiskReserve
-from stickymoe.turn_log.wal_file import WalFile
+from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
+from stickymoe.turn_log.disk_reserve import PAGE_BYTES
+from stickymoe.turn_log.sqlite_database import CorruptLogError, SqliteDatabase, translate_errors
 
 FORMAT_VERSION = 1
 MAX_ENTRY_COUNT = 1 << 16
@@ -45,18 +44,6 @@ _MIN_LOCAL_BYTES = (PAGE_BYTES - 12) * 32 // 255 - 23
 # A payload with more wrong bytes than this may have been read from the pages of another row.
 _MAX_FLIPPED_BYTES = 8
 
-# Exclusive locking, if set before any read, needs no -shm file. So a log opens on a full disk.
-_SETTINGS = f"""
-PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA page_size = {PAGE_BYTES};
-PRAGMA max_page_count = 4294967294;
-PRAGMA journal_mode = WAL;
-PRAGMA wal_autocheckpoint = 1;
-PRAGMA synchronous = FULL;
-PRAGMA secure_delete = ON;
-PRAGMA cell_size_check = ON;
-PRAGMA temp_store = MEMORY;
-"""
 # entries.id is heads.id * MAX_ENTRY_COUNT + the slot index, so a log is one range of rows.
 _SCHEMA = """
 BEGIN;
@@ -70,72 +57,24 @@ CREATE TABLE entries (
 );
 """
 _HEAD_DECODER = msgspec.msgpack.Decoder(Head)
-_DISK_ERROR_CODES = (
-    sqlite3.SQLITE_FULL,
-    sqlite3.SQLITE_IOERR,
-    sqlite3.SQLITE_CANTOPEN,
-    sqlite3.SQLITE_READONLY,
-    sqlite3.SQLITE_PERM,
-    sqlite3.SQLITE_BUSY,
-)
 
 
-class CorruptLogError(Exception):
-    """The file failed a checksum or one of SQLite's structural checks."""
-
-
-@contextmanager
-def translate_errors() -> Iterator[None]:
-    """Raise UnavailableError for a disk that refuses I/O, and CorruptLogError for bad contents."""
-    try:
-        yield
-    except sqlite3.ProgrammingError:
-        raise
-    except OSError as error:
-        raise UnavailableError(f"turn log storage failed: {error}") from error
-    except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error, UnicodeDecodeError) as error:
-        name = getattr(error, "sqlite_errorname", type(error).__name__)
-        code = getattr(error, "sqlite_errorcode", 0)
-        if code & 0xFF in _DISK_ERROR_CODES and code != sqlite3.SQLITE_IOERR_SHORT_READ:
-            raise UnavailableError(f"turn log storage failed: {error} ({name})") from error
-        raise CorruptLogError(name) from error
-
-
-class SqliteStore:
-    """Implements core.store.Store. Writes accumulate in one transaction until `commit`."""
+class SqliteStore(SqliteDatabase):
+    """Implements core.store.Store."""
 
     def __init__(self, path: Path) -> None:
+        super().__init__(path)
         self.shard_map = UNKNOWN_SHARD_MAP
         self.fences: FenceTable = {}
-        self.write_error: str | None = None
         self.digests = RangeDigests()
         self.damaged_keys: set[str] = set()
-        # Damaged rows that no deletion can purge. The file stores this flag as its user_version.
-        self.has_orphaned_entries = False
         self.erased_buckets: set[int] = set()  # For a copy in progress, which empties the set.
         self.on_purge: Callable[[str], None] = lambda key: None
-        self.connection = sqlite3.connect(path)
-        self._path = path
-        self._uncommitted_checksums: list[tuple[int, int]] = []
-        self._uncommitted_repairs: set[str] = set()
-        self._uncommitted_bytes = 0
-        self._wal_has_erased_entries = True
-        self._cleanup = ExitStack()
-        self._cleanup.callback(self.connection.close)
-
-    @property
-    def is_full(self) -> bool:
-        return self.reserve.is_full
-
-    @property
-    def has_residue(self) -> bool:
-        """A copy exists only while there are orphaned entries."""
-        return self._wal_has_erased_entries or self.has_orphaned_entries
 
     def load_metadata(self, fingerprint: str) -> None:
         """Create or identify the file. Raises UsageError for another format or model."""
         identity = f"format_version={FORMAT_VERSION} and model fingerprint={fingerprint}"
-        self.connection.executescript(_SETTINGS)
+        self._apply_settings()
         if self.connection.execute("SELECT count(*) FROM sqlite_master").fetchone() == (0,):
             self.connection.executescript(_SCHEMA)
             row = zlib.compress(identity.encode()), encode_shard_map(UNKNOWN_SHARD_MAP)
@@ -152,13 +91,7 @@ class SqliteStore:
                 "use the model and release that wrote it, or another data directory"
             )
         self.shard_map = decode_shard_map(encoded_map)
-        (user_version,) = self.connection.execute("PRAGMA user_version").fetchone()
-        self.has_orphaned_entries = bool(user_version)
-        self._wal = WalFile(self._path)
-        self._cleanup.callback(self._wal.close)
-        self.reserve = DiskReserve(self.connection, self._path, self._wal)
-        self._cleanup.callback(self.reserve.close)
-        self._cleanup.callback(self._close_connection)
+        self._prepare_writes()
 
     def read_fences(self) -> FenceTable:
         """The first `commit_fences` creates the table."""
@@ -302,7 +235,7 @@ class SqliteStore:
         self.connection.execute("PRAGMA user_version = 1")
         self.has_orphaned_entries = True
         self.damaged_keys.remove(key)
-        self._uncommitted_repairs.add(key)
+        self._undo_actions.append(partial(self.damaged_keys.add, key))
 
     def _erase_orphaned_entries(self, head_id: int, length: int, restored: Sequence[Entry]) -> None:
         """Delete the rows whose payloads prove their page pointers. A copy removes the others."""
@@ -358,7 +291,7 @@ class SqliteStore:
 
     def _toggle_checksum(self, bucket: int, checksum: int) -> None:
         self.digests.toggle_checksum(bucket, checksum)
-        self._uncommitted_checksums.append((bucket, checksum))
+        self._undo_actions.append(partial(self.digests.toggle_checksum, bucket, checksum))
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:
         encoded = encode_shard_map(shard_map)
@@ -374,87 +307,6 @@ class SqliteStore:
             self.connection.execute("REPLACE INTO fences (rowid, fences) VALUES (1, ?)", (encoded,))
         self.commit()
         self.fences = fences
-
-    def maintain_files(self) -> bool:
-        """Retry a failed disk, and refill part of the reserve. Returns whether work may remain."""
-        with self._record_write_error():
-            needs_rows = self.reserve.check_space()
-        if needs_rows or self.write_error or self._wal_has_erased_entries:
-            with self._write_rows():
-                self.connection.execute(f"PRAGMA user_version = {self.has_orphaned_entries:d}")
-                if needs_rows:
-                    self.reserve.add_rows()
-            self.commit()
-        return needs_rows
-
-    @contextmanager
-    def _write_rows(self, byte_count: int = 0, is_essential: bool = True) -> Iterator[None]:
-        """Join or begin the transaction, with space for `byte_count` more bytes.
-
-        After a failed fsync, also one of the previous process, the page cache can hold frames that
-        the disk lacks. A power loss would discard every later frame, so the WAL is reset first.
-        """
-        with self._record_write_error():
-            if not self.connection.in_transaction:
-                if self._wal_has_erased_entries:
-                    self.reset_wal()
-                self.connection.execute("BEGIN")
-            self.reserve.provide_space(byte_count, is_essential)
-            self._uncommitted_bytes += byte_count + PAGE_BYTES
-            yield
-
-    @contextmanager
-    def _record_write_error(self) -> Iterator[None]:
-        try:
-            with translate_errors():
-                yield
-        except (DamagedEntriesError, DiskFullError):
-            raise
-        except UnavailableError as error:
-            self.write_error = error.message
-            raise
-
-    def commit(self) -> None:
-        """Make all writes durable with one fsync. Without writes, this does no I/O."""
-        if not self.connection.in_transaction:
-            return
-        with self._record_write_error():
-            self.reserve.allocate_pages()
-            self.connection.commit()
-        if self._uncommitted_bytes:
-            self.write_error = None
-        self._uncommitted_bytes = 0
-        self._uncommitted_checksums.clear()
-        self._uncommitted_repairs.clear()
-        if self._wal_has_erased_entries:
-            with suppress(UnavailableError), self._record_write_error():
-                self.reset_wal()  # `maintain_files` retries it.
-
-    def reset_wal(self) -> None:
-        """Write every page of the WAL to the database file, sync that, and erase the WAL."""
-        [(is_blocked, _, _)] = self.connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
-        assert not is_blocked, "no other connection can use the exclusively locked file"
-        self._wal.erase_frames()
-        self._wal_has_erased_entries = False
-
-    def roll_back(self) -> None:
-        self.connection.rollback()
-        self._wal_has_erased_entries |= self._uncommitted_bytes > 0
-        self._uncommitted_bytes = 0
-        self.damaged_keys |= self._uncommitted_repairs
-        self._uncommitted_repairs.clear()
-        while self._uncommitted_checksums:
-            self.digests.toggle_checksum(*self._uncommitted_checksums.pop())
-
-    def close(self) -> None:
-        self._cleanup.close()
-
-    def _close_connection(self) -> None:
-        with closing(self.connection), suppress(sqlite3.DatabaseError, OSError):
-            self.connection.rollback()
-            self.reset_wal()
-            with self._wal.prevent_deletion():
-                self.connection.close()
 
 
 def _decode_head(key: object, data: object, checksum: object) -> tuple[str, Head]:
