@@ -21,6 +21,7 @@ from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.engine.engine import Engine
+from stickymoe.engine.integrity.monitor import IntegrityMonitor
 from stickymoe.errors import UsageError
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.transfer import CacheTransfer
@@ -55,14 +56,16 @@ class Node:
         self._turn_log = TurnLog(
             config, model.fingerprint, transport, membership, is_joining=config.is_joining
         )
+        spill_directory = config.data_dir / "kv-cache"
         self._kv_cache = KvCacheManager(
             model.config,
             model.fingerprint,
             config.site.kv_memory_mib << 20,
             config.site.kv_disk_mib << 20,
-            config.data_dir / "kv-cache",
+            spill_directory,
         )
         self._engine = Engine(config, model, transport, self._kv_cache, self._get_forecast)
+        self._integrity = IntegrityMonitor(config, self._engine, spill_directory)
         self._placement = PlacementService(
             config, model.config, transport, membership, self._engine.dispatcher
         )
@@ -140,6 +143,7 @@ class Node:
             "cores": config.site.cores_per_node,
             "load": self._engine.get_load(),
             "statistics": self._engine.get_statistics(),
+            "integrity": self._integrity.passed_counts,
             "kv_cache": self._kv_cache.get_usage(),
             "forecast": self._placement.get_forecast(),
             **_get_process_status(),
@@ -198,6 +202,7 @@ class Node:
     async def _start_services(self, stack: contextlib.AsyncExitStack) -> None:
         stack.push_async_callback(self._turn_log.close)  # Serves peers until the transport closes.
         for service in (
+            self._integrity,
             self._kv_cache,
             self._transport,
             self._membership,

@@ -17,6 +17,7 @@ def prepare_model(
     model_name: Annotated[str, typer.Option("--model", metavar="NAME")] = DEFAULT_MODEL,
 ) -> None:
     """Pack a model and compile the kernels, so that nodes on this machine start quickly."""
+    from stickymoe.engine.integrity.known_answers import create_test_model, load_known_answers
     from stickymoe.engine.warmup import prepare_engine
     from stickymoe.kernels.packed_model import open_packed_model
     from stickymoe.model.registry import load_model
@@ -28,6 +29,9 @@ def prepare_model(
     with _show_elapsed_time():
         prepare_engine(model)
         prepare_planner()
+        test_model = create_test_model(model.config)
+        open_packed_model(test_model)
+        load_known_answers(test_model)
 
 
 @contextlib.contextmanager

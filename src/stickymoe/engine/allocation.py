@@ -21,11 +21,15 @@ _SPIN_EXPERT_CALLS = 75
 
 
 def create_scheduler(
-    decoder: Decoder, exchange: Exchange, costs: CostModel, kv_pool: NDArray[np.uint8]
+    decoder: Decoder,
+    exchange: Exchange,
+    costs: CostModel,
+    kv_pool: NDArray[np.uint8],
+    batch_count: int = HOME_BATCH_COUNT,
 ) -> Scheduler:
     """Return an idle scheduler without file descriptors."""
-    batches = allocate_array(Batch, HOME_BATCH_COUNT)
-    for index in range(HOME_BATCH_COUNT):
+    batches = allocate_array(Batch, batch_count)
+    for index in range(batch_count):
         batches[index].set_fields(
             index=index,
             experts=exchange.batches[index],
@@ -53,12 +57,12 @@ def create_scheduler(
         decode_sequences=create_index_list(MAX_NUM_SEQS),
         updated_sequences=create_index_list(MAX_NUM_SEQS),
         max_cohort_size=1,
-        max_cohort_count=HOME_BATCH_COUNT,
+        max_cohort_count=batch_count,
         max_spin_ns=int(_SPIN_EXPERT_CALLS * costs.expert_call_ns),
         notification_ns=NEVER_NS,
         batches=batches,
-        free_batches=create_index_list(HOME_BATCH_COUNT, range(HOME_BATCH_COUNT)),
-        ready_batches=create_index_list(HOME_BATCH_COUNT),
+        free_batches=create_index_list(batch_count, range(batch_count)),
+        ready_batches=create_index_list(batch_count),
     )
 
 

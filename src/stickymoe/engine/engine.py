@@ -49,7 +49,7 @@ class Engine:
         kv_cache: KvCacheManager,
         get_forecast: Callable[[], Forecast | None],
     ) -> None:
-        packed_model = prepare_engine(model)
+        self.packed_model = packed_model = prepare_engine(model)
         core_count = config.site.cores_per_node
         costs = estimate_costs(model.config)
         self.dispatcher = ExpertDispatcher(config, model.fingerprint, packed_model, transport)
@@ -90,6 +90,7 @@ class Engine:
     async def start(self) -> None:
         self.dispatcher.start()
         self._executor.start()
+        self._executor.assign_cpus()
         self._tasks.spawn_essential_task(self._monitor_load())
 
     async def close(self) -> None:
@@ -97,6 +98,10 @@ class Engine:
         await self._tasks.cancel_tasks()
         await self.segment_client.close()
         await self.dispatcher.close()
+
+    def stop_workers(self) -> None:
+        """Let no worker start another step. Does not wait, since a worker may never return."""
+        self._scheduler.is_stopping = True
 
     def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
         if not self.dispatcher.has_full_coverage:

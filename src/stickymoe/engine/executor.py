@@ -53,7 +53,11 @@ class RunningSequence:
 
 class Executor:
     def __init__(
-        self, scheduler: Scheduler, workers: list[Worker], kv_pool: NDArray[np.uint8]
+        self,
+        scheduler: Scheduler,
+        workers: list[Worker],
+        kv_pool: NDArray[np.uint8],
+        thread_name: str = WORKER_THREAD_NAME,
     ) -> None:
         self.scheduler = scheduler
         scheduler.worker_count = len(workers)
@@ -62,9 +66,7 @@ class Executor:
         self._free_stream_indices = list(range(KV_STREAM_COUNT))
         self.drafts = DraftPool(scheduler.drafter, scheduler.decoder, len(workers))
         self._threads = [
-            threading.Thread(
-                target=self._run_worker, args=[worker], name=WORKER_THREAD_NAME, daemon=True
-            )
+            threading.Thread(target=self._run_worker, args=[worker], name=thread_name, daemon=True)
             for worker in workers
         ]
         self._running: dict[int, RunningSequence] = {}
@@ -78,6 +80,8 @@ class Executor:
         asyncio.get_running_loop().add_reader(self._update_fd, self._publish_updates)
         for thread in self._threads:
             thread.start()
+
+    def assign_cpus(self) -> None:
         self.scheduler.is_cooperative = configure_threads(self._threads)
 
     def close(self) -> None:

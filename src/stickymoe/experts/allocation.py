@@ -1,6 +1,7 @@
 """Allocates an `Exchange` and its pools. Pages become resident only when first used."""
 
 import secrets
+from typing import NamedTuple
 
 import numpy as np
 
@@ -36,6 +37,16 @@ LARGE_EXPERT_BYTES = 256 * 1024
 """Reading an expert of this size costs more than a frame or a thread's wakeup."""
 
 
+class PoolSizes(NamedTuple):
+    home_batch_count: int
+    served_batch_count: int
+    request_count: int
+    channel_count: int
+
+
+NODE_POOL_SIZES = PoolSizes(HOME_BATCH_COUNT, SERVED_BATCH_COUNT, REQUEST_COUNT, CHANNEL_COUNT)
+
+
 def create_calls(decoder: Decoder) -> Calls:
     call_count = MAX_BATCH_ROWS * decoder.num_experts_per_tok
     return Calls(
@@ -45,11 +56,14 @@ def create_calls(decoder: Decoder) -> Calls:
     )
 
 
-def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> Exchange:
+def create_exchange(
+    decoder: Decoder, policies: Policies, worker_count: int, pool_sizes: PoolSizes = NODE_POOL_SIZES
+) -> Exchange:
     """Return an exchange without experts, peers or file descriptors."""
     top_k = decoder.num_experts_per_tok
     call_count = MAX_BATCH_ROWS * top_k
-    batch_count = HOME_BATCH_COUNT + SERVED_BATCH_COUNT
+    home_batch_count, served_batch_count, request_count, channel_count = pool_sizes
+    batch_count = home_batch_count + served_batch_count
     expert_bytes = 3 * decoder.hidden_size * decoder.moe_intermediate_size
     local_job_count = 2 * worker_count if expert_bytes >= LARGE_EXPERT_BYTES else 1
 
@@ -62,16 +76,16 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
             is_call_done=np.empty(call_count, np.bool_),
             row_peers=np.zeros(MAX_BATCH_ROWS, np.int64),
             allowed_peers=-1,
-            is_served=index >= HOME_BATCH_COUNT,
+            is_served=index >= home_batch_count,
         )
-    requests = allocate_array(Request, REQUEST_COUNT)
-    first_id = secrets.randbits(48) * REQUEST_COUNT
-    for index, call_indices in enumerate(np.empty((REQUEST_COUNT, call_count), np.int32)):
+    requests = allocate_array(Request, request_count)
+    first_id = secrets.randbits(48) * request_count
+    for index, call_indices in enumerate(np.empty((request_count, call_count), np.int32)):
         requests[index].set_fields(
             index=index, request_id=first_id + index, call_indices=call_indices
         )
-    channels = allocate_array(Channel, CHANNEL_COUNT)
-    for index in range(CHANNEL_COUNT):
+    channels = allocate_array(Channel, channel_count)
+    for index in range(channel_count):
         channels[index].set_fields(index=index, is_inbound=index >= OUTBOUND_CHANNEL_COUNT)
     peers = allocate_array(Peer, PEER_SLOT_COUNT)
     peers[NO_PEER].set_fields(next_hop_index=NO_PEER, channel_index=NO_PEER, connection_count=1)
@@ -93,20 +107,20 @@ def create_exchange(decoder: Decoder, policies: Policies, worker_count: int) -> 
         target_requests=np.full(PEER_SLOT_COUNT + local_job_count, -1, np.int64),
         call_scratch=np.zeros(call_count, np.int32),
         batches=batches,
-        free_served_batches=create_index_list(batch_count, range(HOME_BATCH_COUNT, batch_count)),
-        finished_batches=create_index_list(HOME_BATCH_COUNT),
+        free_served_batches=create_index_list(batch_count, range(home_batch_count, batch_count)),
+        finished_batches=create_index_list(home_batch_count),
         requests=requests,
-        request_capacity=REQUEST_COUNT,
-        free_requests=create_index_list(REQUEST_COUNT, range(REQUEST_COUNT)),
-        remote_requests=create_index_list(REQUEST_COUNT),
-        local_requests=create_index_list(REQUEST_COUNT),
+        request_capacity=request_count,
+        free_requests=create_index_list(request_count, range(request_count)),
+        remote_requests=create_index_list(request_count),
+        local_requests=create_index_list(request_count),
         next_timer_ns=NEVER_NS,
         hedge_credit_per_request=_HEDGE_FRACTION if policies.hedging else 0.0,
         kv_streams=allocate_array(KvStream, KV_STREAM_COUNT),
         open_kv_streams=create_index_list(KV_STREAM_COUNT),
         next_fragment_ns=NEVER_NS,
         channels=channels,
-        open_channels=create_index_list(CHANNEL_COUNT),
+        open_channels=create_index_list(channel_count),
         frame_calls=Calls(),
         frame_sums=allocate_aligned(np.int32, MAX_BATCH_ROWS * decoder.hidden_size),
         next_flush_ns=NEVER_NS,

@@ -2,9 +2,9 @@
 
 import bisect
 import mmap
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from filelock import FileLock
@@ -48,11 +48,16 @@ def _create_decoder(config: ModelConfig, arrays: dict[Section, NDArray[Any]]) ->
     return decoder
 
 
+def _raise_integrity_error(reason: str) -> NoReturn:
+    raise IntegrityError(reason)
+
+
 class PackedModel:
     """A read-only mapping of a packed model file. Processes on one machine share its pages."""
 
     def __init__(self, config: ModelConfig, file: MappedFile) -> None:
         self.config = config
+        self.on_damage: Callable[[str], NoReturn] = _raise_integrity_error
         self.path, self._mapping, self._chunks = file
         self.checksum = compute_file_checksum(file.path, file.chunks).hex()
         self._bytes = np.frombuffer(self._mapping, np.uint8)
@@ -109,9 +114,9 @@ class PackedModel:
         return (chunk for chunk in self._chunks if chunk in self._resident_chunks)
 
     def verify_chunk(self, chunk: Chunk) -> None:
-        """Raise `IntegrityError` if the bytes have changed since the file was mapped."""
+        """Call `on_damage` if the bytes have changed since the file was mapped."""
         if not chunk.is_intact(self._bytes.data):
-            raise IntegrityError(
+            self.on_damage(
                 f"bytes {chunk.start} to {chunk.end} of the weights mapped from {self.path} "
                 "no longer match their checksum"
             )
