@@ -1,7 +1,7 @@
-"""Locates, downloads and hashes the files of a checkpoint."""
+"""Locates, downloads, hashes and verifies the files of a checkpoint."""
 
 import hashlib
-from contextlib import suppress
+import re
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -11,13 +11,20 @@ import xxhash
 from huggingface_hub import snapshot_download
 
 from stickymoe.errors import UsageError
-from stickymoe.native.cache_files import get_cache_directory
+from stickymoe.native.cache_files import (
+    get_cache_directory,
+    log_damaged_file,
+    read_cache_file,
+    write_cache_file,
+)
 
 T = TypeVar("T")
 
 METADATA_PATTERNS = ["*.json", "chat_template.jinja"]
 WEIGHT_PATTERNS = ["model*.safetensors"]
 _DIGEST_LENGTH = 32
+# A snapshot's file links to a blob named by its SHA-256 (Git LFS) or else by its Git object id.
+_BLOB_LINK_PATTERN = re.compile(r"\.\./\.\./blobs/(?:([0-9a-f]{64})|([0-9a-f]{40}))")
 
 
 class _WeightIndex(msgspec.Struct):
@@ -35,19 +42,25 @@ def fetch_files(model_name: str, patterns: list[str]) -> Path:
     """Return the directory `model_name`, or else a Hugging Face snapshot with the matching files.
 
     A complete cached snapshot is used without a network request, so a restart keeps the revision.
+    A damaged file is downloaded again.
     """
     try:
         if model_name and (directory := Path(model_name).expanduser()).is_dir():
             return directory
         download = partial(snapshot_download, model_name, allow_patterns=patterns)
-        with suppress(OSError):
-            return Path(download(local_files_only=True))
-        return Path(download())
+        try:
+            directory = Path(download(local_files_only=True))
+        except OSError:
+            directory = Path(download())
     except Exception as error:  # The errors of the hub and its HTTP client have no common base.
         raise UsageError(
             f"model {model_name!r} is not synthetic-small, synthetic-large or a directory, and "
             f"its download from Hugging Face failed: {' '.join(str(error).split())}"
         ) from error
+    for pattern in patterns:
+        for path in filter(_is_damaged_download, directory.glob(pattern)):
+            _download_again(model_name, path)
+    return directory
 
 
 def list_weight_files(directory: Path) -> list[Path]:
@@ -62,16 +75,61 @@ def list_weight_files(directory: Path) -> list[Path]:
 
 
 def hash_file(path: Path) -> str:
-    """Hash a file's content once per version of the file, since checkpoints are large."""
+    """Hash a file's content. Weights are large, so they are hashed once per version of the file."""
+    if path.suffix != ".safetensors":
+        return _compute_digest(path)
     status = path.stat()
     version = f"{path.resolve()!a}:{status.st_size}:{status.st_mtime_ns}:{status.st_ctime_ns}"
-    digest_file = get_cache_directory() / "digests" / xxhash.xxh3_128_hexdigest(version.encode())
-    with suppress(OSError):
-        if len(digest := digest_file.read_text()) == _DIGEST_LENGTH:
-            return digest
-    with path.open("rb") as file:
-        digest = hashlib.file_digest(file, "sha256").hexdigest()[:_DIGEST_LENGTH]
-    with suppress(OSError):
-        digest_file.parent.mkdir(parents=True, exist_ok=True)
-        digest_file.write_text(digest)
+    name = f"{xxhash.xxh3_128_hexdigest(version.encode())}.sha256"
+    digest_file = get_cache_directory() / "digests" / name
+    if content := read_cache_file(digest_file):
+        return content.decode()
+    digest = _compute_digest(path)
+    write_cache_file(digest_file, digest.encode())
     return digest
+
+
+def verify_weight_file(model_name: str, path: Path, expected_digest: str) -> None:
+    """Check the bytes before they are converted: disk damage leaves a file's version unchanged."""
+    if _compute_digest(path) == expected_digest:
+        return
+    if _match_blob_link(path):
+        _download_again(model_name, path)
+        return
+    raise UsageError(
+        f"{path} has changed since its SHA-256 was recorded as {expected_digest}...; restore it"
+    )
+
+
+def _compute_digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()[:_DIGEST_LENGTH]
+
+
+def _match_blob_link(path: Path) -> re.Match[str] | None:
+    is_link = path.is_symlink() and path.exists()
+    return _BLOB_LINK_PATTERN.fullmatch(str(path.readlink())) if is_link else None
+
+
+def _is_damaged_download(path: Path) -> bool:
+    if not (match := _match_blob_link(path)):
+        return False
+    sha256, object_id = match.groups()
+    if sha256:
+        return not sha256.startswith(hash_file(path))
+    content = path.read_bytes()
+    return bool(hashlib.sha1(b"blob %d\0%b" % (len(content), content)).hexdigest() != object_id)
+
+
+def _download_again(model_name: str, path: Path) -> None:
+    """Replace one file of a snapshot, at the same revision."""
+    log_damaged_file(path)
+    try:
+        snapshot_download(
+            model_name, revision=path.parent.name, allow_patterns=[path.name], force_download=True
+        )
+    except Exception as error:  # As in `fetch_files`.
+        reason = " ".join(str(error).split())
+        raise UsageError(f"{path} is damaged, and its download failed: {reason}") from error
+    if _is_damaged_download(path):
+        raise UsageError(f"{path} does not match its Hugging Face checksum after a new download")

@@ -19,6 +19,7 @@ from stickymoe.errors import UsageError
 from stickymoe.model.arithmetic import QuantizedMatrix, apply_hadamard, quantize_rows
 from stickymoe.model.arrays import Float32Array
 from stickymoe.model.checkpoint_config import CheckpointConfig
+from stickymoe.model.checkpoint_files import hash_file, verify_weight_file
 from stickymoe.model.config import EXPERT_ROTATION_SIZE, ModelConfig
 from stickymoe.model.weights import (
     EXPERT_ROTATION_STRIDE,
@@ -53,7 +54,7 @@ class CheckpointWeights:
     def __init__(self, config: ModelConfig, checkpoint: CheckpointConfig, files: list[Path]):
         self._config = config
         self._checkpoint = checkpoint
-        self._files = files
+        self._file_digests = {path: hash_file(path) for path in files}
         self._is_granite = checkpoint.model_type == "granitemoe"
         # The largest power of two that divides hidden_size.
         self._residual_rotation_size = config.hidden_size & -config.hidden_size
@@ -140,7 +141,8 @@ class CheckpointWeights:
     @cached_property
     def _tensor_files(self) -> dict[str, Path]:
         tensor_files: dict[str, Path] = {}
-        for path in self._files:
+        for path, digest in self._file_digests.items():
+            verify_weight_file(self._config.name, path, digest)
             try:
                 with safe_open(path, "numpy") as file:
                     tensor_files |= dict.fromkeys(file.keys(), path)

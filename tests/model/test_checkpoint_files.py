@@ -1,0 +1,112 @@
+"""Damaged downloads and damaged digests never change a model's fingerprint or weights."""
+
+import hashlib
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from stickymoe.errors import UsageError
+from stickymoe.model import checkpoint_files
+from stickymoe.model.registry import load_model
+from tests.support.bit_flips import flip_bit, flip_random_bit
+from tests.support.checkpoints import write_checkpoint
+
+REPOSITORY = "example/tiny-moe"
+REVISION = "a" * 40
+
+
+class FakeHub:
+    """Downloads `source_directory` into the layout of the Hugging Face cache."""
+
+    def __init__(self, root):
+        self.source_directory = root / "source"
+        self.source_directory.mkdir()
+        write_checkpoint(self.source_directory, "granitemoe")
+        self.snapshot_directory = root / "snapshots" / REVISION
+        self.snapshot_directory.mkdir(parents=True)
+        (root / "blobs").mkdir()
+        self.downloaded_names = []
+        self.is_online = True
+        for path in self.source_directory.iterdir():
+            content = path.read_bytes()
+            blob_name = hashlib.sha1(f"blob {len(content)}\0".encode() + content).hexdigest()
+            if path.suffix == ".safetensors":
+                blob_name = hashlib.sha256(content).hexdigest()
+            (root / "blobs" / blob_name).write_bytes(content)
+            (self.snapshot_directory / path.name).symlink_to(f"../../blobs/{blob_name}")
+
+    def download_snapshot(self, name, allow_patterns, revision=None, force_download=False, **_):
+        if force_download:
+            if not self.is_online:
+                raise OSError("no route to host")
+            (file_name,) = allow_patterns
+            self.downloaded_names.append((name, revision, file_name))
+            content = (self.source_directory / file_name).read_bytes()
+            (self.snapshot_directory / file_name).write_bytes(content)
+        return self.snapshot_directory
+
+
+@pytest.fixture
+def hub(tmp_path, monkeypatch):
+    fake_hub = FakeHub(tmp_path)
+    monkeypatch.setenv("STICKYMOE_CACHE_DIR", str(tmp_path / "cache"))
+    monkeypatch.setattr(checkpoint_files, "snapshot_download", fake_hub.download_snapshot)
+    return fake_hub
+
+
+def damage_without_new_version(path, monkeypatch):
+    """Flip a bit as a failing disk does: the timestamps stay."""
+    status, get_status = path.stat(), Path.stat
+    flip_bit(path, 8 * (status.st_size - 4))
+    monkeypatch.setattr(
+        Path,
+        "stat",
+        lambda self, **options: (
+            status if self == path and not options else get_status(self, **options)
+        ),
+    )
+
+
+def test_download_with_a_flipped_bit_is_replaced(hub):
+    fingerprint, generator = load_model(REPOSITORY).fingerprint, random.Random(0)
+    paths = sorted(hub.snapshot_directory.iterdir())
+    for path in paths:
+        flip_random_bit(path, generator)
+        assert load_model(REPOSITORY).fingerprint == fingerprint
+    assert hub.downloaded_names == [(REPOSITORY, REVISION, path.name) for path in paths]
+
+
+def test_damaged_download_is_named_when_it_cannot_be_replaced(hub):
+    for directory in hub.snapshot_directory, hub.source_directory:
+        flip_bit(directory / "tokenizer.json", 0)
+    with pytest.raises(UsageError, match=r"tokenizer\.json does not match .* after a new download"):
+        load_model(REPOSITORY)
+    hub.is_online = False
+    with pytest.raises(UsageError, match=r"tokenizer\.json is damaged.*no route to host"):
+        load_model(REPOSITORY)
+
+
+def test_cached_digest_with_a_flipped_bit_is_computed_again(hub, tmp_path):
+    name, generator = str(hub.source_directory), random.Random(0)
+    fingerprint = load_model(name).fingerprint
+    for _ in range(8):
+        flip_random_bit(generator.choice(sorted(tmp_path.glob("cache/digests/*"))), generator)
+        assert load_model(name).fingerprint == fingerprint
+
+
+def test_download_damaged_after_hashing_is_replaced_before_conversion(hub, monkeypatch):
+    expected = load_model(REPOSITORY).weights.load_vocabulary().embeddings
+    damage_without_new_version(hub.snapshot_directory / "model.safetensors", monkeypatch)
+    model = load_model(REPOSITORY)
+    assert not hub.downloaded_names
+    assert np.array_equal(model.weights.load_vocabulary().embeddings, expected)
+    assert hub.downloaded_names == [(REPOSITORY, REVISION, "model.safetensors")]
+
+
+def test_local_weights_damaged_after_hashing_are_not_converted(hub, monkeypatch):
+    load_model(str(hub.source_directory))
+    damage_without_new_version(hub.source_directory / "model.safetensors", monkeypatch)
+    with pytest.raises(UsageError, match=r"model\.safetensors has changed"):
+        load_model(str(hub.source_directory)).weights.load_layer(0)
