@@ -22,6 +22,7 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.engine.engine import Engine
 from stickymoe.engine.integrity.monitor import IntegrityMonitor
+from stickymoe.engine.warmup import prepare_engine
 from stickymoe.errors import UsageError
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.transfer import CacheTransfer
@@ -49,7 +50,10 @@ class Node:
         model = load_model(config.topology.model)
         self._config = config
         self._key_store = KeyStore(config.api_keys_file)
-        self._transport = transport = Transport(config, model.fingerprint)
+        packed_model = prepare_engine(model)
+        # Each machine converts the weights itself, so peers expose a faulty conversion.
+        peer_fingerprint = f"{model.fingerprint}, packed weights {packed_model.checksum}"
+        self._transport = transport = Transport(config, peer_fingerprint)
         self._membership = membership = Membership(transport)
         meter = CpuMeter(config.site.cores_per_node)
         self._speed_monitor = SpeedMonitor(transport, membership, meter)
@@ -64,7 +68,7 @@ class Node:
             config.site.kv_disk_mib << 20,
             spill_directory,
         )
-        self._engine = Engine(config, model, transport, self._kv_cache, self._get_forecast)
+        self._engine = Engine(config, packed_model, transport, self._kv_cache, self._get_forecast)
         self._integrity = IntegrityMonitor(config, self._engine, spill_directory)
         self._placement = PlacementService(
             config, model.config, transport, membership, self._engine.dispatcher

@@ -8,6 +8,7 @@ import numpy as np
 
 from stickymoe.engine.engine import Engine
 from stickymoe.engine.interface import GenerationRequest
+from stickymoe.engine.warmup import prepare_engine
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.numpy_backend import NumpyBackend
@@ -63,7 +64,8 @@ def create_engine_node(transport):
     kv_cache = KvCacheManager(
         MODEL.config, MODEL.fingerprint, memory_bytes, disk_bytes, config.data_dir / "kv"
     )
-    return EngineNode(Engine(config, MODEL, transport, kv_cache, lambda: None), transport, kv_cache)
+    engine = Engine(config, prepare_engine(MODEL), transport, kv_cache, lambda: None)
+    return EngineNode(engine, transport, kv_cache)
 
 
 @contextlib.asynccontextmanager

@@ -27,11 +27,10 @@ from stickymoe.engine.prefill_split import PrefillNode
 from stickymoe.engine.segment_client import SegmentClient
 from stickymoe.engine.segment_server import SegmentServer
 from stickymoe.engine.speculation_policy import choose_speculation
-from stickymoe.engine.warmup import prepare_engine
 from stickymoe.errors import UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
+from stickymoe.kernels.packed_model import PackedModel
 from stickymoe.kv_cache.manager import KvCacheManager
-from stickymoe.model.registry import Model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.tasks import TaskSet
 from stickymoe.ticks import get_aligned_delay_s, get_tick_phase_ns
@@ -44,19 +43,19 @@ class Engine:
     def __init__(
         self,
         config: NodeConfig,
-        model: Model,
+        model: PackedModel,
         transport: Transport,
         kv_cache: KvCacheManager,
         get_forecast: Callable[[], Forecast | None],
     ) -> None:
-        self.packed_model = packed_model = prepare_engine(model)
+        self.packed_model = model
         core_count = config.site.cores_per_node
         costs = estimate_costs(model.config)
-        self.dispatcher = ExpertDispatcher(config, model.fingerprint, packed_model, transport)
+        self.dispatcher = ExpertDispatcher(config, model, transport)
         self._scheduler = create_scheduler(
-            packed_model.decoder, self.dispatcher.exchange, costs, kv_cache.pool
+            model.decoder, self.dispatcher.exchange, costs, kv_cache.pool
         )
-        workers = create_workers(packed_model, core_count)
+        workers = create_workers(model, core_count)
         self._executor = Executor(self._scheduler, workers, kv_cache.pool)
         self._monitor = LoadMonitor(self.get_statistics, core_count, costs.prefill_position_ns)
         self.segment_client = SegmentClient(

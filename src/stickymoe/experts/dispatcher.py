@@ -35,9 +35,7 @@ class _PeerSlot:
 class ExpertDispatcher:
     """Implements `placement.dispatcher.Dispatcher`."""
 
-    def __init__(
-        self, config: NodeConfig, fingerprint: str, model: PackedModel, transport: Transport
-    ) -> None:
+    def __init__(self, config: NodeConfig, model: PackedModel, transport: Transport) -> None:
         self._config = config
         self._model = model
         shape = (model.decoder.num_layers, model.decoder.num_experts)
@@ -57,7 +55,7 @@ class ExpertDispatcher:
         )
         for poller in self.exchange.poller, self.exchange.urgent_poller:
             register_reader(poller, self.exchange.wakeup_fd, WAKEUP_KEY)
-        self._connector = Connector(config, fingerprint, self.exchange, transport)
+        self._connector = Connector(config, model.checksum, self.exchange, transport)
         self._slots: dict[str, _PeerSlot] = {}
         self._slot_sites = {LOCAL_PEER: config.address.site}
         self.has_full_coverage = False

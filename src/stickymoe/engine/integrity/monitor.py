@@ -24,7 +24,7 @@ from stickymoe.tasks import TaskSet
 from stickymoe.ticks import TICK_NS, get_aligned_delay_s
 
 EXIT_STATUS = 3
-SELF_TEST_INTERVAL_RANGE_S = (10.0, 20.0)
+SELF_TEST_INTERVAL_RANGE_S = (20.0, 30.0)
 """Random, so that nodes that started together do not all run the test at once."""
 SCRUB_BYTES_PER_TICK = 1 << 20
 
