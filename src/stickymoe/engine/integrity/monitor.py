@@ -49,8 +49,8 @@ class IntegrityMonitor:
         self_test = SelfTest(self._config, self._model.config)
         self._stack.callback(self_test.close)
         await self._verify_kernels(self_test)
-        self._tasks.spawn_task(self._repeat_self_test(self_test))
-        self._tasks.spawn_task(self._scrub_weights())
+        self._tasks.spawn_essential_task(self._repeat_self_test(self_test))
+        self._tasks.spawn_essential_task(self._scrub_weights())
 
     async def close(self) -> None:
         await self._tasks.cancel_tasks()
