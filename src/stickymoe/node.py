@@ -128,6 +128,9 @@ class Node:
         )
         return self._has_been_ready
 
+    def is_fenced(self) -> bool:
+        return self._turn_log.get_statistics().is_fenced
+
     def get_status(self, includes_routing_counts: bool) -> dict[str, object]:
         config = self._config
         experts = self._placement.get_local_experts()
@@ -143,6 +146,7 @@ class Node:
             },
             "catching_up_shards": self._turn_log.catching_up_shards,
             "shard_map_version": self._turn_log.shard_map.version,
+            "turn_log": self._turn_log.get_statistics(),
             "unreachable_nodes": self._list_unreachable_nodes(),
             "cores": config.site.cores_per_node,
             "load": self._engine.get_load(),
@@ -161,6 +165,11 @@ class Node:
         return self._placement.get_forecast()
 
     def _get_state(self) -> str:
+        log = self._turn_log.get_statistics()
+        if log.is_fenced:
+            return "fenced"
+        if log.disk_state:
+            return log.disk_state
         if not self.is_ready():
             return "starting"
         if self._dialogues.shedder.is_shedding:
