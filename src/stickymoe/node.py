@@ -49,10 +49,11 @@ class Node:
     def __init__(self, config: NodeConfig) -> None:
         model = load_model(config.topology.model)
         self._config = config
+        self._context_limit = model.config.get_context_limit(config.topology.max_context_tokens)
         self._key_store = KeyStore(config.api_keys_file)
         packed_model = prepare_engine(model)
         # Each machine converts the weights itself, so peers expose a faulty conversion.
-        peer_fingerprint = f"{model.fingerprint}, packed weights {packed_model.checksum}"
+        peer_fingerprint = f"{model.peer_fingerprint}, packed weights {packed_model.checksum}"
         self._transport = transport = Transport(config, peer_fingerprint)
         self._membership = membership = Membership(transport)
         meter = CpuMeter(config.site.cores_per_node)
@@ -140,7 +141,7 @@ class Node:
             "model": config.topology.model,
             "ready": self.is_ready(),
             "state": self._get_state(),
-            "max_context_tokens": config.topology.max_context_tokens,
+            "max_context_tokens": self._context_limit,
             "experts": {
                 str(layer): np.flatnonzero(mask).tolist() for layer, mask in enumerate(experts)
             },
