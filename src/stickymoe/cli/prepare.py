@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from stickymoe.cluster.process import limit_blas_threads
 from stickymoe.config.topology import DEFAULT_MODEL
 
 PROGRESS_INTERVAL_S = 10.0
@@ -17,6 +18,7 @@ def prepare_model(
     model_name: Annotated[str, typer.Option("--model", metavar="NAME")] = DEFAULT_MODEL,
 ) -> None:
     """Pack a model and compile the kernels, so that nodes on this machine start quickly."""
+    limit_blas_threads()
     from stickymoe.engine.integrity.known_answers import create_test_model, load_known_answers
     from stickymoe.engine.warmup import prepare_engine
     from stickymoe.kernels.packed_model import open_packed_model

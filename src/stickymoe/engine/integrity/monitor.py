@@ -21,12 +21,14 @@ from stickymoe.engine.integrity.self_test import SelfTest
 from stickymoe.errors import IntegrityError
 from stickymoe.native.compiler import get_kernel_directory
 from stickymoe.tasks import TaskSet
-from stickymoe.ticks import TICK_NS, get_aligned_delay_s
+from stickymoe.ticks import get_aligned_delay_s
 
 EXIT_STATUS = 3
 SELF_TEST_INTERVAL_RANGE_S = (20.0, 30.0)
 """Random, so that nodes that started together do not all run the test at once."""
-SCRUB_BYTES_PER_TICK = 1 << 20
+SCRUB_STEP_BYTES = 2 << 20
+SCRUB_BYTES_PER_CORE_S = 8 << 20
+"""At most one step runs per tick, which limits a node to 32 MiB/s."""
 
 logger = logging.getLogger(__name__)
 
@@ -88,14 +90,15 @@ class IntegrityMonitor:
             await self._verify_kernels(self_test)
 
     async def _scrub_weights(self) -> None:
+        interval_s = SCRUB_STEP_BYTES / SCRUB_BYTES_PER_CORE_S / self._config.site.cores_per_node
         budget_bytes = 0
         while True:
             for chunk in self._model.iterate_resident_chunks():
                 self._model.verify_chunk(chunk)
                 budget_bytes -= chunk.end - chunk.start
                 if budget_bytes <= 0:
-                    budget_bytes += SCRUB_BYTES_PER_TICK
-                    await asyncio.sleep(get_aligned_delay_s(TICK_NS / 1e9))
+                    budget_bytes += SCRUB_STEP_BYTES
+                    await asyncio.sleep(get_aligned_delay_s(interval_s))
             self.passed_counts["weight_scrubs"] += 1
 
     def _exit_process(self, reason: str, *suspect_paths: Path) -> NoReturn:
