@@ -142,9 +142,9 @@ async def test_delete_fails_the_running_turn_and_purges_the_cache(cluster):
     running = home.put_turn("d", 1)
     await running.wait_for_tokens(5)
     await entry.client.delete_dialogue("d")
-    assert not home.engine.caches
     with pytest.raises(NotFoundError):
         await running
+    assert not home.engine.caches
     for node in cluster.nodes:
         await node.client.delete_dialogue("d")
         for request in (

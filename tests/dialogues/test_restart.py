@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from types import SimpleNamespace
 
 import pytest
 
@@ -39,8 +38,7 @@ async def drain_node(node):
 
 async def save_old_turn(node, dialogue_id, idle_s, monkeypatch):
     with monkeypatch.context() as patch:
-        clock = SimpleNamespace(time=lambda: time.time() - idle_s)
-        patch.setattr("stickymoe.dialogues.home.time", clock)
+        patch.setattr(node.dialogues.clock, "get_time", lambda: time.time() - idle_s)
         await node.put_turn(dialogue_id, 0)
 
 
@@ -62,7 +60,6 @@ async def test_restart_restores_idle_times_and_the_committed_load(cluster, monke
 
 async def test_restart_drops_the_caches_of_moved_and_deleted_dialogues(cluster, monkeypatch):
     monkeypatch.setattr("stickymoe.dialogues.selection.select_standby_nodes", lambda *_: [])
-    monkeypatch.setattr("stickymoe.dialogues.deletion.MAX_PENDING_PURGES_PER_NODE", 0)
     home, entry, _ = cluster.nodes
     for dialogue_id in ("kept", "moved", "deleted"):
         await home.put_turn(dialogue_id, 0)
@@ -187,18 +184,3 @@ async def test_a_restarted_node_reports_its_utilization_within_seconds(cluster, 
     monkeypatch.setattr(FakeEngine, "get_load", lambda _engine: load)
     await restart_node(cluster, node)
     assert node.dialogues.balancer.report.utilization == pytest.approx(0.6)
-
-
-@pytest.mark.parametrize("is_adoption_refused", [False, True])
-async def test_a_copy_without_an_adoption_expires(cluster, monkeypatch, is_adoption_refused):
-    monkeypatch.setattr(drain, "ADOPTION_TIMEOUT_S", 0.5)
-    source, target, _ = cluster.nodes
-    await source.put_turn("d", 0)
-    assert await source.copier.send_cache(target.config.name, "alice/d")
-    if is_adoption_refused:
-        target.dialogues.balancer.set_draining(True)
-        request = AdoptRequest("alice/d", recomputes_cache=False)
-        with pytest.raises(BusyError):
-            await source.transport.call_stream(target.config.name, ADOPT, request, lambda _: None)
-    await wait_until(lambda: not target.engine.caches)
-    assert source.engine.caches

@@ -3,10 +3,12 @@
 import asyncio
 import math
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
 from stickymoe.errors import NotFoundError, UnavailableError
+from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
@@ -15,11 +17,19 @@ from tests.support.waiting import wait_until
 RETENTION_S = 1000
 
 
-async def expire_turns_before(cluster, cutoff_s):
-    for node in cluster.nodes:
-        node.dialogues.retention.read_clock = lambda: cutoff_s + RETENTION_S
+async def sweep_logs(cluster):
     for node in cluster.nodes:
         await node.dialogues.retention.delete_idle_dialogues(RETENTION_S)
+
+
+async def expire_turns_before(cluster, cutoff_s):
+    for node in cluster.nodes:
+        node.dialogues.clock.fetch_confirmed_time = AsyncMock(return_value=cutoff_s + RETENTION_S)
+    await sweep_logs(cluster)
+
+
+def set_clock_offset(node, offset_s):
+    node.dialogues.clock.read_local_clock = lambda: time.time() + offset_s
 
 
 async def test_idle_dialogue_and_its_cache_are_deleted_in_the_background(tmp_path):
@@ -72,10 +82,63 @@ async def test_running_turn_of_an_expired_dialogue_never_completes(cluster):
         await running
 
 
+async def test_a_sweep_completes_an_interrupted_deletion(cluster, monkeypatch):
+    home, entry, _ = cluster.nodes
+    await home.put_turn("d", 0)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(Proposer, "_try_purge", AsyncMock(side_effect=UnavailableError("crash")))
+        await entry.log.open_dialogue("alice/d").delete()
+    await sweep_logs(cluster)
+    await wait_until(lambda: not home.engine.caches)
+
+
+@pytest.mark.parametrize("error_s", [-100 * RETENTION_S, 100 * RETENTION_S])
+@pytest.mark.parametrize("is_home_wrong", [True, False])
+async def test_one_wrong_clock_neither_shortens_nor_extends_retention(
+    cluster, error_s, is_home_wrong
+):
+    home = cluster.nodes[0]
+    wrong_node = home if is_home_wrong else cluster.nodes[1]
+
+    def set_elapsed_time(elapsed_s):
+        for node in cluster.nodes:
+            set_clock_offset(node, elapsed_s + error_s * (node is wrong_node))
+
+    set_elapsed_time(0)
+    await home.dialogues.clock.fetch_confirmed_time()
+    assert (await home.put_turn("d", 0)).home == home.site
+    set_elapsed_time(0.9 * RETENTION_S)
+    await sweep_logs(cluster)
+    await verify_history(home, "d", 1)
+    set_elapsed_time(1.1 * RETENTION_S)
+    await sweep_logs(cluster)
+    with pytest.raises(NotFoundError):
+        await home.client.get_dialogue("d")
+
+
+async def test_a_slow_home_that_reaches_only_one_site_uses_the_later_clock(cluster):
+    home, peer, lost = cluster.nodes
+    await lost.stop()
+    home.dialogues.clock._samples_by_site.clear()
+    set_clock_offset(home, -100 * RETENTION_S)
+    assert (await home.put_turn("d", 0)).home == home.site
+    set_clock_offset(home, 0)
+    await peer.dialogues.retention.delete_idle_dialogues(RETENTION_S)
+    await verify_history(home, "d", 1)
+
+
+async def test_a_turn_does_not_wait_for_a_clock_sample(cluster):
+    home = cluster.nodes[0]
+    await home.dialogues.clock.fetch_confirmed_time()
+    home.dialogues.clock._sample_peers = asyncio.Future
+    async with asyncio.timeout(30):
+        assert (await home.put_turn("d", 0)).home == home.site
+
+
 async def test_one_fast_clock_deletes_nothing(cluster):
     node = cluster.nodes[0]
     await node.put_turn("d", 0)
-    node.dialogues.retention.read_clock = lambda: time.time() + 100 * RETENTION_S
+    set_clock_offset(node, 100 * RETENTION_S)
     await node.dialogues.retention.delete_idle_dialogues(RETENTION_S)
     await verify_history(node, "d", 1)
     node.set_isolated(True)

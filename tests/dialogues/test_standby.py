@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickymoe.dialogues.selection import select_standby_nodes
-from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS, STORE_COPY
+from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import FakeCopier, verify_history
 from tests.support.waiting import wait_until
@@ -74,10 +74,10 @@ async def test_a_copy_outlives_a_home_that_is_lost_while_extending_it(
 async def test_deletion_purges_the_copy_even_if_it_arrives_after_the_purge(cluster):
     home, standby, other = await start_long_dialogue(cluster)
     await other.client.delete_dialogue("a")
-    assert not standby.engine.caches
+    await wait_until(lambda: not standby.engine.caches and not home.engine.caches)
     home.engine.caches[KEY] = [1, 2, 3]
-    await home.transport.call_stream(standby.config.name, STORE_COPY, KEY, print)
-    assert not standby.engine.caches
+    assert await standby.copier.fetch_cache(home.config.name, KEY, is_standby=True)
+    await wait_until(lambda: not standby.engine.caches)
 
 
 def test_standby_nodes_are_at_different_sites_and_follow_disk_space():

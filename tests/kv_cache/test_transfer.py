@@ -197,15 +197,3 @@ async def test_a_standby_copy_leaves_memory_once_it_is_saved(tmp_path):
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
         await wait_for_writes(target)
         assert target.get_usage().memory_used_bytes > 0
-
-
-async def test_the_receiver_is_told_of_each_sent_cache_even_if_the_copy_fails(tmp_path):
-    managers = [create_manager(tmp_path / name, 40, 100) for name in ("source", "target")]
-    async with start_services(managers), start_transports(tmp_path) as transports:
-        source, target = map(CacheTransfer, managers, transports)
-        keys = []
-        target.on_received = keys.append
-        await run_turn(managers[0], "a", TOKEN_IDS[:600])
-        assert await source.send_cache(TARGET, "a")
-        assert not await source.send_cache(TARGET, "missing")
-        assert keys == ["a", "missing"]

@@ -70,10 +70,7 @@ class FakeCopier:
         self._node, self._cluster = node, cluster
 
     async def send_cache(self, peer, key):
-        target = self._find_node(peer)
-        is_copied = self._copy_cache(self._node, target, key)
-        target.copier.on_received(key)
-        return is_copied
+        return self._copy_cache(self._node, self._find_node(peer), key)
 
     async def fetch_cache(self, peer, key, is_standby=False):
         self._node.caches.set_standby(key, is_standby)
@@ -98,11 +95,17 @@ class FakeLocalCaches:
         self.idle_times_s = {}
         self._engine = engine
 
+    def subscribe_keys(self, on_added, on_removed):
+        self._engine.caches.on_added, self._engine.caches.on_removed = on_added, on_removed
+
     def has_primary_cache(self, key):
         return key in self._engine.caches and key not in self.standby_keys
 
     def list_primary_keys(self):
         return list(filter(self.has_primary_cache, self._engine.caches))
+
+    def list_standby_keys(self):
+        return list(self.standby_keys & self._engine.caches.keys())
 
     def mark_used(self, key, idle_s=0.0):
         self.idle_times_s[key] = idle_s
@@ -144,7 +147,6 @@ class DialogueNode:
 
     async def start(self, recovered_caches=()):
         self.engine = FakeEngine()
-        self.engine.caches.update(recovered_caches)
         self.caches = FakeLocalCaches(self.engine)
         self.copier = FakeCopier(self, self._cluster)
         self.transport = Transport(self.config, MODEL.fingerprint)
@@ -154,6 +156,7 @@ class DialogueNode:
         self.dialogues = DialogueLayer(
             MODEL, *services, self.engine, lambda: self.forecast, self.copier, self.caches
         )
+        self.engine.caches.update(recovered_caches)
         key_store = KeyStore(self.config.api_keys_file)
         self.server = HttpServer(self.transport, key_store, self.dialogues, self)
         for service in (*services, self.server):

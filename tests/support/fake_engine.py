@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import math
 import operator
+from collections import UserDict
 from functools import partial
 
 from stickymoe.engine.interface import EngineLoad, GenerationResult
@@ -32,11 +33,26 @@ class FakeGeneration:
         self.task.cancel()
 
 
+class ObservedCaches(UserDict):
+    """Token ids by cache key. Reports keys as `KvCacheManager.subscribe_keys` does."""
+
+    on_added = on_removed = staticmethod(lambda _key: None)
+
+    def __setitem__(self, key, token_ids):
+        if key not in self:
+            self.on_added(key)
+        super().__setitem__(key, token_ids)
+
+    def __delitem__(self, key):
+        super().__delitem__(key)
+        self.on_removed(key)
+
+
 class FakeEngine:
     """Generations pause after `token_limit` tokens, until the test raises it or sets `failure`."""
 
     def __init__(self):
-        self.caches = {}
+        self.caches = ObservedCaches()
         self.generations = []
         self.reset()
 

@@ -13,9 +13,15 @@ PREFILL_MACS_PER_S = 1e11
 class LocalCaches(Protocol):
     """`kv_cache.manager.KvCacheManager` describes the methods."""
 
+    def subscribe_keys(
+        self, on_added: Callable[[str], None], on_removed: Callable[[str], None]
+    ) -> None: ...
+
     def has_primary_cache(self, key: str) -> bool: ...
 
     def list_primary_keys(self) -> list[str]: ...
+
+    def list_standby_keys(self) -> list[str]: ...
 
     def mark_used(self, key: str, idle_s: float = 0.0) -> None: ...
 
@@ -24,8 +30,6 @@ class LocalCaches(Protocol):
 
 class CacheCopier(Protocol):
     """`kv_cache.transfer.CacheTransfer` describes the methods."""
-
-    on_received: Callable[[str], None]
 
     async def send_cache(self, peer: str, key: str) -> bool: ...
 

@@ -16,15 +16,13 @@ from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import DrainStatus
 from stickymoe.transport.rpc import ItemCallback, Method
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.service import DialogueLog
+from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 RETRY_INTERVAL_S = 1.0
 MAX_CONCURRENT_MOVES = 4
 # A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
 # this many, the target computes what it lacks, or adopts the dialogue without it.
 MAX_COPY_ATTEMPTS = 3
-# A deletion purges only the nodes that the log names, so a copy without an adoption must expire.
-ADOPTION_TIMEOUT_S = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +46,7 @@ class Drainer:
         engine: InferenceEngine,
         caches: LocalCaches,
         transport: Transport,
+        turn_log: TurnLog,
         copier: CacheCopier,
         costs: CopyCosts,
     ) -> None:
@@ -56,6 +55,7 @@ class Drainer:
         self._engine = engine
         self._caches = caches
         self._transport = transport
+        self._turn_log = turn_log
         self._copier = copier
         self._costs = costs
         self._draining = asyncio.Event()
@@ -63,9 +63,7 @@ class Drainer:
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._moving_keys: set[str] = set()
         self._moved_count = 0
-        self._expiry_timers: dict[str, asyncio.TimerHandle] = {}
-        copier.on_received = self._schedule_expiry
-        transport.register_stream(ADOPT, self._serve_adopt)
+        transport.register_stream(ADOPT, self._adopt_dialogue)
 
     def set_draining(self, is_draining: bool) -> None:
         self._balancer.set_draining(is_draining)
@@ -89,7 +87,15 @@ class Drainer:
                     if key not in self._moving_keys:
                         self._moving_keys.add(key)
                         tasks.create_task(self._try_move(key))
+                if self._is_retired():
+                    for key in self._caches.list_standby_keys():
+                        self._engine.drop_cache(key)
                 await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def _is_retired(self) -> bool:
+        """A draining node that still holds shards is expected back, with its standby copies."""
+        name, shards = self._transport.config.name, self._turn_log.shard_map.shards
+        return not any(name in replica_set.holders for replica_set in shards.values())
 
     async def _try_move(self, key: str) -> None:
         try:
@@ -106,7 +112,7 @@ class Drainer:
         """Only the log knows whether the dialogue of a cache or a view is still homed here."""
         view = self._home.open_view(key)
         await view.read()
-        if view.home == self._transport.config.name and not view.is_deleted:
+        if view.home == self._transport.config.name and view.payloads:
             await self._move_to_target(key, view, self._balancer.select_drain_target(key))
             self._moved_count += 1
         self._home.release(key)
@@ -136,28 +142,7 @@ class Drainer:
             await asyncio.sleep(RETRY_INTERVAL_S)
         return False
 
-    async def _serve_adopt(self, peer: str, request: AdoptRequest, _send: ItemCallback) -> None:
-        self._cancel_expiry(request.key)
-        try:
-            await self._adopt_dialogue(peer, request)
-        except BaseException:
-            self._schedule_expiry(request.key)
-            raise
-
-    def _schedule_expiry(self, key: str) -> None:
-        self._cancel_expiry(key)
-        loop = asyncio.get_running_loop()
-        self._expiry_timers[key] = loop.call_later(ADOPTION_TIMEOUT_S, self._expire_copy, key)
-
-    def _cancel_expiry(self, key: str) -> None:
-        if timer := self._expiry_timers.pop(key, None):
-            timer.cancel()
-
-    def _expire_copy(self, key: str) -> None:
-        del self._expiry_timers[key]
-        self._home.schedule_release(key)
-
-    async def _adopt_dialogue(self, peer: str, request: AdoptRequest) -> None:
+    async def _adopt_dialogue(self, peer: str, request: AdoptRequest, _send: ItemCallback) -> None:
         view = self._home.open_view(request.key)
         await view.read()
         if request.recomputes_cache and view.payloads and view.home == peer:
@@ -166,7 +151,7 @@ class Drainer:
             raise BusyError("the target node is draining")
         if view.home == peer:
             await view.take_over()
-        if view.is_deleted or view.home != self._transport.config.name:
+        if not view.payloads or view.home != self._transport.config.name:
             self._home.release(request.key)
         elif not self._home.is_home_of(request.key):
             self._home.register_idle_dialogue(request.key, view)

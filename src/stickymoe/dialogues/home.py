@@ -11,7 +11,6 @@ time. The log's write-once slots decide between competing homes.
 
 import asyncio
 import contextlib
-import time
 
 import msgspec
 import numpy as np
@@ -19,6 +18,7 @@ import numpy as np
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.cache_copies import CacheCopier, LocalCaches
+from stickymoe.dialogues.cluster_clock import ClusterClock
 from stickymoe.dialogues.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
 from stickymoe.dialogues.records import (
@@ -28,7 +28,6 @@ from stickymoe.dialogues.records import (
     count_context_tokens,
     decode_record,
     encode_record,
-    get_idle_s,
 )
 from stickymoe.dialogues.running_turn import RunningTurn
 from stickymoe.dialogues.standby import StandbyCaches
@@ -57,6 +56,8 @@ MAX_INLINE_TOKENIZE_CHARACTERS = 4096
 RELAY_DELIVERY_TIME_S = 0.1
 # Lets another node finish a takeover, and a retry return, before the log is read.
 RELEASE_DELAY_S = 2.0
+# The client of an unsaved first turn may retry it, but may have no id with which to delete it.
+UNSAVED_CACHE_TTL_S = 20.0
 
 
 class Home:
@@ -72,6 +73,7 @@ class Home:
         turn_log: TurnLog,
         balancer: HomeBalancer,
         standby: StandbyCaches,
+        clock: ClusterClock,
         tasks: TaskSet,
     ) -> None:
         self.codec = codec
@@ -84,7 +86,9 @@ class Home:
         self._turn_log = turn_log
         self._balancer = balancer
         self._standby = standby
+        self._clock = clock
         self._tasks = tasks
+        self._release_tasks: dict[str, asyncio.Task[None]] = {}
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES_PER_CORE * config.site.cores_per_node)
         self._running: dict[str, RunningTurn] = {}
         self._is_stopping = False
@@ -141,7 +145,8 @@ class Home:
 
     def register_idle_dialogue(self, key: str, view: DialogueLog) -> None:
         """Date a recovered or adopted dialogue by its last saved turn: it may have ended."""
-        idle_s = get_idle_s(view.payloads)
+        finished_at_s = decode_record(view.payloads[-1]).finished_at_s
+        idle_s = max(0.0, self._clock.get_time() - finished_at_s)
         self._caches.set_standby(key, False)
         self._caches.mark_used(key, idle_s)
         if idle_s < ACTIVE_WINDOW_S:
@@ -154,8 +159,10 @@ class Home:
         self._engine.drop_cache(key)
 
     def schedule_release(self, key: str) -> None:
-        """Call `release` after `RELEASE_DELAY_S`, unless the log then names this node as home."""
-        self._tasks.spawn_task(self._release_unless_home(key))
+        """Call `release` after a delay, unless this node is then the home of a saved dialogue."""
+        if (task := self._release_tasks.get(key)) is not None:
+            task.cancel()
+        self._release_tasks[key] = self._tasks.spawn_task(self._release_unless_home(key))
 
     def purge(self, key: str) -> None:
         """Fail the running turn of a deleted dialogue, and drop its state."""
@@ -181,9 +188,14 @@ class Home:
         view = self.open_view(key)
         with contextlib.suppress(UnavailableError):
             await view.read()
-            is_home = view.home == self._address.name and not view.is_deleted
-            if not is_home and key not in self._running:
-                self.release(key)
+        if view.home == self._address.name and not (view.payloads or view.is_deleted):
+            await asyncio.sleep(UNSAVED_CACHE_TTL_S - RELEASE_DELAY_S)
+        while key in self._running:
+            await self.wait_for_turn(key)
+        view = self._views.get(key) or view
+        if view.home != self._address.name or not view.payloads:
+            self.release(key)
+        del self._release_tasks[key]
 
     def _has_saved_last_turn(self, view: DialogueLog) -> bool:
         payloads = view.payloads
@@ -299,9 +311,10 @@ class Home:
             del self._running[call.key]
             task.cancel()
             turn.abort_generation()
-            # A deletion purges only the nodes that the log names.
             if turn.was_admitted and not self._has_saved_last_turn(view):
                 self.schedule_release(call.key)
+                if call.parent_key is not None:  # The parent's deletion would miss this copy.
+                    self._engine.drop_cache(call.key)
 
         self._running[call.key] = turn
         turn.outcome.add_done_callback(clean_up)
@@ -315,7 +328,8 @@ class Home:
         reply, result = await self._stream_and_index(turn, view)
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
-        await view.append(call.index, encode_record(self._create_record(turn, reply, result)))
+        record = await self._create_record(turn, reply, result)
+        await view.append(call.index, encode_record(record))
         self._retain_view(call.key, view)
         self._standby.update_copy(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
@@ -337,7 +351,9 @@ class Home:
         finally:
             indexing.cancel()
 
-    def _create_record(self, turn: RunningTurn, reply: str, result: GenerationResult) -> TurnRecord:
+    async def _create_record(
+        self, turn: RunningTurn, reply: str, result: GenerationResult
+    ) -> TurnRecord:
         context_ids = turn.request.prompt_token_ids
         prompt_ids = context_ids[-turn.request.new_token_count :]
         reply_ids = result.output_token_ids
@@ -355,7 +371,7 @@ class Home:
             home_site=self._address.site,
             expert_sites=result.expert_sites,
             origin=turn.call.origin,
-            finished_at_s=time.time(),
+            finished_at_s=await self._clock.create_timestamp(),
         )
 
 

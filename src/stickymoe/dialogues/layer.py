@@ -8,7 +8,8 @@ from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.cache_recovery import CacheRecovery
 from stickymoe.dialogues.chat import ChatService
-from stickymoe.dialogues.deletion import DialogueDeleter
+from stickymoe.dialogues.cluster_clock import ClusterClock
+from stickymoe.dialogues.deletion import DialogueDeleter, watch_cached_dialogues
 from stickymoe.dialogues.drain import Drainer
 from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.history_index import HistoryIndex
@@ -26,6 +27,7 @@ from stickymoe.tasks import TaskSet
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
+from stickymoe.turn_log.watch_client import WatchClient
 
 
 class DialogueLayer:
@@ -49,28 +51,36 @@ class DialogueLayer:
         )
         self._tasks = tasks = TaskSet()
         costs = CopyCosts(config, model.config)
-        standby = StandbyCaches(transport, turn_log, self.balancer, engine, copier, costs, tasks)
+        standby = StandbyCaches(transport, self.balancer, copier, costs, tasks)
+        self.clock = clock = ClusterClock(transport, membership)
         self.home = Home(
-            config, codec, engine, caches, copier, turn_log, self.balancer, standby, tasks
+            config, codec, engine, caches, copier, turn_log, self.balancer, standby, clock, tasks
         )
+        self._watches = WatchClient(
+            transport, membership, lambda: turn_log.shard_map, self.home.purge
+        )
+        watch_cached_dialogues(caches, self._watches)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
         handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
         self.shedder = TurnShedder(config.name, membership)
         self._router = TurnRouter(
             self.home, handovers, self.balancer, self.shedder, turn_log, transport
         )
-        self._deleter = DialogueDeleter(self.home, self.balancer, transport)
-        self.retention = RetentionSweeper(turn_log, self._deleter, transport, membership)
+        self._deleter = DialogueDeleter(self.home)
+        self.retention = RetentionSweeper(turn_log, clock, config.topology.retention_days)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
-        self.drainer = Drainer(self.home, self.balancer, engine, caches, transport, copier, costs)
+        self.drainer = Drainer(
+            self.home, self.balancer, engine, caches, transport, turn_log, copier, costs
+        )
 
     async def run_background_tasks(self) -> None:
         async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
             stack.push_async_callback(self._tasks.cancel_tasks)
             tasks.create_task(self.balancer.publish_periodically())
             tasks.create_task(self._recovery.classify_caches())
-            tasks.create_task(self._deleter.retry_purges_periodically())
+            tasks.create_task(self._watches.update_replicas_periodically())
+            tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
 

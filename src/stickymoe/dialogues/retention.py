@@ -8,19 +8,13 @@ import asyncio
 import contextlib
 import logging
 import random
-import time
 
-from stickymoe.dialogues.deletion import DialogueDeleter
+from stickymoe.dialogues.cluster_clock import ClusterClock
 from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.records import decode_record
-from stickymoe.errors import RetryableError, UnavailableError
-from stickymoe.transport.membership import Membership
-from stickymoe.transport.rpc import Method
-from stickymoe.transport.transport import Transport
+from stickymoe.errors import RetryableError
 from stickymoe.turn_log.service import TurnLog
 
-GET_TIME: Method[None, float] = Method("dialogues.get_time", type(None), float)
-GET_TIME_TIMEOUT_S = 2.0
 SECONDS_PER_DAY = 86_400
 MIN_SWEEP_INTERVAL_S = 1.0
 MAX_SWEEP_INTERVAL_S = 3600.0
@@ -30,23 +24,17 @@ logger = logging.getLogger(__name__)
 
 class RetentionSweeper:
     def __init__(
-        self,
-        turn_log: TurnLog,
-        deleter: DialogueDeleter,
-        transport: Transport,
-        membership: Membership,
+        self, turn_log: TurnLog, clock: ClusterClock, retention_days: float | None
     ) -> None:
         self.expired_count = 0
         self._turn_log = turn_log
-        self._deleter = deleter
-        self._transport = transport
-        self._membership = membership
-        transport.register(GET_TIME, self._serve_time)
+        self._clock = clock
+        self._retention_days = retention_days
 
     async def sweep_periodically(self) -> None:
-        if (retention_days := self._transport.config.topology.retention_days) is None:
+        if self._retention_days is None:
             return
-        retention_s = retention_days * SECONDS_PER_DAY
+        retention_s = self._retention_days * SECONDS_PER_DAY
         interval_s = min(max(retention_s / 10, MIN_SWEEP_INTERVAL_S), MAX_SWEEP_INTERVAL_S)
         while True:
             # The jitter keeps the replicas of a shard from proposing at the same time.
@@ -57,31 +45,19 @@ class RetentionSweeper:
                 logger.warning("retention sweep deferred", extra={"reason": error.message})
 
     async def delete_idle_dialogues(self, retention_s: float) -> None:
-        cutoff_s = await self._fetch_confirmed_time() - retention_s
+        cutoff_s = await self._clock.fetch_confirmed_time() - retention_s
         async for key, payload in self._turn_log.scan_last_payloads():
             with contextlib.suppress(RetryableError):  # The next sweep retries this key.
                 if not payload:  # The tombstone of an interrupted deletion, which a read completes.
                     await self._turn_log.open_dialogue(key).read()
                 elif not is_record_key(key) and decode_record(payload).finished_at_s < cutoff_s:
-                    view = self._turn_log.open_dialogue(key)
-                    self.expired_count += await self._deleter.delete_if_idle(key, view, cutoff_s)
+                    self.expired_count += await self._delete_if_idle(key, cutoff_s)
 
-    def read_clock(self) -> float:
-        return time.time()
-
-    async def _fetch_confirmed_time(self) -> float:
-        """Return the earlier clock of two sites, so that one fast clock deletes nothing early."""
-        config = self._transport.config
-        peers = [
-            node.name
-            for node in config.nodes
-            if node.site != config.address.site and self._membership.is_alive(node.name)
-        ]
-        if not peers:
-            raise UnavailableError("no other site is reachable to confirm the time")
-        peer = random.choice(peers)
-        peer_time_s = await self._transport.call(peer, GET_TIME, None, GET_TIME_TIMEOUT_S)
-        return min(self.read_clock(), peer_time_s)
-
-    async def _serve_time(self, _peer: str, _request: None) -> float:
-        return self.read_clock()
+    async def _delete_if_idle(self, key: str, cutoff_s: float) -> bool:
+        """Delete the dialogue unless it has a turn, even a concurrent one, after `cutoff_s`."""
+        view = self._turn_log.open_dialogue(key)
+        await view.read()
+        payloads = view.payloads
+        if not payloads or decode_record(payloads[-1]).finished_at_s >= cutoff_s:
+            return False
+        return await view.delete_if_length(len(payloads))

@@ -11,13 +11,11 @@ from collections.abc import Set
 
 from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts
-from stickymoe.engine.interface import InferenceEngine
-from stickymoe.errors import ServiceError, UnavailableError
+from stickymoe.errors import ServiceError
 from stickymoe.lru import LruCache
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc import ItemCallback, Method
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.service import TurnLog
 
 MAX_REBUILD_TOKENS = 10_000
 RESTORE_TIMEOUT_S = 8.0
@@ -31,18 +29,14 @@ class StandbyCaches:
     def __init__(
         self,
         transport: Transport,
-        turn_log: TurnLog,
         balancer: HomeBalancer,
-        engine: InferenceEngine,
         copier: CacheCopier,
         costs: CopyCosts,
         tasks: TaskSet,
     ) -> None:
         self._config = transport.config
         self._transport = transport
-        self._turn_log = turn_log
         self._balancer = balancer
-        self._engine = engine
         self._copier = copier
         self._costs = costs
         self._tasks = tasks
@@ -86,18 +80,4 @@ class StandbyCaches:
                         self._copied_lengths.put(key, token_count)
 
     async def _store_copy(self, peer: str, key: str, _send: ItemCallback) -> bool:
-        try:
-            is_complete = await self._copier.fetch_cache(peer, key, is_standby=True)
-        finally:
-            # The loss of the home cancels this call, and its successor then needs the copy.
-            confirmation = self._tasks.spawn_task(self._confirm_copy(key))
-        return await asyncio.shield(confirmation) and is_complete
-
-    async def _confirm_copy(self, key: str) -> bool:
-        """A deletion's purge may precede the copy, so it stays only if the log still exists."""
-        view = self._turn_log.open_dialogue(key)
-        with contextlib.suppress(UnavailableError):
-            await view.read()
-        if not view.payloads:
-            self._engine.drop_cache(key)
-        return bool(view.payloads)
+        return await self._copier.fetch_cache(peer, key, is_standby=True)

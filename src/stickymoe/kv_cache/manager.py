@@ -138,6 +138,9 @@ class KvCacheManager:
         keys = filter(self.has_primary_cache, entries)
         return sorted(keys, key=lambda key: entries[key].last_used_s, reverse=True)
 
+    def list_standby_keys(self) -> list[str]:
+        return [key for key, entry in self._index.entries.items() if entry.is_standby]
+
     def mark_used(self, key: str, idle_s: float = 0.0) -> None:
         """Set the idle time by which eviction ranks the cache."""
         if entry := self.get_entry(key):

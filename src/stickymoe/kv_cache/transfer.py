@@ -5,7 +5,6 @@ after its call was cancelled has no destination, so it cannot overwrite reused b
 """
 
 import logging
-from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -57,8 +56,6 @@ class CacheTransfer:
         self._transport = transport
         self._manager = manager
         self._snapshots = SnapshotExchange(manager, transport)
-        self.on_received: Callable[[str], None] = lambda _key: None
-        """Gets the key when a peer's `send_cache` to this node ends, also if it failed."""
         transport.register(_DESCRIBE, self._describe_cache)
         transport.register_stream(_FETCH, self._receive_cache)
         transport.register_stream(_READ_CHUNK, self._read_chunk)
@@ -98,10 +95,7 @@ class CacheTransfer:
         return not lease.is_dropped
 
     async def _receive_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
-        try:
-            return await self.fetch_cache(peer, key)
-        finally:
-            self.on_received(key)
+        return await self.fetch_cache(peer, key)
 
     async def _fill_lease(
         self, peer: str, lease: CacheLease, version: int, token_ids: TokenIds
