@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.messages import TurnCall
+from stickymoe.dialogues.messages import DELETED_DURING_TURN, TurnCall
 from stickymoe.errors import NotFoundError
 from stickymoe.schema import TurnInput
 from stickymoe.turn_log.service import DialogueLog
@@ -78,9 +78,19 @@ async def test_a_running_first_turn_is_aborted(cluster):
     turn = home.put_turn("d", 0)
     await turn.wait_for_tokens(1)
     await entry.client.delete_dialogue("d")
-    with pytest.raises(NotFoundError):
+    with pytest.raises(NotFoundError, match=DELETED_DURING_TURN):
         await turn
     assert not has_state(home)
+
+
+async def test_a_purge_that_precedes_the_quorum_read_reports_an_earlier_deletion(
+    cluster, monkeypatch
+):
+    home = cluster.nodes[0]
+    await home.client.delete_dialogue("d")
+    monkeypatch.setattr(DialogueLog, "read", lambda _view: asyncio.Future())
+    with pytest.raises(NotFoundError, match=r"was deleted$"):
+        await home.put_turn("d", 0)
 
 
 async def cancel_first_turn(cluster, home):

@@ -10,6 +10,7 @@ import pytest
 from stickymoe.config.policies import Policies
 from stickymoe.dialogues.balancer import LOAD_TOPIC
 from stickymoe.errors import BusyError, RetryableError, TurnConflictError, UnavailableError
+from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.commands import assert_usage_error, run_command
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
@@ -128,6 +129,25 @@ async def test_home_without_experts_is_replaced_despite_a_stale_report(cluster, 
     home.engine.refusal, home.forecast = UnavailableError("no replica"), None
     await wait_until(lambda: not home.dialogues.balancer.report.has_expert_coverage)
     assert (await entry.put_turn("d", 1)).home != home.site
+
+
+@pytest.mark.parametrize("full_count", [1, 2])
+async def test_a_warm_home_streams_only_if_two_replicas_have_space(
+    tmp_path, monkeypatch, full_count
+):
+    async with run_dialogue_cluster(tmp_path) as cluster:  # A full replica logs an error.
+        home = cluster.nodes[0]
+        await home.put_turn("d", 0)
+        full_stores = [node.log._worker.store for node in cluster.nodes[:full_count]]
+        monkeypatch.setattr(SqliteStore, "is_full", property(lambda store: store in full_stores))
+        turn = home.put_turn("d", 1)
+        if full_count == 1:
+            await turn
+        else:
+            with pytest.raises(UnavailableError):
+                await turn
+            assert turn.token_count == 0
+        await verify_history(home, "d", 3 - full_count)
 
 
 async def test_cache_of_an_unreachable_home_is_purged_when_it_returns(cluster):

@@ -20,7 +20,13 @@ from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.cache_copies import CacheCopier, LocalCaches
 from stickymoe.dialogues.cluster_clock import ClusterClock
 from stickymoe.dialogues.committed_load import ACTIVE_WINDOW_S
-from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.messages import (
+    DELETED_DURING_TURN,
+    Redirect,
+    TextSink,
+    TurnCall,
+    TurnOutcome,
+)
 from stickymoe.dialogues.records import (
     HistoryCodec,
     TurnRecord,
@@ -58,6 +64,7 @@ RELAY_DELIVERY_TIME_S = 0.1
 RELEASE_DELAY_S = 2.0
 # The client of an unsaved first turn may retry it, but may have no id with which to delete it.
 UNSAVED_CACHE_TTL_S = 20.0
+DELETED_BEFORE_TURN = "the dialogue was deleted"
 
 
 class Home:
@@ -169,7 +176,9 @@ class Home:
         turn = self._running.get(key)
         if turn is not None and not turn.outcome.done():
             turn.abort_generation()
-            turn.outcome.set_exception(NotFoundError("the dialogue was deleted during the turn"))
+            # Until its quorum read ends, a turn may have started after the deletion.
+            message = DELETED_DURING_TURN if turn.is_streaming else DELETED_BEFORE_TURN
+            turn.outcome.set_exception(NotFoundError(message))
         self.release(key)
 
     async def finish_running_turns(self, timeout_s: float) -> None:
@@ -204,9 +213,11 @@ class Home:
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
         model, turn_input = self.codec.model, call.turn_input
         character_count = len(turn_input.message) + len(turn_input.system or "")
+        # At the OpenAI endpoints, the token ids in a history come from saved turns only.
+        arguments = model, turn_input, call.index == 0, bool(call.origin.request_id)
         if turn_input.history or character_count > MAX_INLINE_TOKENIZE_CHARACTERS:
-            return await asyncio.to_thread(encode_turn_prompt, model, turn_input, call.index == 0)
-        return encode_turn_prompt(model, turn_input, call.index == 0)
+            return await asyncio.to_thread(encode_turn_prompt, *arguments)
+        return encode_turn_prompt(*arguments)
 
     def _can_join(self, turn: RunningTurn, call: TurnCall) -> bool:
         prompt_tokens = len(turn.request.prompt_token_ids)
@@ -247,8 +258,10 @@ class Home:
         if not has_state and self._balancer.is_declining(call.excluded_nodes):
             return Redirect(None)
         if is_hinted_home:
+            if view.has_full_replica:
+                await view.take_over()  # Raises unless two replicas have space for the turn.
             self._retain_view(call.key, view)
-            return None
+            return self._find_saved_turn(call, view)
         if turn is not None and (call.index == 0 or call.handover is not None):
             turn.require_generation()  # After a refusal, the turn is free to start elsewhere.
         lost_home = view.home if turn is None and view.home in call.excluded_nodes else None
@@ -271,7 +284,7 @@ class Home:
         """Return the saved turn at `call.index`. Raises if it differs or was deleted."""
         if view.is_deleted:
             self.release(call.key)
-            raise NotFoundError("the dialogue was deleted")
+            raise NotFoundError(DELETED_BEFORE_TURN)
         if call.index >= len(view.payloads):
             return None
         record = decode_record(view.payloads[call.index])
@@ -330,6 +343,9 @@ class Home:
         self.cached_token_count += result.num_cached_tokens
         record = await self._create_record(turn, reply, result)
         await view.append(call.index, encode_record(record))
+        if view.is_deleted:
+            self.release(call.key)
+            raise NotFoundError(DELETED_DURING_TURN)
         self._retain_view(call.key, view)
         self._standby.update_copy(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
@@ -367,6 +383,7 @@ class Home:
             finish_reason=result.finish_reason,
             state_digest=result.state_digest,
             usage=Usage(len(context_ids), result.num_cached_tokens, len(result.output_token_ids)),
+            chat_format=self.codec.model.chat_format,
             home_node=self._address.name,
             home_site=self._address.site,
             expert_sites=result.expert_sites,

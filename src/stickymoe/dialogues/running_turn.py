@@ -48,7 +48,7 @@ class RunningTurn:
         self._client_count = 0
         self._waiter_count = 0
         self._sinks: list[TextSink] = []
-        self._is_streaming = False
+        self.is_streaming = False
         self._admission: Generation | RetryableError
         try:
             self._admission = engine.submit(request, self._on_tokens)
@@ -80,7 +80,7 @@ class RunningTurn:
     async def stream_reply(self) -> tuple[str, GenerationResult]:
         """Send the withheld and all further text to the clients, and return the whole reply."""
         generation = self.require_generation()
-        self._is_streaming = True
+        self.is_streaming = True
         for sink in self._sinks:
             self._send_backlog(sink)
         self._schedule_keep_alive()
@@ -138,7 +138,7 @@ class RunningTurn:
                 sink("", 0)
 
     def _send_backlog(self, sink: TextSink) -> None:
-        if self._is_streaming and self._token_count:
+        if self.is_streaming and self._token_count:
             sink("".join(self._text_parts), self._token_count)
 
     def _on_tokens(self, token_ids: list[int]) -> None:
@@ -148,6 +148,6 @@ class RunningTurn:
             token_ids = token_ids[: stop_token_count - self._token_count]
         self._text_parts.append(text)
         self._token_count += len(token_ids)
-        if self._is_streaming:
+        if self.is_streaming:
             for sink in self._sinks:
                 sink(text, len(token_ids))
