@@ -62,7 +62,13 @@ def _format_measurements(status: NodeStatus) -> list[str]:
 def _list_problems(status: NodeStatus) -> list[str]:
     if "error" in status:
         return [status["error"]]
-    problems = []
+    problems, log = [], status["turn_log"]
+    if log["is_fenced"]:
+        problems.append("another process runs under this name; stop this one")
+    if log["write_error"]:
+        problems.append(f"cannot write: {log['write_error']}")
+    if log["is_full"]:
+        problems.append("the turn log's disk is full; free space on it or delete dialogues")
     if status["catching_up_shards"]:
         problems.append(f"{status['catching_up_shards']} log shards are catching up")
     if status["unreachable_nodes"]:
