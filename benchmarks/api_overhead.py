@@ -28,6 +28,7 @@ START_INTERVAL_S = 0.1
 class Dialogue:
     api: str
     id: str = field(default_factory=secrets.token_hex)
+    user: str = field(default_factory=secrets.token_hex)
     messages: list = field(default_factory=list)
     response_id: str | None = None
 
@@ -38,8 +39,9 @@ class Dialogue:
             return "PUT", path, {"message": message, "max_tokens": max_tokens}
         if self.api == "chat":
             messages = [*self.messages, {"role": "user", "content": message}]
-            return "POST", "/v1/chat/completions", {"messages": messages, "max_tokens": max_tokens}
-        body = {"input": message, "max_output_tokens": max_tokens}
+            body = {"messages": messages, "max_tokens": max_tokens, "user": self.user}
+            return "POST", "/v1/chat/completions", body
+        body = {"input": message, "max_output_tokens": max_tokens, "user": self.user}
         return "POST", "/v1/responses", body | {"previous_response_id": self.response_id}
 
     def extract_text(self, event):
@@ -120,7 +122,7 @@ async def measure_api(session, cluster, options, api, messages):
         f"{ttft_ms:4.0f} ms, gap {gap_ms:5.1f} ms, last token to end {finish_ms:3.0f} ms",
         flush=True,
     )
-    for dialogue in dialogues:  # Otherwise the next API would replay these turns.
+    for dialogue in dialogues:  # Frees the KV memory for the next API.
         await NodeClient(session, urls[0], cluster.api_key).delete_dialogue(dialogue.id)
     return [dialogue.messages for dialogue in dialogues]
 

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stickymoe.errors import InvalidRequestError
-from stickymoe.schema import TurnRequest, decode_request
+from stickymoe.schema import PageQuery, TurnRequest, decode_query, decode_request
 
 
 @pytest.mark.parametrize(
@@ -49,6 +49,20 @@ JSON_VALUES = st.recursive(
 BODIES = st.binary() | st.dictionaries(
     st.sampled_from(TurnRequest.__struct_fields__) | ANY_TEXT, JSON_VALUES, max_size=2
 ).map(lambda fields: json.dumps({"message": ""} | fields).encode())
+
+
+QUERY_PARTS = st.sampled_from(["user=", "&user=", "&limit=", "&after=", "1", "%FF", "%", "+"])
+
+
+@given(st.lists(QUERY_PARTS | ANY_TEXT).map("".join))
+@settings(max_examples=500, derandomize=True, deadline=None, database=None)
+def test_any_query_gives_a_storable_query_or_a_sendable_error(suffix):
+    try:
+        query = decode_query(f"user={suffix}", PageQuery)
+    except InvalidRequestError as error:
+        assert len(error.message.encode()) < 1000
+    else:
+        assert msgspec.msgpack.decode(msgspec.msgpack.encode(query), type=PageQuery) == query
 
 
 @given(BODIES)

@@ -109,7 +109,8 @@ async def test_pages_neither_skip_nor_repeat_while_dialogues_change(cluster, sma
     listed_ids += await list_ids(cluster.nodes[1].client, "ann", 9, page.next_cursor)
     assert sorted(name for name in listed_ids if name in old_ids) == old_ids
     groups = UserIndex(node.log).read_buckets(*build_user_keys("alice", ["ann"]))
-    assert max([len(bucket.view.payloads) async for group in groups for bucket in group]) == 2
+    sizes = [len(bucket.list_dialogue_ids()) async for group in groups for bucket in group]
+    assert (max(sizes), sum(sizes)) == (2, 90)
 
 
 async def test_many_simultaneous_first_turns_are_all_listed(cluster):

@@ -6,9 +6,11 @@ import math
 import openai
 import pytest
 
-from stickymoe.dialogues.history_index import HistoryIndex
+from stickymoe.dialogues.history_index import HistoryIndex, is_record_key
 from stickymoe.dialogues.request_claims import ClaimLog
 from stickymoe.errors import BusyError
+from stickymoe.schema import PageQuery
+from stickymoe.turn_log.core.proposer import Proposer
 from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
 from tests.support.stored_text import count_stored_copies
@@ -56,6 +58,20 @@ async def test_simultaneous_identical_requests_get_separate_dialogues(cluster):
     (text,) = {reply.text for reply in replies}
     second = await sender.send(cluster.nodes[0], build_messages("hello", text, "next"))
     assert len(dialogue_ids | {second.dialogue_id}) == 31
+
+
+async def test_index_writes_outlast_preemption_by_other_nodes(cluster, monkeypatch):
+    preempted_keys, append = set(), Proposer.append
+
+    async def fail_once_per_record(proposer, index, payload):
+        if is_record_key(proposer._key) and proposer._key not in preempted_keys:
+            preempted_keys.add(proposer._key)
+            raise proposer.create_quorum_error()
+        return await append(proposer, index, payload)
+
+    monkeypatch.setattr(Proposer, "append", fail_once_per_record)
+    await TurnSender("chat", is_streamed=False).send(cluster.nodes[0], HELLO, user="ann")
+    assert len(preempted_keys) == 2
 
 
 async def test_other_end_user_branches_from_a_response_id(cluster):
@@ -197,6 +213,18 @@ async def test_turn_whose_dialogue_is_deleted_does_not_save_its_history_again(cl
     cluster.configure_engines(token_limit=math.inf)
     with pytest.raises(openai.APIError, match="deleted"):
         await turn
+
+
+async def test_conversation_survives_the_expiry_of_its_shared_opening(cluster):
+    node, sender = cluster.nodes[0], TurnSender("chat", is_streamed=False)
+    for _ in range(2):
+        first = await sender.send(node, HELLO, user="ann")
+    texts = ["hello", first.text, "next"]
+    for sweeping_node in cluster.nodes:
+        await sweeping_node.dialogues.retention.delete_idle_dialogues(0)
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+    second = await sender.send(node, build_messages(*texts), user="ann")
+    assert await get_transcript(node, second.dialogue_id) == [*texts, second.text]
 
 
 async def test_fresh_seed_is_saved_with_its_turn(cluster, streaming_sender):

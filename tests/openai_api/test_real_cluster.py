@@ -42,6 +42,10 @@ async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
         assert (regenerated.index, regenerated.cached_tokens) == (0, previous.prompt_tokens - 1)
         shortened = await send_turn(node, [*texts, previous.text[:-1], "next"])
         assert (shortened.index, shortened.cached_tokens) == (0, previous.prompt_tokens + 23)
+        # Whoever guesses the start of a saved message must not see that in `cached_tokens`.
+        right, wrong = [await send_turn(node, [*texts[:-1], guess]) for guess in ("é歪?", "?")]
+        assert 600 < right.cached_tokens == wrong.cached_tokens
+        assert (await send_turn(node, texts, seed=-1, user="ann")).text != previous.text
         assert (await send_turn(node, ["edited", *texts[1:]])).index == 0
 
         async with cluster.connect() as client:

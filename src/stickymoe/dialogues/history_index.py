@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import UNSET
 
 from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
 from stickymoe.dialogues.request_claims import ClaimLog, Position
 from stickymoe.lru import LruCache
@@ -121,6 +122,7 @@ class HistoryIndex:
         """Record that the conversation of `entry.dialogue_id` has received `history`."""
         key = history.build_key()
         view = self._open_view(key)
+        self._latest_dialogue_ids.put(key, entry.dialogue_id)
         while _decode_record(history, view).shared_entry is None:
             entries = list(map(_decode_entry, view.payloads))
             if entry in entries:
@@ -132,9 +134,8 @@ class HistoryIndex:
                     if isinstance(candidate, Position) and not prefix.exchanges:
                         prefix = await read_prefix(history.tenant, candidate)
                 proposal = _create_shared_entry(history, entry.dialogue_id, prefix)
-            await view.append(len(entries), msgspec.msgpack.encode(proposal))
+            await propose_entry(view, len(entries), proposal)
         self._retain_view(key, view)
-        self._latest_dialogue_ids.put(key, entry.dialogue_id)
 
     async def restore_shared_prefix(self, record: HistoryRecord) -> SavedPrefix:
         """Return a shared history's token ids, with the newest known dialogue that produced it."""

@@ -5,11 +5,13 @@ bound, a full bucket is never written again, and the writes for a busy user spre
 """
 
 import asyncio
+import itertools
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 
 import msgspec
 
+from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.record_keys import build_record_key, compute_digest
 from stickymoe.lru import LruCache
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -19,8 +21,8 @@ BUCKET_CAPACITY = 32
 PATH_DIGITS = "01234567"
 VIEW_CACHE_CAPACITY = 1024
 
-# A dialogue id, or the number of leading dialogues in the bucket that are known to be deleted.
-_decode_entry = msgspec.msgpack.Decoder(str | int).decode
+# Dialogue ids, or the number of leading dialogues in the bucket that are known to be deleted.
+_decode_entry = msgspec.msgpack.Decoder(list[str] | int).decode
 
 
 def build_user_keys(tenant_name: str, users: Iterable[str | None]) -> tuple[str, ...]:
@@ -34,7 +36,8 @@ class Bucket:
     view: DialogueLog
 
     def list_dialogue_ids(self) -> list[str]:
-        return [entry for entry in map(_decode_entry, self.view.payloads) if isinstance(entry, str)]
+        entries = map(_decode_entry, self.view.payloads)
+        return [*itertools.chain(*(entry for entry in entries if isinstance(entry, list)))]
 
     def list_unerased_entries(self) -> list[tuple[int, str]]:
         """Return the index and id of each dialogue that no finished erasure covers."""
@@ -42,9 +45,9 @@ class Bucket:
         erased_count = max((entry for entry in entries if isinstance(entry, int)), default=0)
         return list(enumerate(self.list_dialogue_ids()))[erased_count:]
 
-    async def append_entry(self, entry: str | int) -> None:
+    async def append_entry(self, entry: list[str] | int) -> None:
         """Propose `entry` for the next slot, which a concurrent entry may get instead."""
-        await self.view.append(len(self.view.payloads), msgspec.msgpack.encode(entry))
+        await propose_entry(self.view, len(self.view.payloads), entry)
 
 
 class UserIndex:
@@ -54,6 +57,7 @@ class UserIndex:
         self._turn_log = turn_log
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
+        self._pending_ids: list[tuple[DialogueLog, str]] = []
 
     async def add_dialogue(self, user_keys: Iterable[str], dialogue_key: str) -> None:
         """Idempotent. A turn may be saved only after this returns."""
@@ -87,10 +91,21 @@ class UserIndex:
         bucket = self._open_shared_bucket(user_key, "")
         while dialogue_id not in (dialogue_ids := bucket.list_dialogue_ids()):
             if len(dialogue_ids) < BUCKET_CAPACITY:
-                await bucket.append_entry(dialogue_id)
+                await self._propose_pending_ids(bucket, dialogue_id)
             else:
                 remaining_hash, digit = divmod(remaining_hash, len(PATH_DIGITS))
                 bucket = self._open_shared_bucket(user_key, bucket.path + PATH_DIGITS[digit])
+
+    async def _propose_pending_ids(self, bucket: Bucket, dialogue_id: str) -> None:
+        """Propose one entry for all of this node's turns that wait for `bucket`."""
+        stored_ids = bucket.list_dialogue_ids()
+        self._pending_ids.append((bucket.view, dialogue_id))
+        pending_ids = {pending_id for view, pending_id in self._pending_ids if view is bucket.view}
+        new_ids = list(pending_ids.difference(stored_ids))
+        try:
+            await bucket.append_entry(new_ids[: BUCKET_CAPACITY - len(stored_ids)])
+        finally:
+            self._pending_ids.remove((bucket.view, dialogue_id))
 
     def _open_shared_bucket(self, user_key: str, path: str) -> Bucket:
         key = user_key + path
