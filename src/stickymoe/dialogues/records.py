@@ -13,6 +13,7 @@ from stickymoe.errors import ContextLengthExceededError
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.registry import Model
 from stickymoe.schema import (
+    DEFAULT_MAX_TOKENS,
     ChatFormat,
     CompleteEvent,
     FinishReason,
@@ -104,6 +105,9 @@ class HistoryCodec:
 
     def is_duplicate(self, turn_input: TurnInput, resolved: TurnInput, prompt_tokens: int) -> bool:
         """Return whether `turn_input` equals `resolved` after defaults."""
+        max_tokens = turn_input.max_tokens or DEFAULT_MAX_TOKENS
+        if msgspec.structs.replace(turn_input, max_tokens=max_tokens) == resolved:
+            return True  # Also if the context limit was higher when `resolved` was saved.
         try:
             return self.apply_defaults(turn_input, prompt_tokens) == resolved
         except ContextLengthExceededError:
