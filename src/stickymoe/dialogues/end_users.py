@@ -18,7 +18,7 @@ from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.record_keys import build_dialogue_key
 from stickymoe.dialogues.records import collect_user_keys
 from stickymoe.dialogues.user_index import PATH_DIGITS, Bucket, build_user_keys, get_bucket_order
-from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.errors import InvalidRequestError
 from stickymoe.schema import DialoguePage, DialogueSummary
 from stickymoe.tasks import run_pipelined
 
@@ -85,8 +85,7 @@ class EndUserService:
         async def mark_erased(bucket: Bucket) -> None:
             entries = bucket.list_unerased_entries()
             if entries and all(is_deleted[dialogue_id] for _, dialogue_id in entries):
-                with contextlib.suppress(UnavailableError):  # A full disk allows only deletions.
-                    await bucket.append_entry(len(bucket.list_dialogue_ids()))
+                await bucket.mark_erased()
 
         await run_pipelined(
             partial(self._erase_dialogue, tenant, user_key),

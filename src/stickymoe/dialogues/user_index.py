@@ -5,6 +5,7 @@ bound, a full bucket is never written again, and the writes for a busy user spre
 """
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ import msgspec
 
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.record_keys import build_record_key, compute_digest
+from stickymoe.errors import UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
@@ -45,9 +47,11 @@ class Bucket:
         erased_count = max((entry for entry in entries if isinstance(entry, int)), default=0)
         return list(enumerate(self.list_dialogue_ids()))[erased_count:]
 
-    async def append_entry(self, entry: list[str] | int) -> None:
-        """Propose `entry` for the next slot, which a concurrent entry may get instead."""
-        await propose_entry(self.view, len(self.view.payloads), entry)
+    async def mark_erased(self) -> None:
+        """Let later operations skip the present ids. May have no effect, as on a full disk."""
+        payload = msgspec.msgpack.encode(len(self.list_dialogue_ids()))
+        with contextlib.suppress(UnavailableError):
+            await self.view.append(len(self.view.payloads), payload)
 
 
 class UserIndex:
@@ -101,9 +105,9 @@ class UserIndex:
         stored_ids = bucket.list_dialogue_ids()
         self._pending_ids.append((bucket.view, dialogue_id))
         pending_ids = {pending_id for view, pending_id in self._pending_ids if view is bucket.view}
-        new_ids = list(pending_ids.difference(stored_ids))
+        new_ids = list(pending_ids.difference(stored_ids))[: BUCKET_CAPACITY - len(stored_ids)]
         try:
-            await bucket.append_entry(new_ids[: BUCKET_CAPACITY - len(stored_ids)])
+            await propose_entry(bucket.view, len(bucket.view.payloads), new_ids)
         finally:
             self._pending_ids.remove((bucket.view, dialogue_id))
 
