@@ -209,6 +209,7 @@ async def test_interrupted_reply_keeps_its_message_and_the_draft(cluster, page, 
     await expect(page.locator(".usage")).to_be_visible()
     assert await list_saved_messages(cluster, page) == [f"{MARKUP}\n\ndraft"]
     await page.reload()
+    await expect(page.get_by_label("Max tokens")).to_have_value("4")
     await expect(page.get_by_label("Message")).to_have_value("")
 
 

@@ -6,6 +6,7 @@ import { getElement } from "./dom.js";
 const SEPARATOR = "\n\n";
 
 const input = getElement("message");
+const maxTokensInput = getElement("max-tokens");
 let sentMessage = "";
 
 export const getUnsavedText = () => [sentMessage, input.value].filter(Boolean).join(SEPARATOR);
@@ -42,6 +43,10 @@ function storeDraft() {
 
 input.value = sessionStorage.getItem("draft") ?? "";
 input.addEventListener("input", storeDraft);
+maxTokensInput.value = sessionStorage.getItem("max_tokens") ?? "";
+maxTokensInput.addEventListener("input", () => {
+  sessionStorage.setItem("max_tokens", maxTokensInput.value);
+});
 window.addEventListener("beforeunload", (event) => {
   if (getUnsavedText()) event.preventDefault(); // Closing the tab deletes its session storage.
 });
