@@ -15,7 +15,7 @@ def run_rebalance(
     cluster_file: options.ClusterFileOption = options.DEFAULT_CLUSTER_FILE,
     retiring_sites: Annotated[
         list[str] | None,
-        typer.Option("--retire", metavar="SITE", help="Move all shards off this running site."),
+        typer.Option("--retire", metavar="SITE", help="Move all data off this running site."),
     ] = None,
     lost_sites: Annotated[
         list[str] | None,
@@ -30,14 +30,22 @@ def run_rebalance(
     ] = False,
 ) -> None:
     """Spread the log shards evenly over the sites. Safe to interrupt and to run again."""
-    from stickymoe.cluster.site_changes import rebalance_shards
+    from stickymoe.cluster.site_changes import erase_caches, rebalance_shards
 
     if accept_data_loss and not lost_sites:
         raise UsageError("--accept-data-loss needs at least one --lost site")
     request = RebalanceRequest(
         tuple(retiring_sites or ()), tuple(lost_sites or ()), accept_data_loss
     )
-    status = asyncio.run(rebalance_shards(load_cluster_file(cluster_file), request, typer.echo))
+    cluster = load_cluster_file(cluster_file)
+    status = asyncio.run(rebalance_shards(cluster, request, typer.echo))
+    erased_sites = set(request.retiring_sites).difference(request.lost_sites)
+    erased_nodes = [
+        node
+        for node in cluster.nodes
+        if node.site in erased_sites and node.name not in status.unerased_nodes
+    ]
+    asyncio.run(erase_caches(cluster, erased_nodes, typer.echo))
     typer.echo("The log shards are balanced")
     for node, write_error in sorted(status.unerased_nodes.items()):
         typer.echo(

@@ -6,9 +6,9 @@ from collections import deque
 from collections.abc import Callable, Collection
 
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
-from stickymoe.config.cluster_file import ClusterFile
+from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.errors import RetryableError, ServiceError, UsageError
-from stickymoe.schema import RebalanceRequest, ShardAssignment
+from stickymoe.schema import DrainStatus, RebalanceRequest, ShardAssignment
 from stickymoe.turn_log.core.reconfiguration import RebalanceStatus
 from stickymoe.turn_log.core.shard_map import SHARD_COUNT
 from stickymoe.turn_log.service import REBALANCE_STEP_TIMEOUT_S
@@ -68,6 +68,32 @@ async def rebalance_shards(
             if status is not None and status != previous_status:
                 on_progress(_describe_status(status, lost_nodes))
                 previous_status = status
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def erase_caches(
+    cluster: ClusterFile, nodes: Collection[ClusterNode], on_progress: Callable[[str], object]
+) -> None:
+    """Drain `nodes`, which hold no shards, and wait until none has a spilled cache."""
+
+    async def has_caches(node: ClusterNode) -> bool:
+        client = NodeClient(session, node.url, cluster.admin_key, QUERY_TIMEOUT_S)
+        try:
+            # Repeating the request also covers a node that restarts meanwhile.
+            drain = await client.request_json(
+                "PUT", "/admin/drain", DrainStatus, {"draining": True}
+            )
+            status = await client.get_status()
+        except (RetryableError, ConnectionFailedError):
+            return True
+        return bool(drain.remaining_dialogues or status["kv_cache"]["disk_used_bytes"])
+
+    async with create_session() as session:
+        previous_names = None
+        while names := [node.name for node in nodes if await has_caches(node)]:
+            if names != previous_names:
+                on_progress(f"waiting for the caches of {', '.join(names)} to move")
+            previous_names = names
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
