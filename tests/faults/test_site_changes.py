@@ -122,11 +122,12 @@ async def replace_two_sites(deployment, recorder):
     assert_usage_error(await deployment.rebalance_shards("--retire=edge-9"), "edge-9")
     await wait_for_more_turns(recorder)
 
-    (await deployment.run_admin_command("drain", "edge-1")).check_returncode()
+    assert_usage_error(await deployment.rebalance_shards("--accept-data-loss"), "--lost")
     retirement, _ = await asyncio.gather(
         deployment.rebalance_shards("--retire=edge-1"), restart_at_next_shard_map(cluster, "edge-4")
     )
     retirement.check_returncode()
+    assert (await cluster.get_status("edge-1"))["kv_cache"]["disk_used_bytes"] == 0
     cluster.wipe("edge-1")
     cluster = await change_sites([2, 3, 4, 5])
     await restart_in_sequence(cluster, cluster.sites)

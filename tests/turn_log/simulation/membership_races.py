@@ -12,6 +12,7 @@ from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import (
     Accept,
     ExchangeMaps,
+    GetReport,
     ListHeads,
     Prepare,
     Purge,
@@ -264,7 +265,8 @@ async def finish_sync_in_next_epoch(cluster):
 @register_race("overlap_replacements")
 async def declare_two_nodes_lost_in_turn(cluster):
     await cluster.enter_transitional_epoch("bc")
-    await cluster.advance_map(RebalanceGoal(create_locations("ade"), lost={"b"}))
+    with cluster.hold_messages(GetReport, "b"):
+        await cluster.advance_map(RebalanceGoal(create_locations("ade"), lost={"b"}))
     await cluster.sync_node("d", "a")
 
 
@@ -286,6 +288,14 @@ async def crash_member_during_copy(cluster):
     await cluster.copy_to_learner()
     cluster.crash_node("a")
     await cluster.advance_map()
+    await cluster.assert_available()
+
+
+@register_race("replace_working_node_before_copy", violation="unavailable")
+async def declare_working_node_lost(cluster):
+    for _ in range(2):
+        await cluster.advance_map(RebalanceGoal(REPLACE_C.targets, lost={"c"}))
+    cluster.crash_node("a")
     await cluster.assert_available()
 
 

@@ -269,6 +269,11 @@ def promote_without_staying_voters(original, self, replicas, learner, reports):
     return original(self, replicas, learner, reports | voters)
 
 
+@register_mutation(reconfiguration, "plan_next_map")
+def replace_working_node_before_copy(original, current, targets, failed, reports):
+    return original(current, targets, current.locations.keys() - targets, reports)
+
+
 @register_mutation(reconfiguration, "_collect_reports")
 async def count_earlier_reports(original, environment, current, nodes):
     def has_same_shards(report):

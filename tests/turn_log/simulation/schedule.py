@@ -14,6 +14,7 @@ from stickymoe.turn_log.core.messages import (
     Accept,
     ExchangeMaps,
     Fetch,
+    GetReport,
     Prepare,
     Register,
     Registration,
@@ -76,6 +77,7 @@ class Schedule:
             network.faults = defaultdict(self._draw_message_faults)
         for message_type in (
             Accept,
+            GetReport,
             rng.choice([Prepare, ExchangeMaps, Fetch, Register, Registration]),
         ):
             network.faults[message_type] = self._draw_message_faults()

@@ -24,7 +24,7 @@ from stickymoe.turn_log.core.shard_state import Role
 
 
 class RebalanceGoal(NamedTuple):
-    """`retiring` nodes must confirm that they erased their data. `lost` ones are never asked."""
+    """`retiring` nodes must confirm that they erased their data. `lost` ones need not run."""
 
     targets: Mapping[str, Location]
     retiring: Collection[str] = ()
@@ -53,17 +53,20 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     Raises UsageError for a goal that is impossible, or that needs `accept_data_loss`.
     """
     current, proposer = await _read_shard_map(environment)
+    nodes = {*current.locations, *goal.retiring}
+    responses = await _collect_reports(environment, current, nodes)
+    # A lost node that turns out to work is copied before it is replaced, like any other.
+    working_nodes = [report.node for report in responses if report.write_error is None]
+    goal = goal._replace(lost=set(goal.lost).difference(working_nodes))
     if not goal.accept_data_loss:
         check_lost_nodes(current, goal.lost)
-    nodes = {*current.locations, *goal.retiring}.difference(goal.lost)
-    responses = await _collect_reports(environment, current, nodes)
     reports = {report.node: report for report in responses if report.map_version == current.version}
     unerased_nodes = {
         report.node: report.write_error
         for report in responses
         if report.node in goal.retiring and report.write_error is not None
     }
-    silent_nodes = nodes.difference(reports, unerased_nodes)
+    silent_nodes = nodes.difference(reports, unerased_nodes, goal.lost)
     waiting_for = {node for report in reports.values() for node in _list_awaited_nodes(report)}
 
     if goal.accept_data_loss and not silent_nodes:
