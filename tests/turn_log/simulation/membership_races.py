@@ -293,7 +293,7 @@ async def crash_member_during_copy(cluster):
 
 @register_race("replace_working_node_before_copy", violation="unavailable")
 async def declare_working_node_lost(cluster):
-    for _ in range(2):
+    for _ in range(3):
         await cluster.advance_map(RebalanceGoal(REPLACE_C.targets, lost={"c"}))
     cluster.crash_node("a")
     await cluster.assert_available()
