@@ -63,6 +63,8 @@ restarts meanwhile now waits for it, as it does for a site that is down.
 - Three scripted races first passed without their rule. A wiped source was rejected for its low generation, not
   for its role; a full disk met the deleted key before the one that did not fit; and the learner had not yet
   received the map. Only the rule-removal check showed that they tested nothing.
+- The first long random run lost a turn, and another lost a map. In the trace, the schedule had discarded the second
+  disks of two duplicated nodes at once, which is two losses. It now runs one duplicate, and counts its end as a loss.
 - The command first changed its coordinator after each step without progress. During a change of sites, nodes
   with different configurations would then have moved shards back and forth. It now changes only without a quorum.
 - A test overwrote 4,096 bytes of an entry and assumed consecutive pages. Rewritten fence rows leave free

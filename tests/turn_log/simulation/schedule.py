@@ -21,7 +21,7 @@ from stickymoe.turn_log.core.messages import (
 )
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import advance_shard_map
-from tests.turn_log.simulation.cluster import SimulatedCluster
+from tests.turn_log.simulation.cluster import LIVENESS_TIMEOUT_MS, SimulatedCluster
 from tests.turn_log.simulation.memory_store import DiskState
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
 
@@ -98,12 +98,25 @@ class Schedule:
             rng.choice(faults)(rng.choice(self.cluster.nodes))
         self.is_fault_phase = False
 
+    async def _stop_duplicate(self):
+        """Either disk of a duplicated node may have the later writes, so this is a loss too."""
+        cluster = self.cluster
+        for node in list(cluster.network.old_processes):
+            deadline_ms = self.scheduler.now_ms + LIVENESS_TIMEOUT_MS
+            while not self._may_lose_writes(node) and self.scheduler.now_ms < deadline_ms:
+                await self.scheduler.sleep(CALL_TIMEOUT_MS)
+                if cluster.processes[node].replica.is_fenced:
+                    cluster.network.old_routes = {(caller, node) for caller in cluster.nodes}
+            cluster.stop_old_process(node)
+
     async def _recover_cluster(self):
         cluster = self.cluster
         cluster.network.heal_links()
         self.disk_states.clear()
+        for process in cluster.network.list_processes():
+            process.store.disk_state = DiskState.HEALTHY
+        await self._stop_duplicate()
         for node in cluster.nodes:
-            cluster.stop_old_process(node)
             cluster.crash_node(node)
         # A delayed registration of a process whose disk is gone would fence its successor.
         await self.scheduler.sleep(3 * CALL_TIMEOUT_MS)
@@ -217,8 +230,7 @@ class Schedule:
     def _start_duplicate(self, node):
         """Start `node` on another disk while its process runs, and choose who reaches which."""
         network = self.cluster.network
-        is_single = node in network.processes and node not in network.old_processes
-        if is_single and self._may_lose_writes(node):
+        if node in network.processes and not network.old_processes and self._may_lose_writes(node):
             self.cluster.detach_process(node)
             self._replace_disk(node)
             self.counts["duplicates"] += 1
@@ -241,7 +253,11 @@ class Schedule:
 
     def _may_lose_writes(self, node):
         previous = self.node_with_lost_writes
-        return previous in (None, node) or self.cluster.is_caught_up(previous)
+        if previous in (None, node):
+            return True
+        old = self.cluster.network.old_processes.get(previous)
+        is_old_catching_up = old and old.replica.catching_up and not old.replica.is_fenced
+        return self.cluster.is_caught_up(previous) and not is_old_catching_up
 
     def _damage_entries(self, node):
         """Make one entry of each key unreadable, without notifying the running replica."""
