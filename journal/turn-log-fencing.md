@@ -32,10 +32,11 @@ counterexample as a script on the real code. D replaces C, A' is A's successor, 
 | A replacement starts from a final epoch | B and C hold x, and both are replaced | `overlap_replacements` |
 | Any two old members make a seal; afterwards one voter is enough | One crash blocks the shard | `seal_from_all_old_members`, `newcomer_needs_every_source` |
 | The epoch changes only when both staying members vote, and a working node is copied first | One crash blocks the shard during the whole copy | `promote_without_staying_voters`, `replace_working_node_before_copy` |
+| A learner keeps no fences of its peers | A dead process of A registered at D alone. A catches up from B and C, and D then fences it | `keep_fences_at_learner` |
 | A new replica starts empty | After a declared data loss, a returning node's longer history replaces the new one | `keep_old_copy_on_rejoining` |
 | In a recovery epoch, all survivors catch up again | Two survivors vote without the third's x | `recover_without_catch_up` |
 
-Paging, the availability conditions and data loss are not in the model.
+Learners, paging, the availability conditions and data loss are not in the model.
 
 ## Choices
 
@@ -65,6 +66,8 @@ restarts meanwhile now waits for it, as it does for a site that is down.
   received the map. Only the rule-removal check showed that they tested nothing.
 - The first long random run lost a turn, and another lost a map. In the trace, the schedule had discarded the second
   disks of two duplicated nodes at once, which is two losses. It now runs one duplicate, and counts its end as a loss.
+- Learners first merged fences like any replica, since more fences seemed harmless. They are safe, but 2 of 12,000 random
+  schedules ended with a node's only process fenced.
 - The command first changed its coordinator after each step without progress. During a change of sites, nodes
   with different configurations would then have moved shards back and forth. It now changes only without a quorum.
 - A test overwrote 4,096 bytes of an entry and assumed consecutive pages. Rewritten fence rows leave free

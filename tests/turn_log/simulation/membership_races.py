@@ -190,6 +190,16 @@ async def crash_after_one_registration(cluster):
     await cluster.assert_available()
 
 
+@register_race("keep_fences_at_learner", violation="only process is fenced")
+async def lose_disk_after_sync_with_learner(cluster):
+    await cluster.copy_to_learner()
+    for _ in range(2):
+        cluster.restart_node("a")
+        await cluster.sync_node("a", "d")
+    await cluster.wipe_and_sync("a", "bcbcd")
+    assert not cluster.processes["a"].replica.is_fenced, "the node's only process is fenced"
+
+
 @register_race("ignore_epochs_in_votes")
 async def propose_in_sealed_epoch(cluster):
     await cluster.copy_to_learner()

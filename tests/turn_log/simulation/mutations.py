@@ -168,7 +168,12 @@ def skip_third_fence_in_sync(original, self, session, reports):
     original(self, session, {shard: select_fences(report) for shard, report in reports.items()})
 
 
-@register_mutation(ShardState, "raise_fences")
+@register_mutation(ShardState, "merge_peer_fences")
+def keep_fences_at_learner(original, self, fences):
+    self._raise_fences(fences)
+
+
+@register_mutation(ShardState, "_raise_fences")
 def register_again_when_superseded(original, self, fences):
     original(self, fences)
     if self.is_superseded:

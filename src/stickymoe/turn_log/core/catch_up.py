@@ -53,7 +53,7 @@ async def _register_at_peer(
         elif response.reports:
             await environment.run_on_replica(Replica.merge_fences, session, response.reports)
             if all(
-                response.reports[shard].fences.get(environment.name, generation) == generation
+                response.reports[shard].fences.get(environment.name, generation) <= generation
                 for shard, generation in session.request.generations.items()
             ):
                 return session, response

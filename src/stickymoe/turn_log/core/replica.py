@@ -133,7 +133,7 @@ class Replica:
     def merge_fences(self, session: SyncSession, reports: dict[int, ShardReport]) -> None:
         self._check_session(session, reports)
         for shard, report in reports.items():
-            self.shards[shard].raise_fences(report.fences)
+            self.shards[shard].merge_peer_fences(report.fences)
         self._commit_fences()
 
     def merge_suffixes(self, session: SyncSession, suffixes: list[messages.LogSuffix]) -> None:
@@ -224,7 +224,7 @@ class Replica:
         map_version, reports = self.store.shard_map.version, {}
         if request.generations and request.map_version == map_version:
             for shard, generation in request.generations.items():
-                self.shards[shard].raise_fences({request.node: generation})
+                self.shards[shard].merge_peer_fences({request.node: generation})
                 reports[shard] = self.shards[shard].create_report()
             self._commit_fences()
         return messages.Registration(

@@ -63,17 +63,14 @@ class ShardState:
             self._restart_syncs()
         if replicas.recovery_epoch != previous.recovery_epoch:
             self.role = Role.LEARNER
-        self.raise_fences(replicas.fences)
+        self._raise_fences(replicas.fences)
         if self.role is Role.LEARNER and self._name in replicas.sources:
             self._join_sources()
 
-    def raise_fences(self, fences: Fences) -> None:
-        """Only a process that is still catching up may answer a higher fence with a new round."""
-        holders, merged = self.replicas.holders, merge_fences(self.fences, fences)
-        self._discard_syncs({node for node in merged if merged[node] != self.fences.get(node)})
-        self.fences = {node: merged[node] for node in holders if node in merged}
-        if self.role is Role.CATCHING_UP and self.is_superseded:
-            self._raise_generation()
+    def merge_peer_fences(self, fences: Fences) -> None:
+        """No catch-up reads a learner, so a dead process's fence there would hit its successor."""
+        if self.role is not Role.LEARNER:
+            self._raise_fences(fences)
 
     def record_sync(self, node: str, source: ShardReport) -> None:
         """The store now has all that `node` had when it sent `source`, in the current epoch."""
@@ -96,6 +93,14 @@ class ShardState:
             self.role, self.generation = Role.NEWCOMER, first_generation
         else:
             self.role = Role.CATCHING_UP
+            self._raise_generation()
+
+    def _raise_fences(self, fences: Fences) -> None:
+        """Only a process that is still catching up may answer a higher fence with a new round."""
+        holders, merged = self.replicas.holders, merge_fences(self.fences, fences)
+        self._discard_syncs({node for node in merged if merged[node] != self.fences.get(node)})
+        self.fences = {node: merged[node] for node in holders if node in merged}
+        if self.role is Role.CATCHING_UP and self.is_superseded:
             self._raise_generation()
 
     def _raise_generation(self) -> None:
