@@ -142,9 +142,7 @@ class ReplicaWorker:
         return await self.run_job(read_page)
 
     async def find_purged_keys(self, keys: list[str]) -> set[str]:
-        return await self.run_job(
-            lambda replica: {key for key in keys if replica.store.get_head(key).is_purged}
-        )
+        return await self.run_job(lambda _replica: self.store.find_purged_keys(keys))
 
     async def close(self) -> None:
         if self._is_closed:

@@ -15,6 +15,7 @@ from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
+    PURGED_HEAD,
     ROOT_DIGEST,
     Entry,
     Head,
@@ -116,6 +117,20 @@ class SqliteStore(SqliteDatabase):
 
     def get_head(self, key: str) -> Head:
         return self._find_head(key)[1]
+
+    def find_purged_keys(self, keys: Sequence[str]) -> set[str]:
+        """One query, without checksums: the repair of a damaged head calls `on_purge` again."""
+        if not keys:
+            return set()
+        rows = self.connection.execute(
+            f"SELECT key FROM (VALUES {', '.join(['(?, ?)'] * len(keys))}) "
+            "CROSS JOIN heads ON bucket = column1 AND key = column2 WHERE head = ?",
+            [
+                *(value for key in keys for value in (get_bucket(key), key)),
+                msgspec.msgpack.encode(PURGED_HEAD),
+            ],
+        )
+        return {key for (key,) in rows}
 
     def _find_head(self, key: str) -> tuple[int | None, Head]:
         bucket = get_bucket(key)
