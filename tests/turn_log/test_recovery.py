@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import ranges
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
+from tests.support.disks import DiskLimits
 from tests.support.log_cluster import LogNode
 from tests.support.waiting import wait_until
 
@@ -146,6 +147,15 @@ async def test_full_disks_refuse_appends_but_serve_reads(cluster):
     assert set(dialogue.saved_on) == {second.site, third.site}
     await set_page_limit(first, 1 << 20)
     await first.wait_until_stored(KEY, payloads[:2])
+
+
+async def test_refusal_names_the_full_disks(cluster, monkeypatch):
+    replicas, limits = cluster.get_replicas(KEY), DiskLimits(monkeypatch)
+    for node in replicas:
+        limits.fill_disk(node.config.data_dir)
+
+    with pytest.raises(UnavailableError, match=r"the disks of \['edge.* are full"):
+        await replicas[0].append_payloads(KEY, [bytes(20_000)] * 100)
 
 
 async def test_log_of_another_model_is_refused_and_kept(cluster):

@@ -75,8 +75,8 @@ class DialogueLog:
 
     @property
     def has_full_replica(self) -> bool:
-        """Whether the last quorum included a full disk. `take_over` needs two that are not."""
-        return self._proposer.has_full_replica
+        """Whether the last votes showed a full disk. `take_over` needs two that are not."""
+        return bool(self._proposer.full_replicas)
 
     async def read(self) -> bool:
         """Update the view linearizably. Returns whether it was already current."""

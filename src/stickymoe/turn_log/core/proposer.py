@@ -6,7 +6,7 @@ from functools import partial
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.messages import Accept, Prepare, Purge, Read, VoteRequest
-from stickymoe.turn_log.core.quorum import Quorum, is_decided, request_quorum
+from stickymoe.turn_log.core.quorum import Quorum, find_quorum, is_decided, request_votes
 from stickymoe.turn_log.core.records import (
     NO_BALLOT,
     TOMBSTONE,
@@ -32,7 +32,7 @@ class Proposer:
         self.is_deleted = False
         self.home: str | None = None
         self.saved_on: list[str] = []
-        self.has_full_replica = False
+        self.full_replicas: list[str] = []
         self._environment = environment
         self._key = key
         self._needs_space = needs_space
@@ -70,7 +70,8 @@ class Proposer:
 
     def create_quorum_error(self) -> UnavailableError:
         members = list(self._environment.shard_map.get_members(self._key))
-        return UnavailableError(f"no quorum among the turn log replicas {members}")
+        cause = f": the disks of {self.full_replicas} are full" if self.full_replicas else ""
+        return UnavailableError(f"no quorum among the turn log replicas {members}{cause}")
 
     async def _try_read(self, needs_space: bool = False) -> bool:
         request = Read(self._key, len(self.entries), needs_space=needs_space)
@@ -188,10 +189,11 @@ class Proposer:
     async def _send_requests(self, requests: dict[str, VoteRequest]) -> Quorum | None:
         shard_map = self._environment.shard_map
         epoch = shard_map.get_replicas(self._key).epoch
-        quorum = await request_quorum(self._environment, epoch, requests)
+        votes = await request_votes(self._environment, epoch, requests)
+        self.full_replicas = sorted(vote.node for vote in votes if vote.is_full)
+        quorum = find_quorum(votes)
         if quorum is not None:
             self._quorum_sites = [shard_map.locations[vote.node].site for vote in quorum]
-            self.has_full_replica = any(vote.is_full for vote in quorum)
             self._highest_promise = max(vote.head.promised for vote in quorum)
             if self._ballot is not None and self._ballot < self._highest_promise:
                 self._ballot = None

@@ -42,10 +42,10 @@ def is_decided(quorum: Quorum) -> bool:
     return first.rank == second.rank and first.promised == second.promised == first.accepted
 
 
-async def request_quorum(
+async def request_votes(
     environment: Environment, epoch: int, requests: Mapping[str, VoteRequest]
-) -> Quorum | None:
-    """Return the first quorum among the members of `epoch`, granted or not.
+) -> list[Vote]:
+    """Collect votes from the members of `epoch` until two form a quorum, granted or not.
 
     Stale maps are updated for the retry.
     """
@@ -60,4 +60,4 @@ async def request_quorum(
         if is_newer or (quorum is None and vote.epoch < epoch):
             with suppress(UnavailableError):
                 await exchange_maps(environment, vote.node)
-    return quorum
+    return votes

@@ -241,7 +241,7 @@ class Replica:
         if state is not None and isinstance(request, messages.Purge):
             acceptor.apply_purge(store, key)
         if state is None or not self._can_vote(state, request):
-            return Vote(self.name, store.shard_map.get_replicas(key).epoch)
+            return Vote(self.name, store.shard_map.get_replicas(key).epoch, is_full=store.is_full)
         head = store.get_head(key)
         is_granted, start_index = True, None
         match request:
