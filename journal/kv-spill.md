@@ -35,7 +35,8 @@ The result, checksums and manifest included (`python -m benchmarks.kv_cache_spil
 A turn may take blocks that are being written. The file then holds another dialogue's bytes under a
 valid checksum, so the manifest is written in a second step, for the prefix that stayed unchanged.
 Random interleavings found one bug: a deletion could be queued ahead of the write that created its
-file, which left a deleted dialogue's KV on disk.
+file, which left a deleted dialogue's KV on disk. Writes now
+[go through a copy](cache-deletion.md#foreign-bytes-in-spill-files), so those bytes never reach the file.
 
 ## Page faults
 

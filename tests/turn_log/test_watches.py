@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+from functools import partial
 
 import pytest
 
@@ -143,6 +144,17 @@ async def test_a_delayed_update_removes_no_watch(cluster):
         for peer, update in list(client.updates):
             delayed = WatchUpdate(update.expected_version, removes_all=True)
             await holder.transport.call_stream(peer, UPDATE_WATCHES, delayed, print)
+        await delete_keys(deleter, [KEY])
+        await wait_until(lambda: client.deleted_keys == {KEY})
+
+
+async def test_watches_that_a_duplicate_process_replaces_are_restored(cluster):
+    replicas, (holder, deleter) = split_nodes(cluster)
+    async with watch_keys(holder, [KEY]) as client:
+        for replica in replicas:
+            send_update = partial(holder.transport.call_stream, replica.name, UPDATE_WATCHES)
+            version = (await send_update(WatchUpdate(None), print)).version
+            assert (await send_update(WatchUpdate(version, removes_all=True), print)).is_applied
         await delete_keys(deleter, [KEY])
         await wait_until(lambda: client.deleted_keys == {KEY})
 

@@ -15,9 +15,10 @@ from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.watch_server import (
-    NOTIFY_DELETED,
+    NOTIFY_WATCHER,
     SERVER_ID_TOPIC,
     UPDATE_WATCHES,
+    Notification,
     WatchUpdate,
     pop_keys,
 )
@@ -31,6 +32,7 @@ class _Subscription:
 
     server_id: int | None = None
     version: int | None = None
+    may_be_stale: bool = False
     removes_all: bool = False
     removed_keys: set[str] = field(default_factory=set)
     added_keys: set[str] = field(default_factory=set)
@@ -39,13 +41,16 @@ class _Subscription:
     @property
     def needs_update(self) -> bool:
         """Removals only free the replica's memory, so they wait for the next addition."""
-        return self.version is None or self.removes_all or bool(self.added_keys)
+        return (
+            self.version is None or self.may_be_stale or self.removes_all or bool(self.added_keys)
+        )
 
     def remove_keys(self, keys: Set[str]) -> None:
         self.removed_keys |= keys - self.added_keys
         self.added_keys -= keys
 
     def pop_update(self) -> WatchUpdate:
+        self.may_be_stale = False
         if self.version is None:
             return WatchUpdate(expected_version=None)
         removes_all, self.removes_all = self.removes_all, False
@@ -72,7 +77,7 @@ class WatchClient:
         self._members_by_shard: dict[int, frozenset[str]] = {}
         self._keys_by_shard = defaultdict[int, set[str]](set)
         self._subscriptions = defaultdict[str, _Subscription](_Subscription)
-        transport.register(NOTIFY_DELETED, self._receive_notification)
+        transport.register(NOTIFY_WATCHER, self._receive_notification)
 
     def add_watch(self, key: str) -> None:
         shard = get_shard(key)
@@ -134,7 +139,8 @@ class WatchClient:
             subscription.removed_keys = set()
             subscription.added_keys = set().union(*(self._keys_by_shard[shard] for shard in shards))
 
-    async def _receive_notification(self, _peer: str, keys: list[str]) -> None:
-        for key in keys:
+    async def _receive_notification(self, peer: str, notification: Notification) -> None:
+        self._subscriptions[peer].may_be_stale |= notification.were_watches_replaced
+        for key in notification.deleted_keys:
             self.remove_watch(key)
             self._on_deleted(key)

@@ -42,9 +42,15 @@ class WatchUpdateResult(msgspec.Struct, array_like=True):
     version: int
 
 
+class Notification(msgspec.Struct, array_like=True):
+    deleted_keys: list[str]
+    were_watches_replaced: bool
+    """The receiver must verify its version: another process with its name may have done that."""
+
+
 # A stream without items: lookups on a slow disk have no timeout, but are cancelled with the caller.
 UPDATE_WATCHES = Method("turn_log.update_watches", WatchUpdate, WatchUpdateResult)
-NOTIFY_DELETED: Method[list[str], None] = Method("turn_log.notify_deleted", list[str], type(None))
+NOTIFY_WATCHER: Method[Notification, None] = Method("turn_log.notify", Notification, type(None))
 # A random value per process. A change tells the watchers that this node has lost their watches.
 SERVER_ID_TOPIC = Topic("turn_log.watch_server_id", int)
 
@@ -60,6 +66,7 @@ class _Watcher:
     version: int = field(default_factory=_create_random_id)
     watched_keys: set[str] = field(default_factory=set)
     deleted_keys: set[str] = field(default_factory=set)
+    were_watches_replaced: bool = False
     is_notifying: bool = False
 
 
@@ -100,8 +107,10 @@ class WatchServer:
         if update.expected_version != watcher.version:
             return WatchUpdateResult(False, watcher.version)
         version = watcher.version = _create_random_id()
-        if update.removes_all:
+        if update.removes_all and watcher.watched_keys:
             watcher.watched_keys.clear()
+            watcher.were_watches_replaced = True
+            self._start_notifications(peer, watcher)
         watcher.watched_keys.difference_update(update.removed_keys)
         watcher.watched_keys.update(update.added_keys)
         # The lookup follows the insertion, so a concurrent purge is seen by at least one of them.
@@ -116,19 +125,26 @@ class WatchServer:
         if keys := watcher.watched_keys & purged_keys:
             watcher.watched_keys -= keys
             watcher.deleted_keys |= keys
-            if not watcher.is_notifying:
-                watcher.is_notifying = True
-                self._tasks.spawn_task(self._send_notifications(node, watcher))
+            self._start_notifications(node, watcher)
+
+    def _start_notifications(self, node: str, watcher: _Watcher) -> None:
+        if not watcher.is_notifying:
+            watcher.is_notifying = True
+            self._tasks.spawn_task(self._send_notifications(node, watcher))
 
     async def _send_notifications(self, node: str, watcher: _Watcher) -> None:
-        while keys := pop_keys(watcher.deleted_keys):
-            while not await self._try_notify(node, keys):
+        while watcher.deleted_keys or watcher.were_watches_replaced:
+            notification = Notification(
+                pop_keys(watcher.deleted_keys), watcher.were_watches_replaced
+            )
+            watcher.were_watches_replaced = False
+            while not await self._try_notify(node, notification):
                 await asyncio.sleep(NOTIFY_RETRY_INTERVAL_S)
         watcher.is_notifying = False
 
-    async def _try_notify(self, node: str, keys: list[str]) -> bool:
+    async def _try_notify(self, node: str, notification: Notification) -> bool:
         if self._membership.is_alive(node):
             with contextlib.suppress(ServiceError):
-                await self._transport.call(node, NOTIFY_DELETED, keys, NOTIFY_TIMEOUT_S)
+                await self._transport.call(node, NOTIFY_WATCHER, notification, NOTIFY_TIMEOUT_S)
                 return True
         return False
