@@ -41,6 +41,7 @@ from stickymoe.dialogues.user_index import UserIndex
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, InferenceEngine
 from stickymoe.errors import (
     ContextLengthExceededError,
+    InvalidRequestError,
     NotFoundError,
     TurnConflictError,
     TurnOutOfOrderError,
@@ -121,7 +122,12 @@ class Home:
         self, call: TurnCall, sink: TextSink | None, view: DialogueLog | None = None
     ) -> TurnOutcome:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
-        prompt_ids = await self._encode_prompt(call)
+        try:
+            prompt_ids = await self._encode_prompt(call)
+        except InvalidRequestError:  # The turn may have been valid when it was saved.
+            if (saved := await self.read_saved_turn(call)) is None:
+                raise
+            return saved
         view = view or self.open_view(call.key)
         while True:
             turn = self._running.get(call.key)
