@@ -77,10 +77,12 @@ async def test_index_writes_outlast_preemption_by_other_nodes(cluster, monkeypat
 async def test_other_end_user_branches_from_a_response_id(cluster):
     node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
     first = await sender.send(node, "hello", user="ann")
-    await sender.send(node, "from ben", previous_response_id=first.id, user="ben")
+    branch = await sender.send(node, "from ben", previous_response_id=first.id, user="ben")
     second = await sender.send(node, "from ann", previous_response_id=first.id, user="ann")
     expected = ["hello", first.text, "from ann", second.text]
     assert await get_transcript(node, first.dialogue_id) == expected
+    await node.client.erase_dialogues("ann")
+    assert (await get_transcript(node, branch.dialogue_id))[2:] == ["from ben", branch.text]
 
 
 async def test_text_of_a_cancelled_stream_does_not_continue_another_conversation(

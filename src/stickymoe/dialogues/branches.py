@@ -72,7 +72,12 @@ class BranchBuilder:
         if previous.replaced_length is not None:
             remainder = (system or "")[previous.replaced_length :]
             system = join_paragraphs(sent.system, remainder or None)
-        user_keys = collect_user_keys(payloads[: position.index + 1]).union(sent.user_keys)
+        saved_keys, user_keys = (
+            collect_user_keys(payloads[: position.index + 1]),
+            set(sent.user_keys),
+        )
+        if not user_keys or user_keys & saved_keys:  # Otherwise it is another end user's branch.
+            user_keys |= saved_keys
         turn_input = replace(turn_input, system=system, history=prefix.exchanges + sent.exchanges)
         return TurnPlan(turn_input, tuple(sorted(user_keys)), prefix)
 

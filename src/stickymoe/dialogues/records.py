@@ -1,7 +1,6 @@
 """The payload that the turn log stores for one turn, and the context built from payloads."""
 
 import math
-import time
 from collections.abc import Sequence
 
 import msgspec
@@ -38,7 +37,7 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     home_site: str
     expert_sites: tuple[str, ...] = ()
     finished_at_s: float = math.inf
-    """Unix time by the home's clock. A turn without it never expires."""
+    """Unix time by the home's `ClusterClock`. A turn without it never expires."""
     chat_format: ChatFormat = ChatFormat()
     origin: TurnOrigin = TurnOrigin()
 
@@ -69,11 +68,6 @@ def count_context_tokens(payloads: Sequence[bytes]) -> int:
 
 def collect_user_keys(payloads: Sequence[bytes]) -> set[str]:
     return {key for payload in payloads for key in decode_record(payload).origin.user_keys}
-
-
-def get_idle_s(payloads: Sequence[bytes]) -> float:
-    """Return the time since the last saved turn, or 0 if that is unknown."""
-    return max(0.0, time.time() - decode_record(payloads[-1]).finished_at_s) if payloads else 0.0
 
 
 class HistoryCodec:

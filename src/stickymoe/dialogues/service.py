@@ -111,5 +111,5 @@ class DialogueService:
         return decode_record(view.payloads[index]).to_complete_event(index, view.saved_on)
 
     async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
-        # A client's disconnect must not separate the tombstone from the cache purge.
+        # A client's disconnect must not separate the tombstone from the purge.
         await asyncio.shield(self._deleter.delete(build_dialogue_key(tenant.name, dialogue_id)))
