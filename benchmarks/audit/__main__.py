@@ -10,15 +10,19 @@ import os
 import random
 import sys
 import time
-from collections.abc import Callable
+from collections import Counter
 from functools import partial
 from pathlib import Path
 
 import msgspec
 import uvloop
 
+from benchmarks.audit.deletions import plan_deletion_rounds
+from benchmarks.audit.full_disks import enter_mount_namespace, plan_full_disk_rounds
 from benchmarks.audit.log_repairs import plan_log_repair_rounds
-from benchmarks.audit.record import Fault
+from benchmarks.audit.long_replies import plan_long_reply_rounds
+from benchmarks.audit.rebalances import plan_lost_site_rounds, plan_rebalance_rounds
+from benchmarks.audit.replacements import plan_replacement_rounds
 from benchmarks.audit.restarts import plan_restart_rounds
 from benchmarks.audit.rounds import plan_rounds
 from benchmarks.audit.runner import AuditOptions, Report, audit_local_cluster, audit_running_cluster
@@ -29,8 +33,19 @@ from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.topology import load_topology
 from stickymoe.errors import UsageError
 
-MAX_PRINTED_FINDINGS = 20
-PLAN_NAMES = ("faults", "slow-sites", "shedding", "restarts", "log-repairs")
+MAX_PRINTED_FINDINGS_PER_KIND = 5
+PLANNERS = {
+    "slow-sites": plan_slow_site_rounds,
+    "shedding": plan_shedding_rounds,
+    "restarts": plan_restart_rounds,
+    "log-repairs": plan_log_repair_rounds,
+    "rebalances": plan_rebalance_rounds,
+    "lost-sites": plan_lost_site_rounds,
+    "replacements": plan_replacement_rounds,
+    "full-disks": plan_full_disk_rounds,
+    "deletions": plan_deletion_rounds,
+    "long-replies": plan_long_reply_rounds,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,7 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_argument = parser.add_argument
     add_argument("--topology", type=Path, default=Path(__file__).with_name("topology.toml"))
-    add_argument("--plan", choices=PLAN_NAMES, default="faults")
+    add_argument("--plan", choices=["faults", *PLANNERS], default="faults")
     add_argument("--pin", action="store_true", help="give each node its own CPUs, if enough exist")
     add_argument("--turns", type=int, default=20_000, help="minimum number of completed turns")
     add_argument("--rounds", type=int, help="run only the first ROUNDS rounds of faults")
@@ -71,39 +86,40 @@ async def run_audit(arguments: argparse.Namespace, output_directory: Path) -> Re
         arguments.long_clients,
         arguments.time_limit,
         os.sched_getaffinity(0) if arguments.pin else (),
+        mounts_disks=arguments.plan == "full-disks",
     )
     print(f"Recording to {output_directory} with seed {options.seed}", flush=True)
     if arguments.cluster is not None:
         cluster = load_cluster_file(arguments.cluster)
         return await audit_running_cluster(cluster, arguments.duration, options)
     topology = load_topology(arguments.topology)
-    planners: dict[str, Callable[[random.Random], list[list[Fault]]]] = {
-        "faults": partial(plan_rounds, max_context_tokens=topology.max_context_tokens),
-        "slow-sites": plan_slow_site_rounds,
-        "shedding": plan_shedding_rounds,
-        "restarts": plan_restart_rounds,
-        "log-repairs": plan_log_repair_rounds,
-    }
-    rounds = planners[arguments.plan](random.Random(options.seed))
+    default_planner = partial(plan_rounds, max_context_tokens=topology.max_context_tokens)
+    rounds = PLANNERS.get(arguments.plan, default_planner)(random.Random(options.seed))
     return await audit_local_cluster(topology, rounds[: arguments.rounds], options)
 
 
 def main() -> None:
     arguments = parse_arguments()
     output_directory = arguments.output or Path("build", f"audit-{arguments.seed}")
+    if arguments.plan == "full-disks":
+        enter_mount_namespace()
     raise_open_file_limit()
     try:
         report = uvloop.run(run_audit(arguments, output_directory))
     except UsageError as error:
         sys.exit(f"error: {error}")
     (output_directory / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)))
-    for finding in report.findings[:MAX_PRINTED_FINDINGS]:
-        print(f"{finding.kind} {finding.subject}: {finding.detail}")
+    kind_counts = Counter[str]()
+    for finding in report.findings:
+        kind_counts[finding.kind] += 1
+        if kind_counts[finding.kind] <= MAX_PRINTED_FINDINGS_PER_KIND:
+            print(f"{finding.kind} {finding.subject}: {finding.detail}")
     for name, count in report.coverage.items():
         print(f"{count:12} {name}")
     print(
         f"{report.completed_turns} turns, {sum(report.outcomes.values())} requests, "
-        f"{sum(report.faults.values())} faults: {len(report.findings)} violations"
+        f"{sum(report.faults.values())} faults: {len(report.findings)} violations",
+        *(f"{kind}={count}" for kind, count in kind_counts.items()),
     )
     sys.exit(1 if report.findings else 0)
 

@@ -80,8 +80,8 @@ def is_saved_request(operation: Operation, history: Sequence[Turn]) -> bool:
     )
 
 
-def _check_response(operation: Operation, history: Sequence[Turn]) -> Iterator[tuple[str, str]]:
-    request, event, outcome = operation.request, operation.event, operation.outcome
+def check_status(operation: Operation) -> Iterator[tuple[str, str]]:
+    outcome = operation.outcome
     if outcome not in POSSIBLY_APPLIED_OUTCOMES + REFUSAL_OUTCOMES:
         yield "rejected", f"unexpected {outcome}: {operation.error_message}"
     if operation.status >= HTTPStatus.BAD_REQUEST and outcome in ERROR_STATUSES:
@@ -89,6 +89,11 @@ def _check_response(operation: Operation, history: Sequence[Turn]) -> Iterator[t
             yield "malformed", f"{outcome} has status={operation.status}"
         if outcome in ("busy", "unavailable") and not operation.retry_after.isdecimal():
             yield "malformed", f"{outcome} has Retry-After={operation.retry_after!r}"
+
+
+def _check_response(operation: Operation, history: Sequence[Turn]) -> Iterator[tuple[str, str]]:
+    request, event, outcome = operation.request, operation.event, operation.outcome
+    yield from check_status(operation)
     if request and request.stream and event:
         token_count = operation.streamed_token_count
         if token_count != event.usage.completion_tokens:

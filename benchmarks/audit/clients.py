@@ -3,7 +3,6 @@
 import abc
 import asyncio
 import contextlib
-import itertools
 import random
 import string
 import time
@@ -13,12 +12,11 @@ from typing import Any, ClassVar
 
 from msgspec.structs import replace
 
-from benchmarks.audit.openai_api import CHAT_PATH, RESPONSES_PATH
 from benchmarks.audit.record import Operation
 from benchmarks.audit.recorder import DisconnectError, Recorder
 from stickymoe.client import TokenCallback
 from stickymoe.cluster.keys import DEFAULT_TENANT
-from stickymoe.schema import Exchange, TokenEvent, TurnRequest
+from stickymoe.schema import TokenEvent, TurnRequest
 
 RETRY_TIMEOUT_S = 180.0
 RETRYABLE_OUTCOMES = ("busy", "unavailable", "no_response", "disconnected")
@@ -26,13 +24,45 @@ MAX_TURNS_PER_DIALOGUE = 24
 ALPHABET = 'etaoin shrdlu\n"é歪🙂'
 SHORT_MESSAGE_CHARACTERS = (1, 24)
 LONG_MESSAGE_CHARACTERS = (800, 2850)  # 1,000 to 4,000 bytes of ALPHABET.
-IDEMPOTENCY_KEY_FRACTION = 0.5
 # This tenant has no clients of its own. It only repeats other tenants' requests.
 OUTSIDER_TENANT = "outsider"
+
+Sender = Callable[[str], Awaitable[Operation]]
+"""Makes one attempt at the named node."""
 
 
 class RetryTimeoutError(TimeoutError):
     """A request kept failing for `RETRY_TIMEOUT_S`."""
+
+
+async def send_with_retries(
+    recorder: Recorder, rng: random.Random, send: Sender, node: str = ""
+) -> Operation:
+    """Retries ignore Retry-After, so that more of them overlap with the failed attempt."""
+    deadline, max_delay_s = time.monotonic() + RETRY_TIMEOUT_S, 0.05
+    operation = await send(node or recorder.choose_node(rng))
+    while operation.outcome in RETRYABLE_OUTCOMES:
+        if time.monotonic() > deadline:
+            raise RetryTimeoutError(f"still failing after {RETRY_TIMEOUT_S:g} s: {operation}")
+        await asyncio.sleep(rng.uniform(0, max_delay_s))
+        max_delay_s = min(3 * max_delay_s, 2.0)
+        operation = await send(recorder.choose_node(rng))
+    return operation
+
+
+async def send_and_disconnect(
+    rng: random.Random, send: Callable[[TokenCallback], Awaitable[Operation]], max_tokens: int
+) -> None:
+    """Disconnect after a random token, the last included, or after a random time."""
+    token_limit = rng.randint(1, max_tokens)
+
+    def disconnect_at_limit(progress: TokenEvent) -> None:
+        if progress.token_count >= token_limit:
+            raise DisconnectError
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(rng.choice([None, rng.uniform(0, 0.1)])):
+            await send(disconnect_at_limit)
 
 
 class Client(abc.ABC):
@@ -91,37 +121,27 @@ class Client(abc.ABC):
         )
 
     async def _send_and_disconnect(self) -> TurnRequest:
-        """Disconnect after a random token, the last included, or after a random time."""
         request = self.create_request()
-        token_limit = self._rng.randint(1, request.max_tokens or 1)
-
-        def disconnect_at_limit(progress: TokenEvent) -> None:
-            if progress.token_count >= token_limit:
-                raise DisconnectError
-
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._rng.choice([None, self._rng.uniform(0, 0.1)])):
-                await self.send_request(request, disconnect_at_limit)
+        await send_and_disconnect(
+            self._rng, partial(self.send_request, request), request.max_tokens or 1
+        )
         return request
 
-    async def _send_with_retries(
-        self, send: Callable[[str], Awaitable[Operation]], node: str = ""
-    ) -> Operation:
-        """Retries ignore Retry-After, so that more of them overlap with the failed attempt."""
-        deadline, max_delay_s = time.monotonic() + RETRY_TIMEOUT_S, 0.05
-        operation = await send(node or self._recorder.choose_node(self._rng))
-        while operation.outcome in RETRYABLE_OUTCOMES:
-            if time.monotonic() > deadline:
-                raise RetryTimeoutError(f"still failing after {RETRY_TIMEOUT_S:g} s: {operation}")
-            await asyncio.sleep(self._rng.uniform(0, max_delay_s))
-            max_delay_s = min(3 * max_delay_s, 2.0)
-            operation = await send(self._recorder.choose_node(self._rng))
-        return operation
+    async def _send_with_retries(self, send: Sender, node: str = "") -> Operation:
+        return await send_with_retries(self._recorder, self._rng, send, node)
 
 
 class DialogueClient(Client):
     _history_token_count = 0
     _home_site = ""
+
+    @property
+    def user(self) -> str | None:
+        """A quarter of the dialogues have an end user, who has the same name in every tenant."""
+        return f"user-{self.dialogue_id}" if self.dialogue_id[-1] in "0123" else None
+
+    def create_request(self, character_count: int = 0, max_tokens: int = 0) -> TurnRequest:
+        return replace(super().create_request(character_count, max_tokens), user=self.user)
 
     async def send_request(
         self, request: TurnRequest, on_token: TokenCallback | None = None
@@ -218,14 +238,21 @@ class DialogueClient(Client):
             lambda node: self._recorder.get_dialogue(node, self.tenant, self.dialogue_id)
         )
 
+    async def send_deletion(self, node: str) -> Operation:
+        if self.user:
+            return await self._recorder.delete_user(self.tenant, self.user, node)
+        return await self._recorder.delete_dialogue(node, self.tenant, self.dialogue_id)
+
     async def delete_during_turn(self) -> None:
+        if self.user:
+            await self._send_with_retries(
+                partial(self._recorder.list_dialogues, self.tenant, self.user, 1)
+            )
         turn = asyncio.create_task(self.run_turn())
         await asyncio.wait([turn], timeout=self._rng.uniform(0, 0.3))
         await asyncio.gather(
             turn,
-            self._send_with_retries(
-                lambda node: self._recorder.delete_dialogue(node, self.tenant, self.dialogue_id)
-            ),
+            self._send_with_retries(self.send_deletion),
         )
         await self._put_with_retries(0, self.requests[0])
         await self.read_dialogue()
@@ -250,109 +277,4 @@ class DialogueClient(Client):
         run_turn_with_reads: 6,
         run_turn_after_other_requests: 3,
         run_turn_with_stalled_reader: 1,
-    }
-
-
-class OpenAiClient(Client):
-    """Resends its history to chat completions, or names the previous response."""
-
-    def __init__(
-        self, recorder: Recorder, rng: random.Random, tenant: str, dialogue_id: str
-    ) -> None:
-        super().__init__(recorder, rng, tenant, dialogue_id)
-        self._marker = f"<{dialogue_id}>"  # Tenants with equal seeds send identical requests.
-        self._idempotency_keys: dict[int, str] = {}  # By the request's seed.
-        self._key_indices = itertools.count()
-        self._path = rng.choice([CHAT_PATH, RESPONSES_PATH])
-        self._history: tuple[Exchange, ...] = ()
-        self._response_id = ""
-
-    def create_request(self, character_count: int = 0, max_tokens: int = 0) -> TurnRequest:
-        request = super().create_request(character_count, max_tokens)
-        if self._rng.random() < IDEMPOTENCY_KEY_FRACTION:
-            self._assign_idempotency_key(request)
-        if not self.requests:
-            return request
-        return replace(request, system=self.requests[0].system, history=self._history)
-
-    async def send_request(
-        self, request: TurnRequest, on_token: TokenCallback | None = None
-    ) -> Operation:
-        return await self._post_request(request, self.entry_node, on_token)
-
-    async def run_turn(self, *requests: TurnRequest) -> None:
-        """Send `requests` at once to any nodes, and continue one of the resulting branches."""
-        requests = requests or (replace(self.create_request(), stream=self._rng.random() < 0.8),)
-        operations = await asyncio.gather(*map(self._post_with_retries, requests))
-        operation = self._rng.choice([item for item in operations if item.event] or operations)
-        if operation.request and operation.event:
-            self.requests.append(operation.request)
-            self._history += (Exchange(operation.request.message, operation.event.reply),)
-            self._response_id, self.entry_node = operation.response_id, operation.node
-
-    async def run_duplicated_turn(self) -> None:
-        request = await self._send_and_disconnect()
-        await self.run_turn(request, request, replace(request, stream=False))
-
-    async def run_edited_retry(self) -> None:
-        original, edited = await self._send_and_disconnect(), self.create_request()
-        await self.run_turn(original, edited, original, replace(edited, stream=False))
-
-    async def run_turn_with_read(self) -> None:
-        await self.run_turn()
-        if self._path == RESPONSES_PATH and self.requests:
-            await self._read_last_response(self.tenant)
-
-    async def run_outsider_requests(self) -> None:
-        """Name the last response, and then send its request with the whole history."""
-        if not self.requests:
-            return
-        request = self.requests[-1]
-        post = partial(self._recorder.post_turn, tenant=OUTSIDER_TENANT, idempotency_key="")
-        post = partial(post, request=request, previous_response_id=self._response_id)
-        if self._path == RESPONSES_PATH:
-            await self._read_last_response(OUTSIDER_TENANT)
-            await self._send_with_retries(partial(post, path=RESPONSES_PATH, is_foreign=True))
-        await self._send_with_retries(partial(post, path=CHAT_PATH), self.entry_node)
-
-    async def _read_last_response(self, tenant: str) -> None:
-        await self._send_with_retries(
-            lambda node: self._recorder.get_response(
-                node, tenant, self._response_id, self.requests[-1], tenant != self.tenant
-            )
-        )
-
-    async def run_turns_with_one_key(self) -> None:
-        """Race two requests for one Idempotency-Key, and then send both again."""
-        requests = self.create_request(), self.create_request()
-        self._assign_idempotency_key(*requests)
-        await asyncio.gather(*map(self._post_with_retries, requests))
-        await self.run_turn(*requests)
-
-    def _assign_idempotency_key(self, *requests: TurnRequest) -> None:
-        """Clients with one `dialogue_id` in different tenants use the same keys."""
-        key = f"{self.dialogue_id}-{next(self._key_indices)}"
-        self._idempotency_keys |= {request.seed: key for request in requests}
-
-    async def _post_request(
-        self, request: TurnRequest, node: str, on_token: TokenCallback | None = None
-    ) -> Operation:
-        key = self._idempotency_keys.get(request.seed, "")
-        return await self._recorder.post_turn(
-            node, self.tenant, self._path, self._response_id, key, request, on_token
-        )
-
-    async def _post_with_retries(self, request: TurnRequest) -> Operation:
-        send = partial(self._post_request, request)
-        operation = await self._send_with_retries(send)
-        if operation.outcome == "turn_conflict":  # Only once: the retry starts a branch.
-            return await self._send_with_retries(send)
-        return operation
-
-    BEHAVIOR_WEIGHTS: ClassVar = {
-        run_turn: 70,
-        run_turn_with_read: 10,
-        run_duplicated_turn: 12,
-        run_edited_retry: 8,
-        run_turns_with_one_key: 8,
     }

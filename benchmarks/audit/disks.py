@@ -13,7 +13,8 @@ from stickymoe.bench.history import MIN_SAVED_SITES
 from stickymoe.dialogues.records import decode_record
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
-from stickymoe.turn_log.sqlite_store import CorruptLogError, SqliteStore, translate_errors
+from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_store import SqliteStore
 
 # Unlike a dialogue key, which a tombstone keeps between arbitrary bytes, a marker has no slash.
 MESSAGE_MARKER_PATTERN = re.compile(rb"<([\w-]+):([0-9a-f]{12})>")
@@ -83,7 +84,16 @@ def _read_dialogue(store: SqliteStore, dialogue_key: str, disk: SiteDisk) -> Non
 def list_completions(operations: Sequence[Operation]) -> list[Operation]:
     """Return the completed turns of the dialogues that no client has tried to delete."""
     deleted_keys = {item.dialogue_key for item in operations if item.method == "DELETE"}
-    return [item for item in operations if item.event and item.dialogue_key not in deleted_keys]
+    deleted_users = {
+        (item.tenant, item.user) for item in operations if item.method == "DELETE_USER"
+    }
+    return [
+        item
+        for item in operations
+        if item.event
+        and item.dialogue_key not in deleted_keys
+        and (item.tenant, item.user) not in deleted_users
+    ]
 
 
 def list_deleted_keys(operations: Iterable[Operation]) -> set[str]:
@@ -104,13 +114,17 @@ def check_site_disk(
 
 
 def check_all_disks(
-    disks: Mapping[str, SiteDisk], operations: Sequence[Operation], corrupted_sites: Collection[str]
+    disks: Mapping[str, SiteDisk],
+    operations: Sequence[Operation],
+    corrupted_sites: Collection[str],
+    has_moved_shards: bool = False,
 ) -> Iterator[Finding]:
     """Check a stopped cluster whose nodes had all caught up after the last operation."""
     completions = list_completions(operations)
     deleted_keys = list_deleted_keys(operations)
     for site, disk in disks.items():
-        yield from check_site_disk(site, disk, completions, site in corrupted_sites)
+        if not has_moved_shards:
+            yield from check_site_disk(site, disk, completions, site in corrupted_sites)
         for dialogue_key in deleted_keys & disk.keys_with_text:
             yield Finding("not_purged", dialogue_key, f"deleted text is in a log file at {site}")
     for item in completions:

@@ -9,6 +9,8 @@ import signal
 import time
 from pathlib import Path
 
+import numpy as np
+
 from benchmarks.audit.disks import SiteDisk, check_site_disk, list_completions, read_site_disk
 from benchmarks.audit.proxy import Direction, LinkProxy
 from benchmarks.audit.record import Fault, Finding, Operation
@@ -44,7 +46,8 @@ class FaultInjector:
         self.faults: list[Fault] = []
         self.findings: list[Finding] = []
         self.corrupted_sites: set[str] = set()
-        self._proxy = proxy
+        self.has_moved_shards = False  # Once true, `saved_on` may name a former replica.
+        self.proxy = proxy
         self._operations = operations
         self._rng = rng
         self._fingerprint = load_model(cluster.local.description.model).fingerprint
@@ -76,7 +79,7 @@ class FaultInjector:
             if fault.action in NETWORK_ACTIONS:
                 fault.blocked_directions += self._choose_directions(fault, site)
         if fault.blocked_directions:
-            self._proxy.block_directions(fault.blocked_directions)
+            self.proxy.block_directions(fault.blocked_directions)
 
     def _choose_directions(self, fault: Fault, site: str) -> tuple[Direction, ...]:
         """A partial partition includes the probe's home, and omits at least one site."""
@@ -104,7 +107,7 @@ class FaultInjector:
                 await asyncio.to_thread(self._damage_disks, site, fault.action)
             await self.cluster.restart(*fault.sites)
         elif fault.action in NETWORK_ACTIONS:
-            self._proxy.unblock_directions(fault.blocked_directions)
+            self.proxy.unblock_directions(fault.blocked_directions)
         elif fault.action == "pause":
             self.cluster.resume(*fault.sites)
         elif fault.action == "full_disk":
@@ -122,6 +125,8 @@ class FaultInjector:
         )
 
     def _check_recent_turns(self, site: str) -> None:
+        if self.has_moved_shards:
+            return
         start_s, self._disk_check_times_s[site] = self._disk_check_times_s[site], time.monotonic()
         completions = [item for item in list_completions(self._operations) if item.end_s >= start_s]
         disk = self.read_disk(site, completions)
@@ -157,17 +162,19 @@ def _corrupt_files(directory: Path, rng: random.Random) -> None:
 
 def _corrupt_file(path: Path, size: int, rng: random.Random) -> None:
     """Truncate the file, or overwrite its header, one 4 KiB range or 16 single bytes."""
+    used_offsets = np.flatnonzero(np.fromfile(path, np.uint8))  # Reserved space is zero.
+    offsets = [int(rng.choice(used_offsets)) if len(used_offsets) else 0 for _ in range(16)]
     ranges = rng.choice(
         [
             [],
             [(0, 64)],
-            [(rng.randrange(size), 4096)],
-            [(rng.randrange(size), 1) for _ in range(16)],
+            [(offsets[0], 4096)],
+            [(offset, 1) for offset in offsets],
         ]
     )
     with path.open("r+b") as file:
         if not ranges:
-            file.truncate(rng.randrange(size))
+            file.truncate(offsets[0])
         for offset, byte_count in ranges:
             file.seek(offset)
-            file.write(rng.randbytes(min(byte_count, size - offset)))
+            file.write(rng.randbytes(max(0, min(byte_count, size - offset))))

@@ -12,14 +12,16 @@ from benchmarks.audit.clients import (
     SHORT_MESSAGE_CHARACTERS,
     Client,
     DialogueClient,
-    OpenAiClient,
     RetryTimeoutError,
 )
+from benchmarks.audit.end_users import run_end_users
+from benchmarks.audit.openai_clients import OpenAiClient
 from benchmarks.audit.record import Finding
 from benchmarks.audit.recorder import Recorder
 
 OPENAI_FRACTION = 0.3
 DELETED_FRACTION = 0.2
+CLIENTS_PER_END_USER_GROUP = 16
 OUTSIDER_FRACTION = 0.3
 # Dialogues whose id is in use at a second tenant, which in half of them has the same random seed.
 SHARED_ID_FRACTION = 0.2
@@ -52,6 +54,17 @@ class _DialogueLoop:
             except* RetryTimeoutError as errors:
                 finding = Finding("stalled", clients[0].dialogue_id, str(errors.exceptions[0]))
                 self._recorder.findings.append(finding)
+
+    async def run_end_user_groups(self) -> None:
+        tenants = [name for name in self._recorder.api_keys if name != OUTSIDER_TENANT]
+        while not self._stop_event.is_set():
+            tenant = self._rng.choice(tenants)
+            try:
+                await run_end_users(self._recorder, self._rng, tenant, self._think_s)
+            except* RetryTimeoutError as errors:
+                self._recorder.findings.append(
+                    Finding("stalled", tenant, str(errors.exceptions[0]))
+                )
 
     def _create_clients(self) -> list[Client]:
         rng, tenants = (
@@ -109,5 +122,8 @@ async def generate_load(
         for is_long in [False] * client_count + [True] * long_client_count:
             loop = _DialogueLoop(recorder, random.Random(rng.getrandbits(64)), think_s, stop_event)
             tasks.create_task(loop.run_dialogues(is_long))
+        for _ in range(0, client_count, CLIENTS_PER_END_USER_GROUP):
+            loop = _DialogueLoop(recorder, random.Random(rng.getrandbits(64)), think_s, stop_event)
+            tasks.create_task(loop.run_end_user_groups())
         yield
         stop_event.set()

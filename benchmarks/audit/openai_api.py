@@ -1,6 +1,7 @@
 """Sends a turn through an OpenAI endpoint, and notes what arrives in its `Operation`."""
 
 from typing import Any
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -8,39 +9,76 @@ import msgspec
 from benchmarks.audit.record import Operation
 from stickymoe.client import NodeClient, TokenCallback
 from stickymoe.errors import ERROR_TYPES
-from stickymoe.schema import CompleteEvent, FinishReason, TokenEvent, TurnRequest, Usage
+from stickymoe.schema import CompleteEvent, FinishReason, TokenEvent, Usage
 
 CHAT_PATH = "/v1/chat/completions"
 RESPONSES_PATH = "/v1/responses"
-SHARED_FIELDS = ("stream", "temperature", "top_p", "seed", "ignore_eos")
+SHARED_FIELDS = ("stream", "temperature", "top_p", "ignore_eos")
 
 
-def build_body(path: str, request: TurnRequest, previous_response_id: str) -> dict[str, object]:
-    """`request.system` and `request.history` are the whole context."""
+def build_body(operation: Operation) -> dict[str, object]:
+    """The request's `system` and `history` are the whole context."""
+    request = operation.request
+    assert request is not None
     body = {name: getattr(request, name) for name in SHARED_FIELDS} | {"stop": request.stop or None}
-    if path == RESPONSES_PATH:
+    if operation.has_seed:
+        body["seed"] = request.seed
+    if operation.user:
+        body[operation.user_field] = operation.user
+    texts = []
+    for exchange in request.history or ():
+        texts += [("user", exchange.message), ("assistant", exchange.reply)]
+    messages = [
+        {"role": role, "content": text} for role, text in (*texts, ("user", request.message))
+    ]
+    if operation.path == RESPONSES_PATH:
         return body | {
-            "input": request.message,
+            "input": request.message if operation.previous_response_id else messages,
             "instructions": request.system,
             "max_output_tokens": request.max_tokens,
-            "previous_response_id": previous_response_id or None,
+            "previous_response_id": operation.previous_response_id or None,
         }
-    messages = [] if request.system is None else [("system", request.system)]
-    for exchange in request.history or ():
-        messages += [("user", exchange.message), ("assistant", exchange.reply)]
-    messages.append(("user", request.message))
+    if request.system is not None:
+        messages.insert(0, {"role": "system", "content": request.system})
     return body | {
-        "messages": [{"role": role, "content": content} for role, content in messages],
+        "messages": messages,
         "max_completion_tokens": request.max_tokens,
         "stream_options": {"include_usage": True},
     }
 
 
+class _ListItem(msgspec.Struct):
+    id: str
+
+
+class _Page(msgspec.Struct):
+    data: list[_ListItem]
+    has_more: bool
+    next_cursor: str | None
+
+
 class AuditClient(NodeClient):
-    async def post_turn(
-        self, path: str, body: dict[str, object], operation: Operation, on_token: TokenCallback
-    ) -> None:
+    async def read_all_pages(self, user: str, limit: int) -> tuple[str, ...]:
+        query: dict[str, object] = {"user": user, "limit": limit}
+        dialogue_ids: list[str] = []
+        while True:
+            async with self._open_response(
+                "GET", f"/v1/dialogues?{urlencode(query)}", None
+            ) as response:
+                page = msgspec.json.decode(await response.read(), type=_Page)
+                if len(page.data) > limit or page.has_more != (page.next_cursor is not None):
+                    raise msgspec.ValidationError(f"{page} is invalid for {limit=}")
+            dialogue_ids += [item.id for item in page.data]
+            if not page.has_more:
+                return tuple(dialogue_ids)
+            query["after"] = page.next_cursor
+
+    async def delete_user(self, user: str) -> None:
+        await self._send_request("DELETE", f"/v1/dialogues?{urlencode({'user': user})}")
+
+    async def post_turn(self, operation: Operation, on_token: TokenCallback) -> None:
         """Sets the position, and an `event` without a digest or sites, which this API omits."""
+        path, body = operation.path, build_body(operation)
         if operation.idempotency_key:
             self._headers["Idempotency-Key"] = operation.idempotency_key
         async with self._open_response("POST", path, body) as response:

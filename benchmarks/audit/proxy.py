@@ -33,10 +33,16 @@ class LinkProxy:
     def __init__(self, control: Connection) -> None:
         self._control = control
         self._block_counts = Counter[Direction]()
+        self._redirects: dict[Route, Route] = {}
+
+    def set_redirects(self, redirects: dict[Route, Route]) -> None:
+        """New connections on each key's route take the value's route."""
+        self._redirects = redirects
+        self.block_directions(())
 
     def block_directions(self, directions: Collection[Direction]) -> None:
         self._block_counts.update(directions)
-        self._control.send(set(self._block_counts))
+        self._control.send((set(self._block_counts), self._redirects))
 
     def unblock_directions(self, directions: Collection[Direction]) -> None:
         """A direction stays blocked while a concurrent fault also blocks it."""
@@ -129,6 +135,7 @@ class _ProxyServer:
     def __init__(self) -> None:
         self.blocked_directions: set[Direction] = set()
         self.paused_endpoints: set[_Endpoint] = set()
+        self._redirects: dict[Route, Route] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve_routes(self, routes: Collection[Route], control: Connection) -> None:
@@ -140,12 +147,12 @@ class _ProxyServer:
         control.send(ports)
         with contextlib.suppress(EOFError):
             while True:
-                self.blocked_directions = await asyncio.to_thread(control.recv)
+                self.blocked_directions, self._redirects = await asyncio.to_thread(control.recv)
                 for endpoint in list(self.paused_endpoints):
                     endpoint.resume_forwarding()
 
     def _accept_client(self, route: Route) -> _Endpoint:
-        direction, port = route
+        direction, port = self._redirects.get(route, route)
         client = _Endpoint(self, direction)
         task = asyncio.create_task(self._connect_upstream(client, port))
         self._tasks.add(task)

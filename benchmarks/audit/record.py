@@ -10,6 +10,8 @@ from stickymoe.bench.history import Violation
 from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.schema import CompleteEvent, Turn, TurnRequest
 
+FRESH_SEED = -1
+
 
 class Operation(msgspec.Struct, omit_defaults=True):
     """One HTTP request. Times come from one process's monotonic clock.
@@ -17,10 +19,12 @@ class Operation(msgspec.Struct, omit_defaults=True):
     `outcome` is "ok", an API error code, "no_response", "disconnected" or "invalid_response".
     A POST goes to an OpenAI endpoint; its `dialogue_id` is empty until response headers arrive.
     GET_RESPONSE reads the saved response to `request`. `is_foreign` marks a request that names
-    another tenant's response. `status` is 0 without response headers.
+    another tenant's response. `status` is 0 without response headers. LIST reads all pages of
+    `user`'s dialogues, and DELETE_USER deletes them all. `conversation` identifies the client of
+    a POST, and is not sent. Without `has_seed`, the body omits `request.seed`.
     """
 
-    method: Literal["PUT", "GET", "DELETE", "POST", "GET_RESPONSE"]
+    method: Literal["PUT", "GET", "DELETE", "POST", "GET_RESPONSE", "LIST", "DELETE_USER"]
     dialogue_id: str
     node: str
     index: int = 0
@@ -39,6 +43,20 @@ class Operation(msgspec.Struct, omit_defaults=True):
     is_foreign: bool = False
     status: int = 0
     retry_after: str = ""
+    path: str = ""
+    previous_response_id: str = ""
+    conversation: str = ""
+    user: str = ""
+    user_field: str = "user"
+    has_seed: bool = True
+    listed_ids: tuple[str, ...] = ()
+
+    @property
+    def has_fresh_seed(self) -> bool:
+        """Whether the server must draw the seed of this OpenAI request."""
+        if not self.has_seed:
+            return bool(self.idempotency_key)
+        return self.request is not None and self.request.seed == FRESH_SEED
 
     @property
     def dialogue_key(self) -> str:
@@ -52,6 +70,7 @@ class Fault(msgspec.Struct):
     `observed_phase` is the phase that the probe's client saw at the injection.
     `blocked_directions` has a partition's (sending site, receiving site) pairs.
     `has_standby_history` gives the probe a history that is long enough for a standby copy.
+    `detail` has an operator command's arguments and result.
     """
 
     action: str
@@ -65,6 +84,7 @@ class Fault(msgspec.Struct):
     start_s: float = 0.0
     end_s: float = 0.0
     has_standby_history: bool = False
+    detail: str = ""
 
 
 class Finding(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from typing import Any
 import aiohttp
 from msgspec.structs import replace
 
-from benchmarks.audit.openai_api import AuditClient, build_body
+from benchmarks.audit.openai_api import AuditClient
 from benchmarks.audit.record import Finding, Operation
 from stickymoe.bench.server_usage import fetch_counters
 from stickymoe.client import ConnectionFailedError, TokenCallback
@@ -71,44 +71,43 @@ class Recorder:
     ) -> Operation:
         """`on_token` gets the text and token count so far. `is_stalled` delays reading the body."""
         operation = Operation("PUT", dialogue_id, node, index, request, tenant=tenant)
+        operation.user = request.user or ""
         record_token = partial(_record_token, operation, on_token)
         with self._record_attempt(operation, is_stalled) as client:
             operation.event = await client.put_turn(dialogue_id, index, request, record_token)
         return operation
 
     async def post_turn(
-        self,
-        node: str,
-        tenant: str,
-        path: str,
-        previous_response_id: str,
-        idempotency_key: str,
-        request: TurnRequest,
-        on_token: TokenCallback | None = None,
-        is_foreign: bool = False,
+        self, template: Operation, node: str, on_token: TokenCallback | None = None
     ) -> Operation:
-        operation = Operation("POST", "", node, request=request, tenant=tenant)
-        operation.idempotency_key, operation.is_foreign = idempotency_key, is_foreign
-        body = build_body(path, request, previous_response_id)
+        """Send a copy of `template`, a POST that has no response."""
+        operation = replace(template, node=node)
         with self._record_attempt(operation) as client:
-            await client.post_turn(
-                path, body, operation, partial(_record_token, operation, on_token)
-            )
+            await client.post_turn(operation, partial(_record_token, operation, on_token))
         return operation
 
-    async def get_response(
-        self,
-        node: str,
-        tenant: str,
-        response_id: str,
-        request: TurnRequest,
-        is_foreign: bool = False,
-    ) -> Operation:
-        """`request` is the one that `response_id` answered."""
-        operation = Operation("GET_RESPONSE", "", node, tenant=tenant, is_foreign=is_foreign)
-        operation.request = replace(request, stream=False)
+    async def get_response(self, post: Operation, tenant: str, node: str) -> Operation:
+        """Read the response that completed `post`."""
+        assert post.request is not None
+        request = replace(post.request, stream=False)
+        operation = Operation("GET_RESPONSE", post.dialogue_id, node, post.index, request)
+        operation.tenant, operation.is_foreign = tenant, tenant != post.tenant
+        for name in ("conversation", "idempotency_key", "has_seed", "user"):
+            setattr(operation, name, getattr(post, name))
         with self._record_attempt(operation) as client:
-            await client.get_response(response_id, operation)
+            await client.get_response(post.response_id, operation)
+        return operation
+
+    async def list_dialogues(self, tenant: str, user: str, limit: int, node: str) -> Operation:
+        operation = Operation("LIST", "", node, tenant=tenant, user=user)
+        with self._record_attempt(operation) as client:
+            operation.listed_ids = await client.read_all_pages(user, limit)
+        return operation
+
+    async def delete_user(self, tenant: str, user: str, node: str) -> Operation:
+        operation = Operation("DELETE_USER", "", node, tenant=tenant, user=user)
+        with self._record_attempt(operation) as client:
+            await client.delete_user(user)
         return operation
 
     async def get_dialogue(self, node: str, tenant: str, dialogue_id: str) -> Operation:

@@ -8,10 +8,8 @@ from collections.abc import Sequence
 from benchmarks.audit.clients import DialogueClient
 from benchmarks.audit.disks import list_deleted_keys
 from benchmarks.audit.probes import ProbeRound, wait_until
+from benchmarks.audit.purge import find_residue
 from benchmarks.audit.record import Fault
-from benchmarks.audit.spill_files import check_caches_are_purged, find_spilled_caches
-from stickymoe.client import NodeClient, create_session
-from stickymoe.schema import DrainStatus
 
 RESTART_ACTIONS = ("rolling_restart", "stop_and_drain", "kill_and_drain", "delete_while_down")
 FAULTS_DURING_DRAIN = (
@@ -67,19 +65,18 @@ class RestartRound(ProbeRound):
     async def _restart_and_drain(self, probe: DialogueClient, site: str) -> None:
         await self._restart_sites(site)
         await self._drain_site(probe, site, ())
-        await self._set_draining(site, False)
+        await self.set_draining(site, False)
 
     async def _delete_while_down(self, probe: DialogueClient, site: str) -> None:
         """The entry node restarts too, which loses its pending purge."""
         cluster = self.injector.cluster
         await cluster.stop(site)
         await self.recorder.delete_dialogue(probe.entry_node, probe.tenant, probe.dialogue_id)
-        deleted_keys = list_deleted_keys(self.recorder.operations)
         nodes = [node for node in cluster.nodes if node.site == site]
-        caches = await find_spilled_caches(nodes, deleted_keys)
+        caches = await find_residue(nodes, list_deleted_keys(self.recorder.operations), "*.kv")
         self.coverage["caches of deleted dialogues at a stopped node"] += len(caches)
         await self._restart_sites(site, cluster.local.nodes[probe.entry_node].site)
-        self.injector.findings += await check_caches_are_purged(nodes, deleted_keys)
+        await self.check_deletions("after a restart")
 
     async def _restart_sites(self, *sites: str) -> None:
         await self.injector.revert_fault(Fault("kill", "", "", sites))
@@ -90,10 +87,10 @@ class RestartRound(ProbeRound):
         """A drain ends, and no turn that is first sent afterwards has its home at `site`."""
 
         async def is_drained() -> bool:
-            return not any(item.remaining_dialogues for item in await self._set_draining(site))
+            return not any(item.remaining_dialogues for item in await self.set_draining(site))
 
         for fault in second_faults:
-            await self._set_draining(site)
+            await self.set_draining(site)
             await asyncio.sleep(self.rng.uniform(0, MAX_FAULT_DELAY_S))
             fault.observed_phase = "load" if await is_drained() else fault.phase
             await self.run_second_fault(fault, site)
@@ -101,7 +98,7 @@ class RestartRound(ProbeRound):
             self.add_finding("stalled", site, f"dialogues remain after {DRAIN_TIMEOUT_S:g} s")
             return
         first_index = len(self.recorder.operations)
-        statuses = await self._set_draining(site)
+        statuses = await self.set_draining(site)
         self.coverage["drained dialogues"] += sum(item.moved_dialogues for item in statuses)
         event = (await probe.run_turn()).event
         source = "a cache" if event and event.usage.cached_tokens else "a rebuild"
@@ -117,14 +114,3 @@ class RestartRound(ProbeRound):
             if is_new and item.event and item.event.home == site:
                 detail = f"index={item.index} has the drained home {site}"
                 self.add_finding("not_drained", item.dialogue_key, detail)
-
-    async def _set_draining(self, site: str, is_draining: bool = True) -> list[DrainStatus]:
-        cluster = self.injector.cluster
-        async with create_session() as session:
-            return [
-                await NodeClient(session, node.url, cluster.admin_key).request_json(
-                    "PUT", "/admin/drain", DrainStatus, {"draining": is_draining}
-                )
-                for node in cluster.nodes
-                if node.site == site
-            ]

@@ -15,27 +15,33 @@ import msgspec
 
 from benchmarks.audit.checker import check_dialogue, group_by_dialogue
 from benchmarks.audit.clients import OUTSIDER_TENANT, DialogueClient
+from benchmarks.audit.conversation_checker import check_conversations, convert_user_deletions
 from benchmarks.audit.coverage import (
     count_log_messages,
     count_responses,
     count_unexpected_slow_nodes,
     sample_nodes,
 )
-from benchmarks.audit.disks import check_all_disks, list_completions, list_deleted_keys
+from benchmarks.audit.deletions import DELETION_ACTION, DeletionRound
+from benchmarks.audit.disks import check_all_disks, list_completions
+from benchmarks.audit.full_disks import FILL_ACTION, FullDiskRound, mount_data_directories
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.load import generate_load
 from benchmarks.audit.log_repairs import DAMAGE_ACTION, LogRepairRound
+from benchmarks.audit.long_replies import LONG_REPLY_ACTION, LongReplyRound
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
 from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
+from benchmarks.audit.purge import check_purge
+from benchmarks.audit.rebalances import REBALANCE_ACTIONS, RebalanceRound
 from benchmarks.audit.record import Fault, Finding, Operation, write_json_lines
 from benchmarks.audit.recorder import Recorder, open_recorder
+from benchmarks.audit.replacements import REPLACEMENT_ACTION, ReplacementRound
 from benchmarks.audit.replies import check_replies
 from benchmarks.audit.restarts import RESTART_ACTIONS, RestartRound
 from benchmarks.audit.rounds import RoundRunner
 from benchmarks.audit.shedding import SHEDDING_FAULT, SheddingRound
 from benchmarks.audit.slow_sites import SlowSiteRound
-from benchmarks.audit.spill_files import check_caches_are_purged, find_spilled_caches
 from benchmarks.audit.tenants import check_tenant_isolation
 from benchmarks.audit.throttling import DUTY_CYCLES_S
 from stickymoe.bench.concurrency import run_bounded
@@ -45,6 +51,7 @@ from stickymoe.cluster.local import open_local_cluster
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UnauthorizedError
+from stickymoe.model.registry import load_model
 from tests.support.cluster import RunningCluster
 from tests.support.configs import count_ports
 from tests.support.ports import lease_ports
@@ -53,6 +60,15 @@ ROUND_TIMEOUT_S = 600.0
 READ_CONCURRENCY = 32
 ADDED_TENANTS = ("second", "third", OUTSIDER_TENANT)
 LONG_MESSAGE_BYTES = 1000
+ROUND_TYPES = {
+    **dict.fromkeys(RESTART_ACTIONS, RestartRound),
+    **dict.fromkeys(REBALANCE_ACTIONS, RebalanceRound),
+    DAMAGE_ACTION: LogRepairRound,
+    DELETION_ACTION: DeletionRound,
+    FILL_ACTION: FullDiskRound,
+    LONG_REPLY_ACTION: LongReplyRound,
+    REPLACEMENT_ACTION: ReplacementRound,
+}
 
 
 @dataclass(frozen=True)
@@ -66,6 +82,8 @@ class AuditOptions:
     time_limit_s: float = math.inf
     cpu_ids: Collection[int] = ()
     """The CPUs that are divided among the nodes. With too few, no node is pinned."""
+    mounts_disks: bool = False
+    """Puts each data directory on a tmpfs. The process needs a mount namespace of its own."""
 
 
 class Report(msgspec.Struct):
@@ -94,7 +112,10 @@ async def audit_local_cluster(
     """Start a cluster under `output_directory`, and run `rounds` under load."""
     rng = random.Random(options.seed)
     root = options.output_directory / "cluster"
-    with run_proxied_cluster(topology, root, options.cpu_ids) as (cluster, proxy):
+    with run_proxied_cluster(topology, root, options.cpu_ids, options.mounts_disks) as (
+        cluster,
+        proxy,
+    ):
         async with open_recorder(cluster.local.description) as recorder:
             recorder.api_keys |= await _add_tenants(cluster)
             injector = FaultInjector(cluster, proxy, recorder.operations, rng)
@@ -108,19 +129,21 @@ async def audit_local_cluster(
                     while len(recorder.completed_turns) < options.min_turn_count:
                         await asyncio.sleep(0.1)
                 findings = injector.findings + await check_nodes_are_idle(cluster)
-                deleted_keys = list_deleted_keys(recorder.operations)
-                caches = await find_spilled_caches(cluster.nodes, deleted_keys)
-                coverage["caches of deleted dialogues before the last restart"] = len(caches)
+                findings += await check_purge(cluster.nodes, recorder.operations, "after the load")
                 # The final reads must come from the disks, not from a home's memory.
                 await injector.revert_fault(Fault("cluster_restart", "all", "", (*cluster.sites,)))
                 await cluster.wait_until_caught_up()
                 await read_all_dialogues(recorder, rng)
-                findings += await check_caches_are_purged(cluster.nodes, deleted_keys)
+                findings += await check_purge(
+                    cluster.nodes, recorder.operations, "after the last restart"
+                )
         cluster.kill(*cluster.sites)
-        operations, _ = convert_posts(recorder.operations)
+        operations, _ = convert_posts(convert_user_deletions(recorder.operations))
         completions = list_completions(operations)
         disks = {site: injector.read_disk(site, completions) for site in cluster.sites}
-        findings += check_all_disks(disks, operations, injector.corrupted_sites)
+        findings += check_all_disks(
+            disks, operations, injector.corrupted_sites, injector.has_moved_shards
+        )
         findings += check_node_logs(cluster, injector.corrupted_sites)
         coverage.update(count_log_messages(cluster))
         coverage["nodes that became slow without a slowdown"] = count_unexpected_slow_nodes(
@@ -144,13 +167,15 @@ async def audit_running_cluster(
 
 @contextlib.contextmanager
 def run_proxied_cluster(
-    topology: Topology, root: Path, cpu_ids: Collection[int] = ()
+    topology: Topology, root: Path, cpu_ids: Collection[int] = (), mounts_disks: bool = False
 ) -> Iterator[tuple[RunningCluster, LinkProxy]]:
     with (
         lease_ports(count_ports(topology)) as base_port,
         open_local_cluster(topology, root, base_port, cpu_ids) as local_cluster,
         run_link_proxy(local_cluster.directory.list_config_files()) as proxy,
     ):
+        if mounts_disks:
+            mount_data_directories(topology, local_cluster.nodes.values())
         local_cluster.prepare_model()
         local_cluster.start_cluster()
         yield RunningCluster(local_cluster), proxy
@@ -202,12 +227,10 @@ async def _run_round(
 ) -> None:
     if (faults[0].action, faults[0].role, faults[0].phase) == SHEDDING_FAULT:
         await SheddingRound(injector, recorder, rng, coverage).run_faults(faults)
-    elif faults[0].action in RESTART_ACTIONS:
-        await RestartRound(injector, recorder, rng, coverage).run_faults(faults)
+    elif faults[0].action in ROUND_TYPES:
+        await ROUND_TYPES[faults[0].action](injector, recorder, rng, coverage).run_faults(faults)
     elif faults[0].action in DUTY_CYCLES_S:
         await SlowSiteRound(topology, injector, recorder, rng, coverage).run_faults(faults)
-    elif faults[0].action == DAMAGE_ACTION:
-        await LogRepairRound(injector, recorder, rng, coverage).run_faults(faults)
     else:
         await RoundRunner(topology, injector, recorder, rng).run_round(faults)
     cluster = injector.cluster
@@ -234,21 +257,35 @@ async def _run_rounds(
 
 
 async def read_all_dialogues(recorder: Recorder, rng: random.Random) -> None:
-    async def read_dialogue(item: Operation) -> None:
-        await DialogueClient(recorder, rng, item.tenant, item.dialogue_id).read_dialogue()
+    async def read_dialogue(key: tuple[str, str]) -> None:
+        await DialogueClient(recorder, rng, *key).read_dialogue()
 
-    operations = {item.dialogue_key: item for item in recorder.operations if item.dialogue_id}
-    await run_bounded(read_dialogue, operations.values(), READ_CONCURRENCY)
+    keys = {
+        (item.tenant, dialogue_id)
+        for item in recorder.operations
+        for dialogue_id in (item.dialogue_id, *item.listed_ids)
+        if dialogue_id
+    }
+    await run_bounded(read_dialogue, sorted(keys), READ_CONCURRENCY)
 
 
 def check_record(recorder: Recorder) -> list[Finding]:
     """Call after `read_all_dialogues`."""
-    converted, findings = convert_posts(recorder.operations)
-    findings += [*recorder.findings, *check_tenant_isolation(recorder.operations)]
-    dialogues = group_by_dialogue(converted).values()
-    for operations in dialogues:
-        findings += check_dialogue(operations, recorder.max_context_tokens)
-    return findings + check_replies(recorder.cluster.model, list(dialogues))
+    model_name, max_context_tokens = recorder.cluster.model, recorder.max_context_tokens
+    return recorder.findings + check_operations(recorder.operations, model_name, max_context_tokens)
+
+
+def check_operations(
+    operations: Sequence[Operation], model_name: str, max_context_tokens: int
+) -> list[Finding]:
+    operations = convert_user_deletions(operations)
+    converted, findings = convert_posts(operations)
+    findings += check_tenant_isolation(operations)
+    findings += check_conversations(operations, load_model(model_name).tokenizer.encode_text)
+    dialogues = list(group_by_dialogue(converted).values())
+    for dialogue in dialogues:
+        findings += check_dialogue(dialogue, max_context_tokens)
+    return findings + check_replies(model_name, dialogues)
 
 
 def _create_report(

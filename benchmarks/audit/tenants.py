@@ -21,18 +21,12 @@ def check_tenant_isolation(operations: Sequence[Operation]) -> Iterator[Finding]
 def list_first_completions(operations: Sequence[Operation]) -> list[Operation]:
     """Return the completions that no request of the same tenant and client can have cached.
 
-    `operations` are in order of `start_s`. Those of an OpenAI client share their first marker.
+    `operations` are in order of `start_s`.
     """
     groups = defaultdict(list)
     for item in operations:
-        if (request := item.request) and not (
-            item.is_foreign or item.outcome == "turn_out_of_order"
-        ):
-            first_message = request.history[0].message if request.history else request.message
-            client_id = (
-                item.dialogue_id if item.method == "PUT" else first_message.partition(">")[0]
-            )
-            groups[item.tenant, client_id].append(item)
+        if item.request and not (item.is_foreign or item.outcome == "turn_out_of_order"):
+            groups[item.tenant, item.conversation or item.dialogue_id].append(item)
     return [
         first
         for first, *others in groups.values()

@@ -1,73 +1,29 @@
 """The audit's checks accept a correct record, and report each kind of violation put into it."""
 
-import functools
-
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.audit.checker import check_dialogue
 from benchmarks.audit.disks import SiteDisk, check_all_disks
 from benchmarks.audit.openai_checker import convert_posts
-from benchmarks.audit.record import Operation, create_turn
-from benchmarks.audit.replies import check_replies
 from benchmarks.audit.tenants import check_tenant_isolation
-from stickymoe.kernels.backend import FastBackend
-from stickymoe.model.reference import run_dialogue
-from stickymoe.model.registry import load_model
-from stickymoe.schema import CompleteEvent, Exchange, TurnRequest, Usage
-
-CONTEXT_LIMIT = 100
-FIRST, SECOND, EDITED = (
-    TurnRequest(message=message, max_tokens=8, ignore_eos=True)
-    for message in ("first", "second", "an edit")
+from stickymoe.schema import Exchange, Usage
+from tests.faults.records import (
+    CONTEXT_LIMIT,
+    EDITED,
+    FIRST,
+    SECOND,
+    check_sequence,
+    compute_history,
+    create_delete,
+    create_get,
+    create_put,
+    create_refusal,
 )
-
-
-@functools.cache
-def compute_history(*requests):
-    model = load_model("synthetic-small")
-    turns = [create_turn(request, index) for index, request in enumerate(requests)]
-    return run_dialogue(model, FastBackend(model), turns)[0]
-
-
-def create_put(*requests, outcome="ok"):
-    """Return a PUT of the last of `requests` that streamed its reply to the earlier ones."""
-    turn = compute_history(*requests)[-1]
-    outputs = turn.reply, turn.finish_reason, turn.state_digest
-    event = CompleteEvent(turn.index, *outputs, "a", ["a", "b"], Usage(0, 0, 8))
-    return replace(
-        create_refusal(turn.index, requests[-1], outcome),
-        streamed_text=turn.reply,
-        streamed_token_count=8,
-        event=event if outcome == "ok" else None,
-    )
-
-
-def create_refusal(index, request, outcome):
-    return Operation("PUT", "d", "node", index, request, outcome=outcome)
-
-
-def create_get(*requests):
-    if not requests:
-        return Operation("GET", "d", "node", outcome="not_found")
-    return Operation("GET", "d", "node", outcome="ok", turns=compute_history(*requests))
-
-
-def create_delete(outcome="ok"):
-    return Operation("DELETE", "d", "node", outcome=outcome)
 
 
 def find_violation_kinds(*operations):
     """Check `operations`, run one after another following a completed first turn."""
-    record = [
-        replace(operation, start_s=index, end_s=operation.end_s or index + 0.5)
-        for index, operation in enumerate([create_put(FIRST), *operations])
-    ]
-    isolation_findings = list(check_tenant_isolation(record))
-    record, findings = convert_posts(record)
-    findings += isolation_findings
-    findings += check_dialogue(record, CONTEXT_LIMIT) + check_replies("synthetic-small", [record])
-    return {finding.kind for finding in findings}
+    return check_sequence(create_put(FIRST), *operations)
 
 
 def test_correct_records_pass():
@@ -141,11 +97,13 @@ def test_refused_replay_is_reported(outcome):
     assert kinds == {"rejected"}
 
 
-def test_openai_request_must_apply_once_on_the_history_that_it_sent():
+def test_keyed_openai_request_must_apply_once_on_the_history_that_it_sent():
     def create_post(sent_reply, dialogue_id="d"):
         request = replace(SECOND, history=(Exchange(FIRST.message, sent_reply),))
         put = create_put(FIRST, SECOND)
-        return replace(put, method="POST", dialogue_id=dialogue_id, request=request)
+        return replace(
+            put, method="POST", dialogue_id=dialogue_id, request=request, idempotency_key="key"
+        )
 
     reply, get = compute_history(FIRST)[0].reply, create_get(FIRST, SECOND)
     assert not find_violation_kinds(create_post(reply), create_post(reply), get)

@@ -198,7 +198,6 @@ async def test_deleted_dialogues_stay_deleted_and_leave_the_site_that_was_down(u
     await wait_until(lambda: not upgraded.find_files_with_text(DELETED_MARKER))
 
 
-@pytest.mark.xfail(reason="a keyed retry of a deleted turn still starts a new dialogue")
 async def test_keyed_retry_of_a_deleted_turn_is_not_found(upgraded):
     requests = [call.request for call in upgraded.recording.deleted_turns]
     calls = [await upgraded.send_request(item) for item in requests if item.idempotency_key]
