@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from stickymoe.config.policies import Policies
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
 from stickymoe.errors import NotFoundError
 from stickymoe.schema import TurnRequest
@@ -19,6 +20,7 @@ from tests.support.configs import create_topology
 from tests.support.waiting import wait_until
 
 PURGE_TIMEOUT_S = 30
+HOME_AT_ENTRY = Policies(home_selection="nearest")
 CHUNK_BYTES = 32
 MANIFEST_PREFIX = b"\x84\xabfingerprint"
 
@@ -74,7 +76,7 @@ def read_kv_chunks(cluster, site):
 
 
 async def test_deleted_kv_does_not_return_in_a_reused_block(tmp_path):
-    with run_cluster(tmp_path) as cluster:
+    with run_cluster(tmp_path, create_topology(policies=HOME_AT_ENTRY)) as cluster:
         async with cluster.connect("edge-1") as client:
             home = (await create_dialogue(client, "deleted")).home
             await wait_for_holders(cluster, "deleted", 1)
@@ -142,7 +144,7 @@ async def test_retention_ignores_a_wrong_clock_at_the_home(tmp_path, monkeypatch
     (tmp_path / "sitecustomize.py").write_text(
         f"import time\ntime.time = lambda read_clock=time.time: read_clock() + {clock_error_s}\n"
     )
-    topology = create_topology(retention_days=retention_s / 86_400)
+    topology = create_topology(retention_days=retention_s / 86_400, policies=HOME_AT_ENTRY)
     with run_cluster(tmp_path / "cluster", topology) as cluster:
         monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
         await cluster.restart("edge-1")
