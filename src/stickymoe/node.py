@@ -129,9 +129,6 @@ class Node:
         )
         return self._has_been_ready
 
-    def is_fenced(self) -> bool:
-        return self._turn_log.get_statistics().is_fenced
-
     def get_status(self, includes_routing_counts: bool) -> dict[str, object]:
         config = self._config
         experts = self._placement.get_local_experts()

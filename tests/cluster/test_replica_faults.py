@@ -114,6 +114,13 @@ async def test_superseded_process_stays_up_and_reports_that_it_is_fenced(cluster
     nodes = tuple(address if other.name == node.name else other for other in config.nodes)
     config_file = tmp_path / "successor.json"
     write_json_file(config_file, replace(config, data_dir=tmp_path / "successor", nodes=nodes))
+    request = TurnRequest(message="hello", max_tokens=4)
+    async with create_session() as session:
+        for index in range(8):
+            await NodeClient(session, node.url, cluster.local.description.api_key).put_turn(
+                f"d{index}", 0, request
+            )
+    await wait_until(lambda: any((config.data_dir / "kv-cache").iterdir()))
 
     with start_child(build_command("serve", str(config_file)), None, None) as successor:
         try:
@@ -122,7 +129,11 @@ async def test_superseded_process_stays_up_and_reports_that_it_is_fenced(cluster
         finally:
             successor.kill()
     async with create_session() as session:
-        assert not await NodeClient(session, node.url, "").is_ready()
+        client = NodeClient(session, node.url, cluster.local.description.api_key)
+        assert not await client.is_ready()
+        with pytest.raises(UnavailableError, match="another process"):
+            await client.put_turn("d0", 1, request)
+    await wait_until(lambda: not any((config.data_dir / "kv-cache").iterdir()))
     assert cluster.read_log("edge-1").count("turn log is fenced") == 1
 
 

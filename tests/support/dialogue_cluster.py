@@ -138,9 +138,6 @@ class DialogueNode:
     def is_ready(self):
         return self.forecast is not None
 
-    def is_fenced(self):
-        return self.log.get_statistics().is_fenced
-
     def get_status(self, includes_routing_counts):
         return self.dialogues.get_status()
 

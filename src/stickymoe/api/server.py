@@ -31,8 +31,6 @@ IDLE_CONNECTION_TIMEOUT_S = 620.0
 class NodeState(Protocol):
     def is_ready(self) -> bool: ...
 
-    def is_fenced(self) -> bool: ...
-
     def get_status(self, includes_routing_counts: bool) -> dict[str, object]: ...
 
 
@@ -81,8 +79,6 @@ class HttpServer:
         )
 
     async def _get_health(self, _request: web.Request) -> web.Response:
-        if self._node.is_fenced():
-            raise UnavailableError(f"another process runs under the name {self._config.name}")
         if not self._node.is_ready():
             raise UnavailableError(f"node {self._config.name} has not yet reached every expert")
         self._dialogues.shedder.raise_if_shedding()

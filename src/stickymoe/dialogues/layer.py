@@ -9,7 +9,7 @@ from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.cache_recovery import CacheRecovery
 from stickymoe.dialogues.chat import ChatService
 from stickymoe.dialogues.cluster_clock import ClusterClock
-from stickymoe.dialogues.deletion import DialogueDeleter, watch_cached_dialogues
+from stickymoe.dialogues.deletion import CachePurger, DialogueDeleter
 from stickymoe.dialogues.drain import Drainer
 from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.history_index import HistoryIndex
@@ -56,13 +56,11 @@ class DialogueLayer:
         self.home = Home(
             config, codec, engine, caches, copier, turn_log, self.balancer, standby, clock, tasks
         )
-        self._watches = WatchClient(
-            transport, membership, lambda: turn_log.shard_map, self.home.purge
-        )
-        watch_cached_dialogues(caches, self._watches)
+        watches = WatchClient(transport, membership, lambda: turn_log.shard_map, self.home.purge)
+        self._purger = CachePurger(self.home, caches, watches, turn_log)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
         handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
-        self.shedder = TurnShedder(config.name, membership)
+        self.shedder = TurnShedder(config.name, membership, turn_log)
         self._router = TurnRouter(
             self.home, handovers, self.balancer, self.shedder, turn_log, transport
         )
@@ -79,7 +77,7 @@ class DialogueLayer:
             stack.push_async_callback(self._tasks.cancel_tasks)
             tasks.create_task(self.balancer.publish_periodically())
             tasks.create_task(self._recovery.classify_caches())
-            tasks.create_task(self._watches.update_replicas_periodically())
+            tasks.create_task(self._purger.purge_deleted_caches())
             tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self.drainer.move_dialogues_while_draining())

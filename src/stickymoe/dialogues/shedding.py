@@ -1,4 +1,4 @@
-"""Ends the turns of a node that has become slow, so that they are retried at other nodes."""
+"""Ends the turns of a node that is slow or fenced, so that they are retried at other nodes."""
 
 import asyncio
 import contextlib
@@ -6,10 +6,12 @@ from collections.abc import AsyncIterator
 
 from stickymoe.errors import UnavailableError
 from stickymoe.transport.membership import Membership
+from stickymoe.turn_log.service import TurnLog
 
 
 class TurnShedder:
-    def __init__(self, node_name: str, membership: Membership) -> None:
+    def __init__(self, node_name: str, membership: Membership, turn_log: TurnLog) -> None:
+        self._turn_log = turn_log
         self._node_name = node_name
         self._membership = membership
         self._timeouts: set[asyncio.Timeout] = set()
@@ -23,6 +25,8 @@ class TurnShedder:
         return UnavailableError(f"node {self._node_name} is slow: retry at another site")
 
     def raise_if_shedding(self) -> None:
+        if self._turn_log.is_fenced:
+            raise UnavailableError(f"another process runs under the name {self._node_name}")
         if self.is_shedding:
             raise self._create_error()
 

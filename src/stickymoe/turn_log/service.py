@@ -171,6 +171,11 @@ class TurnLog:
         return status.catching_up_shards if status.shard_map.shards else SHARD_COUNT
 
     @property
+    def is_fenced(self) -> bool:
+        """Whether another process has taken over this node's name."""
+        return self._worker.status.is_fenced
+
+    @property
     def shard_map(self) -> ShardMap:
         return self._environment.shard_map
 
