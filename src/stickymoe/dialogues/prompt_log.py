@@ -1,0 +1,68 @@
+"""The log of one prompt: the dialogues that began to stream a reply to it, and the saved replies.
+
+A client can resend a reply as soon as it has the text, even if the turn is never saved. So a stream
+is recorded before its first token, and may hold any reply until its dialogue has saved one.
+"""
+
+import msgspec
+
+from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.request_claims import Position
+from stickymoe.turn_log.service import DialogueLog
+
+# Part of the stored format. A full log stands for any number of further streams and replies.
+MAX_ENTRY_COUNT = 9
+
+
+class _StreamEntry(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    dialogue_id: str
+
+
+class _ReplyEntry(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    dialogue_id: str
+    index: int
+    history_key: str
+
+
+_decode_entry = msgspec.msgpack.Decoder(_StreamEntry | _ReplyEntry).decode
+
+
+class PromptLog:
+    """Each coroutine raises UnavailableError without a quorum."""
+
+    def __init__(self, view: DialogueLog) -> None:
+        self._view = view
+
+    @property
+    def is_full(self) -> bool:
+        return len(self._view.payloads) >= MAX_ENTRY_COUNT
+
+    async def read_entries(self) -> None:
+        if not self.is_full:
+            await self._view.read()
+
+    def find_turn(self, history_key: str) -> Position | None:
+        """Return the first saved turn whose reply completes the prompt to `history_key`."""
+        for entry in self._list_entries():
+            if isinstance(entry, _ReplyEntry) and entry.history_key == history_key:
+                return Position(entry.dialogue_id, entry.index)
+        return None
+
+    def has_unknown_reply(self) -> bool:
+        """Return whether some conversation may have received a reply that is not listed."""
+        entries = self._list_entries()
+        saved_ids = {entry.dialogue_id for entry in entries if isinstance(entry, _ReplyEntry)}
+        return self.is_full or any(entry.dialogue_id not in saved_ids for entry in entries)
+
+    async def add_stream(self, dialogue_key: str) -> None:
+        await self._add_entry(_StreamEntry(dialogue_key.partition("/")[2]))
+
+    async def add_reply(self, history_key: str, position: Position) -> None:
+        await self._add_entry(_ReplyEntry(position.dialogue_id, position.index, history_key))
+
+    async def _add_entry(self, entry: _StreamEntry | _ReplyEntry) -> None:
+        while not (self.is_full or entry in self._list_entries()):
+            await propose_entry(self._view, len(self._view.payloads), entry)
+
+    def _list_entries(self) -> list[_StreamEntry | _ReplyEntry]:
+        return list(map(_decode_entry, self._view.payloads))
