@@ -8,10 +8,12 @@ import msgspec
 
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.request_claims import Position
-from stickymoe.turn_log.service import DialogueLog
+from stickymoe.lru import LruCache
+from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 # Part of the stored format. A full log stands for any number of further streams and replies.
 MAX_ENTRY_COUNT = 9
+LOG_CACHE_CAPACITY = 1024
 
 
 class _StreamEntry(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -66,3 +68,16 @@ class PromptLog:
 
     def _list_entries(self) -> list[_StreamEntry | _ReplyEntry]:
         return list(map(_decode_entry, self._view.payloads))
+
+
+class PromptLogs:
+    """Keeps recent views: a full log needs no round trip, and local writers share one ballot."""
+
+    def __init__(self, turn_log: TurnLog) -> None:
+        self._turn_log = turn_log
+        self._logs = LruCache[PromptLog](LOG_CACHE_CAPACITY)
+
+    def open_log(self, key: str) -> PromptLog:
+        log = self._logs.get(key) or PromptLog(self._turn_log.open_dialogue(key))
+        self._logs.put(key, log)
+        return log
