@@ -50,7 +50,7 @@ These were decided by argument; only the chosen option was built.
 | Storage of fences | One checksummed row | Reserved keys among the heads, which sync for free: every restart would change every shard's digest |
 | Repair passes | Carry one digest of the fences, and register only if it differs | Up to 1,024 reports every 2 s |
 | `--lost` | The planned move without its wait for the copy | Its own path in the planner, which was the bug |
-| The map's shard is lost | A new log, named by the version | Rewriting the old log, whose slots the lost nodes may have decided |
+| The map's shard is lost | A new log, in the same shard | Rewriting the old log, whose slots the lost nodes may have decided |
 | Full disks | Requests that lead to a new payload carry `needs_space` | Refusing all payloads: a turn that one replica accepted could never be finished, so its dialogue could be neither read nor deleted |
 
 A newcomer that missed the seal copies its whole shard from one voter before it votes. Merging one dialogue
@@ -71,4 +71,18 @@ restarts meanwhile now waits for it, as it does for a site that is down.
 - The command first changed its coordinator after each step without progress. During a change of sites, nodes
   with different configurations would then have moved shards back and forth. It now changes only without a quorum.
 - A test overwrote 4,096 bytes of an entry and assumed consecutive pages. Rewritten fence rows leave free
-  pages, so the bytes also hit the fence table, which is structural damage. The test now uses those pages up first.
+  pages, so the bytes also hit the fence table, which was structural damage. Using those pages up first made the test pass,
+  and an independent review rightly called that easing it. The test is as it was, and a copy now repairs the row from memory.
+
+## Independent review
+
+A reviewer who had not written the code found no lost or changed turn, and six faults outside the simulation.
+
+| Fault | Measured | Fix |
+| --- | --- | --- |
+| A salvage began beside a failed disk, which cannot store its fence | 16 of 16 dialogues unreadable | It waits until every peer can write |
+| A salvage made a fenced process a new one | The successor was fenced | `is_fenced` outlives the salvage, which first syncs with every peer |
+| A rejoining node erased its old copy in one transaction | Stuck on a 90% full disk | One commit per page |
+| The copy that removes damaged rows needed the old file's size | `--retire` never ended on a 58% full disk | It needs room for the used pages |
+| Half-accepted turns exceeded two full disks' reserves, and then all nodes restarted | 56 of 140 other dialogues unreadable | `PARTIAL_VOTER` abstains on those keys only |
+| Shards that advance by themselves make many map versions, and each step read them all | 419 versions to grow from 76 to 172 nodes (modelled); no quorum at 2,700 | A new log every 32 versions |

@@ -4,6 +4,8 @@ import asyncio
 import shutil
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from stickymoe.errors import UnavailableError
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
@@ -92,6 +94,16 @@ class LogCluster:
 
     def isolate_node(self, node):
         node.transport.set_blocked_sites(other.site for other in self.nodes if other is not node)
+
+    async def replace_process(self, node, data_directory):
+        """Isolate `node`, which keeps running, and return its caught-up successor."""
+        self.isolate_node(node)
+        node.release_address()
+        successor = LogNode(replace(node.config, data_dir=data_directory))
+        self.nodes.append(successor)
+        await successor.start()
+        await self.wait_until_caught_up()
+        return successor
 
     async def wait_until_caught_up(self, timeout_s=WAIT_TIMEOUT_S):
         async with asyncio.timeout(timeout_s):

@@ -82,8 +82,6 @@ async def test_different_corrupt_records_on_every_replica_lose_nothing(cluster):
 
 @pytest.mark.parametrize("replacement", [b"?", bytes(4096), b"\xff" * 4096], ids=len)
 async def test_damage_during_an_outage_is_repaired_from_one_peer(cluster, caplog, replacement):
-    # Use up the pages that earlier fence tables freed, so that the entry's pages are consecutive.
-    await save_on_all_replicas(cluster, find_keys_with_same_replicas(cluster)[0], [bytes(50_000)])
     damaged, intact, stopped = await save_on_all_replicas(cluster, KEY, PAYLOADS)
     incarnation = get_status(damaged).incarnation
     await stopped.stop()
@@ -210,3 +208,30 @@ async def test_random_damage_is_found_at_start_and_repaired(cluster, monkeypatch
 
     await wait_until_repaired(node)
     assert {key: await node.get_stored_payloads(key) for key in logs} == logs
+
+
+async def test_salvage_waits_for_a_peer_that_cannot_store_its_fence(cluster, caplog):
+    damaged, intact, failed = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    other_key = find_keys_with_same_replicas(cluster)[0]
+    await failed.run_on_store(lambda store: store.connection.execute("PRAGMA query_only = 1"))
+    await intact.append_payloads(other_key, [b"saved"])
+    await wait_until(lambda: get_status(failed).write_error)
+
+    await damage_head(damaged)
+
+    await wait_until(lambda: "salvage is deferred" in caplog.text)
+    assert (await intact.read_dialogue(other_key)).payloads == [b"saved"]
+
+
+async def test_salvage_does_not_make_a_replaced_process_the_later_one(cluster, tmp_path):
+    old, _, _ = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    incarnation = get_status(old).incarnation
+    successor = await cluster.replace_process(old, tmp_path / "successor")
+    await damage_head(old)
+    await wait_until(lambda: get_status(old).is_damaged)
+
+    old.transport.set_blocked_sites([])
+
+    await wait_until(lambda: get_status(old).incarnation != incarnation)
+    await old.wait_until_stored(KEY, PAYLOADS)
+    assert (old.log.is_fenced, successor.log.is_fenced) == (True, False)

@@ -4,13 +4,11 @@ import asyncio
 import shutil
 
 import pytest
-from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import ranges
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
 from tests.support.disks import DiskLimits
-from tests.support.log_cluster import LogNode
 from tests.support.waiting import wait_until
 
 KEY = "tenant/dialogue"
@@ -106,12 +104,7 @@ async def test_replaced_process_is_fenced_and_still_applies_deletions(cluster, t
     old, second, third = cluster.get_replicas(KEY)
     await old.append_payloads(KEY, [b"confidential"])
     await old.wait_until_stored(KEY, [b"confidential"])
-    cluster.isolate_node(old)
-    old.release_address()
-    successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"))
-    cluster.nodes.append(successor)
-    await successor.start()
-    await cluster.wait_until_caught_up()
+    successor = await cluster.replace_process(old, tmp_path / "successor")
     cluster.isolate_node(second)
     dialogue = await third.append_payloads(KEY, [b"saved by the successor"])
 

@@ -2,19 +2,23 @@
 
 import random
 import re
+import shutil
 import sys
 from contextlib import closing, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import sqlite_store
 from stickymoe.turn_log.core.fences import Generation
+from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     PURGED_HEAD,
 )
-from stickymoe.turn_log.core.shard_map import ShardMap, get_bucket
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import SHARD_COUNT, ReplicaSet, ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store, verify_store
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
@@ -71,18 +75,46 @@ def test_fences_survive_reopening_a_copy_and_a_salvage(log_file):
 
 
 @pytest.mark.parametrize("statement", ["UPDATE fences SET fences = x'00'", "DELETE FROM fences"])
-def test_damaged_fences_are_structural_damage(log_file, statement):
+def test_damaged_fences_need_a_copy_or_after_a_restart_a_salvage(log_file, statement):
     with closing(log_file.open_store()) as store:
         write_payload(store, "key", b"payload")
         store.commit_fences(FENCES)
         expected = dump_logs(store, ["key"])
         store.connection.execute(statement)
         store.commit()
-        with pytest.raises(CorruptLogError), translate_errors():
-            list(verify_store(store))
+        list(verify_store(store))
+        assert store.has_orphaned_entries
 
     with closing(log_file.open_store()) as store:
         assert (dump_logs(store, ["key"]), store.fences) == (expected, {})
+
+
+def test_copy_of_an_erased_log_needs_little_space(log_file, monkeypatch):
+    with closing(log_file.open_store()) as store:
+        write_payload(store, "key", bytes(16 << 20))
+        store.put_head("key", EMPTY_HEAD)
+        store.commit()
+        usage = shutil.disk_usage(log_file.path)._replace(free=8 << 20)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _path: usage)
+
+        with log_file.open_copy(store.reserve.count_used_bytes()) as copy:
+            assert list(copy.iterate_keys()) == []
+
+
+def test_rejoining_node_erases_its_old_copy_in_bounded_transactions(log_file):
+    with closing(log_file.open_store()) as store:
+        for index in range(10 * PAGE_ERASE_COUNT):
+            write_payload(store, f"key-{index}", b"payload")
+        store.commit()
+        statements = []
+        store.connection.set_trace_callback(statements.append)
+        shards = dict.fromkeys(range(SHARD_COUNT), ReplicaSet(tuple("abc"), "new", "c", epoch=0))
+        shard_map = replace(store.shard_map, version=store.shard_map.version + 1, shards=shards)
+
+        Replica("new", 1, store).install_shard_map(shard_map)
+
+        assert list(store.iterate_keys()) == []
+        assert statements.count("COMMIT") >= 10
 
 
 def test_commits_use_fsync(log_file):

@@ -1,6 +1,7 @@
 """Opens a node's log file, and replaces it when it is corrupt."""
 
 import logging
+import math
 import os
 import shutil
 from collections.abc import Callable, Iterator
@@ -18,6 +19,7 @@ logger = logging.getLogger(__name__)
 LOG_FILE_NAME = "turn-log.sqlite"
 QUARANTINE_FILE_NAME = "turn-log.corrupt"
 COPY_FILE_NAME = "turn-log.copy"
+_MAX_FILE_BYTES_PER_USED_BYTE = 3
 _FILE_SUFFIXES = ("-wal", "")
 
 
@@ -52,19 +54,18 @@ class LogFile:
             with suppress(FileNotFoundError):
                 Path(f"{self.path}{suffix}").replace(f"{self._quarantine_path}{suffix}")
 
-    def check_free_space(self) -> None:
-        """Raise UnavailableError if a second file of this size would fill the disk."""
+    def check_free_space(self, used_bytes: float = math.inf) -> None:
+        """Raise UnavailableError if a second file, with its WAL, would fill the disk."""
         with suppress(FileNotFoundError):
-            file_bytes = sum(
-                Path(f"{self.path}{suffix}").stat().st_size for suffix in _FILE_SUFFIXES
-            )
-            if shutil.disk_usage(self.path).free < file_bytes:
-                raise UnavailableError(f"a copy of {self.path} needs {file_bytes} free bytes")
+            sizes = [Path(f"{self.path}{suffix}").stat().st_size for suffix in _FILE_SUFFIXES]
+            required_bytes = min(sum(sizes), _MAX_FILE_BYTES_PER_USED_BYTE * used_bytes)
+            if shutil.disk_usage(self.path).free < required_bytes:
+                raise UnavailableError(f"a copy of {self.path} needs {required_bytes} free bytes")
 
     @contextmanager
-    def open_copy(self) -> Iterator[SqliteStore]:
+    def open_copy(self, used_bytes: float = math.inf) -> Iterator[SqliteStore]:
         """Yield an empty store, whose file is deleted unless `install_copy` has renamed it."""
-        self.check_free_space()
+        self.check_free_space(used_bytes)
         try:
             with closing(SqliteStore(self._copy_path)) as copy:
                 self._copy_path.chmod(0o600)

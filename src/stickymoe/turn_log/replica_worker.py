@@ -267,6 +267,7 @@ class ReplicaWorker:
         self.store = self._log_file.open_store()
         self.structural_damage = None
         self._replica = Replica(self._name, create_incarnation(), self.store)
+        self._replica.is_fenced |= self._captured_status.is_fenced
         return self._replica
 
     def _close_replica(self) -> None:

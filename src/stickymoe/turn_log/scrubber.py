@@ -2,7 +2,7 @@
 
 A sync pass restores a dialogue's damaged entries from any one peer, and the file is then copied
 without the damaged rows. Other damage loses writes, so the replica must salvage the file and catch
-up as after a restart. That needs every peer, and is deferred until all of them respond.
+up as after a restart. That needs every peer, and is deferred until all of them can write.
 See journal/turn-log-damage.md.
 """
 
@@ -17,7 +17,7 @@ from functools import partial
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.core.catch_up import sync_from_peer
-from stickymoe.turn_log.core.messages import GetProgress
+from stickymoe.turn_log.core.messages import GetReport
 from stickymoe.turn_log.core.records import EMPTY_HEAD
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
@@ -106,22 +106,23 @@ class Scrubber:
             if worker.structural_damage or damaged_keys & worker.store.damaged_keys:
                 worker.salvage_file()
 
-        await self._check_peers_respond()
-        for peer in worker.status.peers if damaged_keys else ():
+        await self._check_peers_can_write()
+        for peer in worker.status.peers:  # A replaced process also learns its fence here.
             with suppress(UnavailableError):
                 await sync_from_peer(self._environment, peer)
-        await self._check_peers_respond()
+        await self._check_peers_can_write()
         await worker.run_between_batches(salvage_if_damaged)
 
-    async def _check_peers_respond(self) -> None:
-        requests = dict.fromkeys(self._worker.status.peers, GetProgress())
+    async def _check_peers_can_write(self) -> None:
+        requests = dict.fromkeys(self._worker.status.peers, GetReport())
         responses = await self._environment.broadcast(requests, lambda _: False)
+        responses = [report for report in responses if report.write_error is None]
         if len(responses) < len(requests):
-            raise UnavailableError(f"{len(responses)} of {len(requests)} peers responded")
+            raise UnavailableError(f"{len(responses)} of {len(requests)} peers can write")
 
     async def _remove_orphaned_entries(self) -> None:
         def replace_file(store: SqliteStore) -> Steps:
-            with self._log_file.open_copy() as copy:
+            with self._log_file.open_copy(store.reserve.count_used_bytes()) as copy:
                 yield from copy_store(store, copy)
                 self._worker.install_copy(copy)
 
@@ -164,8 +165,7 @@ class Scrubber:
 
 def verify_store(store: SqliteStore) -> Steps:
     """Read every record, which fills `store.damaged_keys` or raises CorruptLogError."""
-    if store.read_fences() != store.fences:
-        raise CorruptLogError("table fences differs from the fences that were committed")
+    _verify_replaceable_row(store, lambda: store.read_fences() == store.fences)
     for key in store.iterate_keys():
         with suppress(DamagedEntriesError):
             store.get_entries(key, 0)
@@ -175,11 +175,16 @@ def verify_store(store: SqliteStore) -> Steps:
             store.read_bucket(bucket)
             yield 0
     for row_id in store.reserve.list_row_ids():
-        is_intact = False
-        with suppress(CorruptLogError), translate_errors():
-            is_intact = store.reserve.is_row_intact(row_id)
-        store.has_orphaned_entries |= not is_intact  # No write is lost, so a copy repairs it.
+        _verify_replaceable_row(store, partial(store.reserve.is_row_intact, row_id))
         yield 0
+
+
+def _verify_replaceable_row(store: SqliteStore, is_row_intact: Callable[[], bool]) -> None:
+    """Damage to a row whose contents are known loses no write, so a copy repairs it."""
+    with suppress(CorruptLogError), translate_errors():
+        if is_row_intact():
+            return
+    store.has_orphaned_entries = True
 
 
 def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:

@@ -6,7 +6,6 @@ from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import Accept, ExchangeMaps
 from stickymoe.turn_log.core.records import NO_BALLOT
 from stickymoe.turn_log.core.shard_map import get_shard
-from stickymoe.turn_log.core.shard_state import Role
 
 
 def get_payloads(entries):
@@ -94,7 +93,9 @@ class KeyChecker:
             (process, state)
             for process in self._network.list_processes()
             if process.name in process.shard_map.get_members(self.key)
-            and (state := process.replica.shards[get_shard(self.key)]).role is Role.VOTER
+            and (state := process.replica.shards[get_shard(self.key)]).is_caught_up(
+                self.key, process.store.durable_image.get_head
+            )
             and not process.replica.is_fenced
         ]
         for pair in combinations(voters, 2):

@@ -3,6 +3,7 @@
 import random
 from contextlib import suppress
 from functools import cache
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
@@ -12,7 +13,6 @@ from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import (
     UNKNOWN_SHARD_MAP,
-    VERSIONS_PER_LOG,
     Location,
     get_shard,
 )
@@ -35,8 +35,7 @@ def create_locations(nodes):
 def create_sparse_map(initial_nodes, keys):
     """Return the real first map, reduced to the shards in use."""
     shard_map = create_shard_map(create_locations(initial_nodes))
-    map_keys = shard_map.log_key, replace(shard_map, version=VERSIONS_PER_LOG).log_key
-    shards = sorted(map(get_shard, (*keys, *map_keys)))
+    shards = sorted(map(get_shard, (*keys, shard_map.log_key)))
     return replace(shard_map, shards={shard: shard_map.shards[shard] for shard in shards})
 
 
@@ -58,6 +57,7 @@ class SimulatedCluster:
             for node in self.nodes
         }
 
+    @patch("stickymoe.turn_log.core.shard_map.VERSIONS_PER_LOG", 4)
     def run_scenario(self, coroutine):
         try:
             self.scheduler.run_until_complete(coroutine)

@@ -4,6 +4,7 @@ Nodes a, b and c are the replicas, d replaces c, and e runs the clients and the 
 """
 
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import count
 from unittest.mock import patch
 
 from stickymoe.errors import UnavailableError
@@ -21,6 +22,8 @@ from stickymoe.turn_log.core.messages import (
 )
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard_map
+from stickymoe.turn_log.core.shard_map import get_shard
+from tests.turn_log.simulation.checker import KeyChecker
 from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
 from tests.turn_log.simulation.memory_store import DiskState
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS
@@ -84,9 +87,10 @@ class SteppedCluster(SimulatedCluster):
             await self.checker.run_read(proposer)
             await self.checker.run_append(proposer)
 
-    async def assert_available(self):
+    async def assert_available(self, checker=None):
+        checker = checker or self.checker
         try:
-            await self.checker.run_read(self.create_proposer())
+            await checker.run_read(self.create_proposer(key=checker.key))
         except UnavailableError:
             raise AssertionError("unavailable") from None
 
@@ -317,7 +321,11 @@ async def crash_member_in_transitional_epoch(cluster):
     await cluster.assert_available()
 
 
-@register_race("newcomer_needs_every_source", violation="unavailable")
+@register_race(
+    "newcomer_needs_every_source",
+    "newcomer_votes_before_its_copy",
+    violation="unavailable|before its copy",
+)
 async def crash_member_before_newcomer_votes(cluster):
     with cluster.hold_messages(ExchangeMaps, "d"):
         await cluster.enter_transitional_epoch("ac")
@@ -325,6 +333,9 @@ async def crash_member_before_newcomer_votes(cluster):
         await cluster.sync_node("b", "a")
         await cluster.advance_map()
     cluster.crash_node("a")
+    await catch_up.exchange_maps(cluster.processes["d"], "b")
+    vote = await cluster.processes["e"].call("d", Read(KEYS[0], 0))
+    assert vote.generation is None, "the newcomer votes before its copy"
     await cluster.sync_node("d", "b")
     await cluster.assert_available()
 
@@ -393,6 +404,28 @@ async def fill_two_disks_during_append(cluster):
         await cluster.assert_available()
     assert len(cluster.checker.decided) == 1
     await cluster.checker.run_delete(home)
+
+
+@register_race("vote_on_missing_keys", "catch_up_needs_space", violation="saved turn|unavailable")
+async def restore_old_disk_without_space(cluster):
+    await cluster.save_turn_on("ac")
+    cluster.restart_node("c", image_index=0)
+    replica = cluster.processes["c"].replica
+    replica.store.disk_state = DiskState.NO_PAYLOAD_SPACE
+    await cluster.sync_node("c", "abab")
+    same_shard_key = next(key for key in map(str, count()) if get_shard(key) == get_shard(KEYS[0]))
+    with cluster.restrict_votes("bc"):
+        await cluster.assert_available(KeyChecker(same_shard_key, cluster.network))
+    replica.store.disk_state = DiskState.HEALTHY
+    await cluster.sync_node("c", "aa")
+    assert not replica.catching_up
+
+
+@register_race("seal_with_missing_keys")
+async def fill_disk_of_newcomer(cluster):
+    await cluster.enter_transitional_epoch("ac")
+    cluster.processes["d"].store.disk_state = DiskState.NO_PAYLOAD_SPACE
+    await cluster.sync_node("d", "ab")
 
 
 @register_race("abort_sync_on_full_disk", violation="deleted text")

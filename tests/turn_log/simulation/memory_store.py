@@ -28,6 +28,9 @@ class DiskImage(NamedTuple):
         """Return (head, entries)."""
         return self.logs.get(key, (EMPTY_HEAD, []))
 
+    def get_head(self, key):
+        return self.get_log(key)[0]
+
 
 class MemoryStore:
     has_residue = False

@@ -25,6 +25,7 @@ from tests.turn_log.simulation.process import Process
 
 MUTATIONS = {
     "erase_tombstone": patch.object(acceptor, "PURGED_HEAD", EMPTY_HEAD),
+    "catch_up_needs_space": patch.object(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 0),
     "finish_with_one_seal": patch.object(shard_planner, "QUORUM_SIZE", 1),
 }
 
@@ -222,8 +223,25 @@ def skip_newcomer_source(original, self):
 
 
 @register_mutation(ShardState, "record_sync")
-def seal_from_restarted_source(original, self, node, source):
-    original(self, node, replace(source, role=Role.VOTER))
+def seal_from_restarted_source(original, self, node, source, missing):
+    original(self, node, replace(source, role=Role.VOTER), missing)
+
+
+@register_mutation(ShardState, "record_sync")
+def vote_on_missing_keys(original, self, node, source, missing):
+    original(self, node, source, {} if self.role is Role.CATCHING_UP else missing)
+
+
+@register_mutation(ShardState, "record_sync")
+def seal_with_missing_keys(original, self, node, source, missing):
+    original(self, node, source, missing if self.role is Role.CATCHING_UP else {})
+
+
+@register_mutation(ShardState, "adopt_replicas")
+def newcomer_votes_before_its_copy(original, self, replicas):
+    original(self, replicas)
+    if self.role is Role.NEWCOMER and self._name not in replicas.joining:
+        self.role = Role.VOTER
 
 
 @register_mutation(ShardState, "_advance_role")

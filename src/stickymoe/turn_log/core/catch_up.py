@@ -16,13 +16,15 @@ from stickymoe.turn_log.core.messages import (
     Registration,
     SyncScope,
 )
-from stickymoe.turn_log.core.records import merge_heads
+from stickymoe.turn_log.core.records import Head, merge_heads
 from stickymoe.turn_log.core.replica import Replica, SyncSession
 from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.core.store import DiskFullError
 
 SHARDS_PER_REQUEST = 32
 MAX_REGISTER_ATTEMPTS = 5
+# Bounds the memory of a replica whose disk has been full for long.
+MAX_MISSING_HEADS_PER_SHARD = 512
 
 
 async def exchange_maps(environment: Environment, node: str) -> None:
@@ -78,7 +80,9 @@ class _SyncPass:
         with suppress(UnavailableError):  # Damage in the peer's copy must not block catch-up.
             await self._copy_suffixes([(key, 0) for key in session.damaged_keys])
         shards = [shard for shard, _ in peer_digests.items() - session.shard_digests.items()]
-        await self._finish_shards(self._registration.reports.keys() - shards)
+        await self._finish_shards(
+            {shard: {} for shard in self._registration.reports.keys() - shards}
+        )
         # A different order per peer keeps parallel passes from fetching one shard twice.
         shards.sort(key=lambda shard: xxh3_64_intdigest(session.peer.encode(), seed=shard))
         for offset in range(0, len(shards), SHARDS_PER_REQUEST):
@@ -86,10 +90,12 @@ class _SyncPass:
         if self._disk_full_reason is not None:
             raise DiskFullError(self._disk_full_reason)
 
-    async def _finish_shards(self, shards: Iterable[int]) -> None:
+    async def _finish_shards(self, missing_heads: dict[int, dict[str, Head]]) -> None:
         reports = self._registration.reports
-        if merged := {shard: reports[shard] for shard in shards if shard in reports}:
-            await self._environment.run_on_replica(Replica.finish_sync, self._session, merged)
+        if merged := {shard: reports[shard] for shard in missing_heads if shard in reports}:
+            await self._environment.run_on_replica(
+                Replica.finish_sync, self._session, merged, missing_heads
+            )
 
     def _create_scope(self, shards: Iterable[int]) -> SyncScope:
         return SyncScope(self._registration.incarnation, self._session.shard_map.get_epochs(shards))
@@ -97,7 +103,8 @@ class _SyncPass:
     async def _copy_shards(self, shards: list[int]) -> None:
         """On a full disk the pass continues without entries, so that it applies every deletion."""
         environment, session = self._environment, self._session
-        after_key, complete_shards = None, set(shards)
+        missing_heads: dict[int, dict[str, Head]] = {shard: {} for shard in shards}
+        after_key = None
         while True:
             digests = await environment.run_on_replica(_copy_bucket_digests, shards)
             request = ListHeads(self._create_scope(shards), digests, after_key)
@@ -109,9 +116,9 @@ class _SyncPass:
             except DiskFullError as error:
                 self._disk_full_reason = error.message
             if self._disk_full_reason is not None:
-                complete_shards -= {get_shard(key) for key, _ in positions}
+                _add_missing_heads(missing_heads, page, positions)
             if page.is_last:
-                return await self._finish_shards(complete_shards)
+                return await self._finish_shards(missing_heads)
             after_key, _ = page.heads[-1]
 
     async def _copy_suffixes(self, positions: list[tuple[str, int]]) -> None:
@@ -121,6 +128,18 @@ class _SyncPass:
             suffixes = await environment.call(session.peer, Fetch(scope, positions))
             await environment.run_on_replica(Replica.merge_suffixes, session, suffixes)
             positions = positions[len(suffixes) :]
+
+
+def _add_missing_heads(
+    missing_heads: dict[int, dict[str, Head]], page: HeadPage, positions: list[tuple[str, int]]
+) -> None:
+    """A shard that lacks too many is removed, so that its sync does not count."""
+    peer_heads = dict(page.heads)
+    for key, _ in positions:
+        if (shard := get_shard(key)) in missing_heads:
+            missing_heads[shard][key] = peer_heads[key]
+            if len(missing_heads[shard]) > MAX_MISSING_HEADS_PER_SHARD:
+                del missing_heads[shard]
 
 
 def _copy_bucket_digests(replica: Replica, shards: list[int]) -> dict[int, dict[int, int]]:

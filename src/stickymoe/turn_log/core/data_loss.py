@@ -8,7 +8,6 @@ from stickymoe.turn_log.core.messages import ReplicaReport
 from stickymoe.turn_log.core.shard_allocator import ShardAllocator
 from stickymoe.turn_log.core.shard_map import (
     REPLICA_COUNT,
-    VERSIONS_PER_LOG,
     Location,
     ReplicaSet,
     ShardMap,
@@ -16,6 +15,9 @@ from stickymoe.turn_log.core.shard_map import (
     get_shard,
 )
 from stickymoe.turn_log.core.shard_state import Role
+
+# Begins a new log of the map, above any version that the lost nodes may have decided.
+RECOVERY_VERSION_STEP = 100_000
 
 
 def check_lost_nodes(shard_map: ShardMap, lost: Collection[str]) -> None:
@@ -45,7 +47,7 @@ def plan_recovery_map(
         return None
     version = current.version + 1
     if get_shard(current.log_key) in blocked_shards:  # The survivors may lack slots of that log.
-        version = current.version - current.log_index + VERSIONS_PER_LOG
+        version = current.version + RECOVERY_VERSION_STEP
     locations = {**current.locations, **targets}
     allocator = ShardAllocator(targets, locations, current.shards.values())
     shards = current.shards | {

@@ -110,18 +110,18 @@ def _list_awaited_nodes(report: ReplicaReport) -> list[str]:
 
 async def _read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer | None]:
     """Return the latest map and its log's proposer, or without a quorum only the local map."""
-    # Taken before the read, which therefore returns this version or a later one.
-    current = environment.shard_map
     with suppress(UnavailableError):
         while True:
+            # Taken before the read, which therefore returns this version or a later one.
+            current = environment.shard_map
             log_key = current.log_key
             proposer = Proposer(environment, log_key, needs_space=False)
             await proposer.read()
             if proposer.entries:
                 current = await _install_last_map(environment, proposer)
-            if current.log_key == log_key:
+            if environment.shard_map.log_key == log_key:
                 return current, proposer
-    return current, None
+    return environment.shard_map, None
 
 
 async def _decide_shard_map(
@@ -170,7 +170,7 @@ async def _recover_shards(
         return None
     if proposer is not None:
         return await _decide_shard_map(environment, proposer, current, planned)
-    if planned.log_key == current.log_key:
+    if planned.get_replicas(current.log_key).recovery_epoch != planned.version:
         return None
     # The map's own shard is lost. Equal commands ask the same node, which keeps its first map.
     decided = await environment.call(min(goal.targets), ExchangeMaps(planned))

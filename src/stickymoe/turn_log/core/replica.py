@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import acceptor, messages, ranges
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
-from stickymoe.turn_log.core.records import Record
+from stickymoe.turn_log.core.records import Head, Record
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.core.shard_state import Role, ShardReport, ShardState
 from stickymoe.turn_log.core.store import Store
@@ -68,7 +68,7 @@ class Replica:
             if state.role is not Role.VOTER and not state.is_ready
         )
         awaited = (state.get_awaited_sources() for state in self.shards.values())
-        self._awaited_peers = set[str]() if self.is_fenced else set[str]().union(*awaited)
+        self._awaited_peers = set[str]().union(*awaited)
 
     def _commit_fences(self) -> None:
         self._summarize_shards()
@@ -92,7 +92,7 @@ class Replica:
             or shard_map.has_same_replica(previous, shard, self.name)
         }
         while ranges.erase_other_shards(self.store, retained_shards):
-            pass
+            self.store.commit()  # One transaction could exceed the disk's reserve.
         self.store.commit_shard_map(shard_map)
         self._index_shard_map(previous)
 
@@ -106,13 +106,14 @@ class Replica:
 
     def list_awaited_peers(self) -> list[str]:
         """Return the peers from which a catch-up, a copy or a seal still needs a sync."""
-        return sorted(self._awaited_peers)
+        return [] if self.is_fenced else sorted(self._awaited_peers)
 
     def begin_sync(self, peer: str, has_other_fences: bool) -> SyncSession:
         """Register only where that can change something, so that a repair pass stays small."""
+        self._promote_partial_voters()
         shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, [])
         generations = {}
-        if peer in self._awaited_peers or (has_other_fences and not self.is_fenced):
+        if not self.is_fenced and (peer in self._awaited_peers or has_other_fences):
             self._commit_fences()  # The next process on this disk then starts above this one.
             generations = {shard: self.shards[shard].generation for shard in shared_shards}
         return SyncSession(
@@ -141,12 +142,25 @@ class Replica:
         for suffix in suffixes:
             acceptor.merge_suffix(self.store, suffix)
 
-    def finish_sync(self, session: SyncSession, reports: dict[int, ShardReport]) -> None:
-        """Count the sync for the shards of `reports`, which have been merged completely."""
+    def finish_sync(
+        self,
+        session: SyncSession,
+        reports: dict[int, ShardReport],
+        missing_heads: dict[int, dict[str, Head]],
+    ) -> None:
+        """Count the sync for the shards of `reports`, which are merged but for `missing_heads`."""
         self._check_session(session, reports)
         for shard, report in reports.items():
-            self.shards[shard].record_sync(session.peer, report)
+            self.shards[shard].record_sync(session.peer, report, missing_heads.get(shard, {}))
         self._summarize_shards()
+
+    def _promote_partial_voters(self) -> None:
+        states = [self.shards[shard] for shard in self.catching_up]
+        if partial_voters := [state for state in states if state.role is Role.PARTIAL_VOTER]:
+            self.store.commit()
+            for state in partial_voters:
+                state.promote_partial_voter(self.store.get_head)
+            self._summarize_shards()
 
     def erase_moved_shards(self) -> bool:
         """Erase some keys of the shards that moved away. Returns whether any may remain."""
@@ -266,7 +280,7 @@ class Replica:
 
     def _can_vote(self, state: ShardState, request: messages.VoteRequest) -> bool:
         return (
-            state.role is Role.VOTER
+            state.is_caught_up(request.key, self.store.get_head)
             and self.name in state.replicas.members
             and request.key not in self.store.damaged_keys
             and not (request.needs_space and self.store.is_full)

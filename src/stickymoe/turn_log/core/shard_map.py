@@ -1,5 +1,7 @@
 """Which nodes replicate which keys. A key hashes to a bucket; a shard is a range of buckets."""
 
+import functools
+import itertools
 import zlib
 from collections.abc import Collection, Iterable, Mapping
 
@@ -16,8 +18,8 @@ REPLICA_COUNT = 3
 QUORUM_SIZE = 2
 NO_EPOCH = -1
 SHARD_MAP_KEY = "#shard-map"
-# More than one log can hold. The version skips to the next multiple when the map's log is lost.
-VERSIONS_PER_LOG = 100_000
+# A coordinator reads a whole log, so the map then continues in a new one.
+VERSIONS_PER_LOG = 32
 
 
 def get_bucket(key: str) -> int:
@@ -26,6 +28,13 @@ def get_bucket(key: str) -> int:
 
 def get_shard(key: str) -> int:
     return get_bucket(key) // BUCKETS_PER_SHARD
+
+
+@functools.cache
+def _find_log_key(first_version: int) -> str:
+    """All logs of the map are in one shard, so a loss affects all of them or none."""
+    keys = (f"{SHARD_MAP_KEY}-{first_version}-{nonce}" for nonce in itertools.count())
+    return next(key for key in keys if get_shard(key) == get_shard(SHARD_MAP_KEY))
 
 
 def exclude_nodes(nodes: Iterable[str], excluded: Collection[str | None]) -> tuple[str, ...]:
@@ -96,16 +105,16 @@ class ShardMap(Record, frozen=True):
     version: int
     locations: dict[str, Location]
     shards: dict[int, ReplicaSet]
+    log_start_version: int = 0
 
     @property
     def log_key(self) -> str:
         """The log whose slot `log_index` decides the successor of this map."""
-        log_number = self.version // VERSIONS_PER_LOG
-        return f"{SHARD_MAP_KEY}-{log_number}" if log_number > 0 else SHARD_MAP_KEY
+        return _find_log_key(self.log_start_version) if self.log_start_version else SHARD_MAP_KEY
 
     @property
     def log_index(self) -> int:
-        return self.version % VERSIONS_PER_LOG
+        return self.version - self.log_start_version
 
     def get_replicas(self, key: str) -> ReplicaSet:
         return self.shards.get(get_shard(key), NO_REPLICAS)
@@ -129,7 +138,9 @@ class ShardMap(Record, frozen=True):
         self, version: int, locations: Mapping[str, Location], shards: dict[int, ReplicaSet]
     ) -> "ShardMap":
         used = {node: locations[node] for replicas in shards.values() for node in replicas.holders}
-        return ShardMap(self.cluster_id, version, used, shards)
+        is_log_full = version - self.log_start_version >= VERSIONS_PER_LOG
+        start_version = version if is_log_full else self.log_start_version
+        return ShardMap(self.cluster_id, version, used, shards, start_version)
 
 
 UNKNOWN_SHARD_MAP = ShardMap(cluster_id=0, version=-1, locations={}, shards={})

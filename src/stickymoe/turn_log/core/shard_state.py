@@ -11,9 +11,10 @@ epoch casts no more votes in the previous one, so two old members have all of it
 """
 
 import enum
+from collections.abc import Callable, Mapping
 
 from stickymoe.turn_log.core.fences import NO_GENERATION, Fences, Generation, merge_fences
-from stickymoe.turn_log.core.records import Record
+from stickymoe.turn_log.core.records import Head, Record, merge_heads
 from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, ReplicaSet
 
 
@@ -23,7 +24,12 @@ class Role(enum.IntEnum):
     NEWCOMER = enum.auto()
     """The first process of a new member. It has no earlier votes to recover."""
     CATCHING_UP = enum.auto()
+    PARTIAL_VOTER = enum.auto()
+    """Has caught up, except on the keys whose entries did not fit on its full disk."""
     VOTER = enum.auto()
+
+
+_VOTING_ROLES = (Role.VOTER, Role.PARTIAL_VOTER)
 
 
 class ShardReport(Record, frozen=True):
@@ -47,6 +53,7 @@ class ShardState:
         self._name = name
         self._incarnation = incarnation
         self._merged_sources: set[str] = set()
+        self._missing_heads: dict[str, Head] = {}
         self.adopt_replicas(replicas)
 
     @property
@@ -72,17 +79,28 @@ class ShardState:
         if self.role is not Role.LEARNER:
             self._raise_fences(fences)
 
-    def record_sync(self, node: str, source: ShardReport) -> None:
-        """The store now has all that `node` had when it sent `source`, in the current epoch."""
+    def record_sync(self, node: str, source: ShardReport, missing: Mapping[str, Head]) -> None:
+        """The store has all but the `missing` heads that `node` had at `source`, in this epoch."""
         if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
             return
-        if self.role is Role.CATCHING_UP or source.role is Role.VOTER:
+        if self.role is Role.CATCHING_UP or (source.role is Role.VOTER and not missing):
+            for key, head in missing.items():
+                self._missing_heads[key] = merge_heads(head, self._missing_heads.get(key, head))
             self._merged_sources.add(node)
             self._advance_role()
 
+    def is_caught_up(self, key: str, get_head: Callable[[str], Head]) -> bool:
+        if self.role is Role.PARTIAL_VOTER and key in self._missing_heads:
+            return merge_heads(head := get_head(key), self._missing_heads[key]) == head
+        return self.role in _VOTING_ROLES
+
+    def promote_partial_voter(self, get_durable_head: Callable[[str], Head]) -> None:
+        if all(self.is_caught_up(key, get_durable_head) for key in self._missing_heads):
+            self.role, self._missing_heads = Role.VOTER, {}
+
     def get_awaited_sources(self) -> set[str]:
         """Return the nodes from which a sync would bring the next role or stage closer."""
-        if self.is_ready or (self.role is Role.VOTER and not self._is_sealing()):
+        if self.is_ready or (self.role in _VOTING_ROLES and not self._is_sealing()):
             return set()
         sources = self.replicas.old_members if self._is_sealing() else self.replicas.sources
         return set(sources) - self._merged_sources - {self._name}
@@ -135,5 +153,5 @@ class ShardState:
             self.is_ready = len(self._merged_sources) >= QUORUM_SIZE
         # After the seal, which any later epoch proves, one voter has all that a newcomer lacks.
         elif self.role is Role.NEWCOMER or not self.get_awaited_sources():
-            self.role = Role.VOTER
+            self.role = Role.PARTIAL_VOTER if self._missing_heads else Role.VOTER
             self._restart_syncs()

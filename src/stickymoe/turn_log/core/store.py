@@ -84,6 +84,9 @@ class Store(Protocol):
         is EMPTY_HEAD, the call may commit the writes so far.
         """
 
+    def commit(self) -> None:
+        """Make all earlier writes durable, before returning."""
+
     def commit_shard_map(self, shard_map: ShardMap) -> None:
         """Replace `shard_map` durably, before returning."""
 
