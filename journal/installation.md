@@ -36,6 +36,8 @@ We installed the lowest declared version of everything, and raised what failed.
 | cryptography | 43 | 45.0.7 | pyOpenSSL 25.2 requires it. |
 | typer | 0.15 | 0.18 | With click 8.5, 0.15.0 crashes in `--help` and 0.16 passes `None` for a missing argument. 0.17.5 needs an older click than huggingface-hub allows. |
 | safetensors | 0.4 | 0.4.3 | It cannot read bfloat16. Synthetic models do not show this, so the slow test runs the tests as well as the demo. |
+| msgspec | 0.20 | 0.21 | `structs.replace` skips `__post_init__`, so fields are neither validated nor normalized, and OpenAI requests get `turn_conflict`. |
+| ml-dtypes | 0.5 | 0.7 | It rounds 14 of the test checkpoint's 1.4 million float64 values to another bfloat16, which changes a recorded fingerprint. Only that test fails. |
 | huggingface-hub | 2.10 | 1.22 | 1.21 returns a partial cached snapshot as complete, so the weights would never download. |
 
 Numba and llvmlite change their internals in minor releases, so their upper bounds are the next

@@ -20,7 +20,7 @@ REPOSITORY_ROOT = Path(__file__).parents[2]
 PAGE_DIRECTORY = Path("stickymoe/api/page")
 HUB_MODEL_NAME = "ibm-granite/granite-3.1-1b-a400m-instruct"
 # The tests of the code that calls libraries.
-LIBRARY_TEST_DIRECTORIES = "api bench cluster config experts kernels model native transport"
+TEST_DIRECTORIES = "api bench cluster config experts kernels model native openai_api transport"
 # The second call must notice that the cached snapshot lacks a file.
 DOWNLOAD_PROGRAM = f"""
 from stickymoe.model.checkpoint_files import fetch_files
@@ -88,7 +88,7 @@ def test_lower_bounds_run_the_demo(lower_bounds_directory):
 
 
 def test_lower_bounds_pass_the_tests(lower_bounds_directory):
-    paths = [f"tests/{name}" for name in LIBRARY_TEST_DIRECTORIES.split()]
+    paths = [f"tests/{name}" for name in TEST_DIRECTORIES.split()]
     options = ["--numprocesses=auto", "--dist=loadfile"]
     program = lower_bounds_directory / "venv/bin/pytest"
     assert " passed" in run_program(REPOSITORY_ROOT, program, *options, *paths)
