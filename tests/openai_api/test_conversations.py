@@ -6,7 +6,7 @@ import math
 import openai
 import pytest
 
-from stickymoe.dialogues.history_index import HistoryIndex, is_record_key
+from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.request_claims import ClaimLog
 from stickymoe.errors import BusyError
 from stickymoe.schema import PageQuery
@@ -85,24 +85,11 @@ async def test_other_end_user_branches_from_a_response_id(cluster):
     assert (await get_transcript(node, branch.dialogue_id))[2:] == ["from ben", branch.text]
 
 
-async def test_text_of_a_cancelled_stream_does_not_continue_another_conversation(
-    cluster, streaming_sender, monkeypatch
-):
-    added_entries, add_entry = [], HistoryIndex.add_entry
-
-    async def add_and_collect_entry(index, history, entry, read_prefix):
-        await add_entry(index, history, entry, read_prefix)
-        added_entries.append(entry)
-
-    monkeypatch.setattr(HistoryIndex, "add_entry", add_and_collect_entry)
-    cluster.configure_engines(forced_reply=b"x" * 100)
-    first = await streaming_sender.send(cluster.nodes[0], HELLO, 50)
-    turn = await start_paused_turn(cluster, streaming_sender, HELLO)
-    await wait_until(lambda: "".join(streaming_sender.deltas) == first.text * 2)
-    turn.cancel()
-    await wait_until(lambda: len(added_entries) == 2)
-    await streaming_sender.send(cluster.nodes[1], build_messages("hello", first.text, "secret"))
-    assert await get_transcript(cluster.nodes[0], first.dialogue_id) == ["hello", first.text]
+async def test_regenerated_reply_is_continued_in_its_dialogue(cluster, sender):
+    for _ in range(3):
+        first = await sender.send(cluster.nodes[0], HELLO, seed=-1)
+    second = await sender.send(cluster.nodes[1], build_messages("hello", first.text, "next"))
+    assert second.dialogue_id == first.dialogue_id
 
 
 @pytest.mark.parametrize("headers", [None, KEY])

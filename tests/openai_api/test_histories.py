@@ -189,7 +189,7 @@ async def test_stream_continues_after_its_home_fails(cluster, streaming_sender):
     assert (await verify_history(entry_node, first.dialogue_id, 2))[1].reply == reply.text
 
 
-@pytest.mark.parametrize("method", [(Home, "_create_record"), (HistoryIndex, "add_entry")])
+@pytest.mark.parametrize("method", [(Home, "_create_record"), (HistoryIndex, "add_turn")])
 async def test_failed_save_gives_an_error_instead_of_a_finish(
     cluster, endpoint, monkeypatch, method
 ):
@@ -204,7 +204,7 @@ async def test_failed_save_gives_an_error_instead_of_a_finish(
             await sender.send(node, HELLO, headers=KEY)
         async with cluster.session.post(
             f"{node.url}/v1/{path}",
-            json={field: HELLO, "stream": True},
+            json={field: build_messages("another"), "stream": True},
             headers={"Authorization": "Bearer alice"},
         ) as response:
             body = await response.text()

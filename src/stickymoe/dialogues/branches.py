@@ -50,6 +50,8 @@ class BranchBuilder:
         history, prefix = record.history, SavedPrefix()
         if record.first_turn is None and record.shared_entry is None:
             record = await self._find_similar_record(history)
+        if len(record.turns) > 1 and record.shared_entry is None:  # A legacy history was repeated.
+            record = await self._index.add_turn(record.history, record.turns[-1], self.read_prefix)
         if record.shared_entry is not None:
             prefix = await self._index.restore_shared_prefix(record)
         elif record.first_turn is not None:

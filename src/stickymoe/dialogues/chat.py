@@ -1,13 +1,12 @@
 """Turns for clients that name a history, or the previous turn, instead of a dialogue and an index.
 
 A dialogue belongs to one conversation. A request extends it only if it names its last turn, or
-resends a history that no other conversation has received. Any other request starts a branch. Only
-a retry with the same idempotency key joins or replays a turn.
+resends a history that no other conversation can have received. Any other request starts a branch.
+Only a retry with the same idempotency key joins or replays a turn.
 """
 
 import asyncio
 import contextlib
-import dataclasses
 import reprlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -18,10 +17,10 @@ from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.branches import BranchBuilder, PreviousTurn, TurnPlan, remove_context
-from stickymoe.dialogues.history_index import History, HistoryIndex, UnsavedEntry
+from stickymoe.dialogues.history_index import History, HistoryIndex
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
-from stickymoe.dialogues.records import decode_record
+from stickymoe.dialogues.records import decode_context, decode_record
 from stickymoe.dialogues.request_claims import (
     Claim,
     ClaimLog,
@@ -30,7 +29,7 @@ from stickymoe.dialogues.request_claims import (
     may_extend_dialogue,
 )
 from stickymoe.dialogues.service import DialogueService
-from stickymoe.errors import NotFoundError, ServiceError, TurnConflictError, TurnOutOfOrderError
+from stickymoe.errors import NotFoundError, TurnConflictError, TurnOutOfOrderError
 from stickymoe.schema import DEFAULT_MAX_TOKENS, CompleteEvent, Exchange, TurnInput
 
 FRESH_SEED = -1
@@ -55,7 +54,6 @@ class ChatCall:
     stream: ReplyStream | None = None
     position: Position = field(init=False)
     branch: TurnPlan | None = field(init=False, default=None)
-    streamed_texts: list[str] = field(init=False, default_factory=list)
 
     @property
     def needs_fresh_seed(self) -> bool:
@@ -65,11 +63,7 @@ class ChatCall:
         return History(self.tenant, self.user_keys, turn_input.system, turn_input.history or ())
 
     def get_sink(self) -> TextSink | None:
-        return None if self.stream is None else partial(self._write_text, self.stream)
-
-    def _write_text(self, stream: ReplyStream, text: str, token_count: int) -> None:
-        self.streamed_texts.append(text)
-        stream.write_text(text, token_count)
+        return None if self.stream is None else self.stream.write_text
 
 
 @dataclass(frozen=True)
@@ -94,7 +88,7 @@ class ChatService:
         record, _ = await asyncio.gather(
             self._index.read_record(call.build_history(call.turn_input)), claim_log.prepare_ballot()
         )
-        last_turn = record.first_turn if record.shared_entry is None else None
+        last_turn = record.first_turn if record.is_exclusive else None
         build_branch = partial(self._branches.import_history, call.turn_input, record)
         return await self._run_and_record(call, claim_log, _Context(None, last_turn, build_branch))
 
@@ -119,45 +113,22 @@ class ChatService:
     async def _run_and_record(
         self, call: ChatCall, claim_log: ClaimLog, context: _Context
     ) -> CompleteEvent:
-        try:
-            event = await self._run_request(call, claim_log, context)
-        except (ServiceError, asyncio.CancelledError):
-            if text := "".join(call.streamed_texts):
-                with contextlib.suppress(ServiceError):
-                    entry = UnsavedEntry(call.position.dialogue_id)
-                    await self._record_reply(call, context, text, entry)
-            raise
-        record_reply = partial(self._record_reply, call, context, event.reply, call.position)
-        try:
-            await record_reply()
-        except asyncio.CancelledError:
-            with contextlib.suppress(ServiceError):
-                await record_reply()
-            raise
-        return event
-
-    async def _record_reply(
-        self, call: ChatCall, context: _Context, reply: str, entry: Position | UnsavedEntry
-    ) -> None:
-        """A client that has the reply's text may resend it, even if it has disconnected."""
+        event = await self._run_request(call, claim_log, context)
+        plan = call.branch or call
         if call.branch is None and context.saved_history is not None:
             history = await context.saved_history
         else:
-            history = call.build_history((call.branch or call).turn_input)
-        exchanges = (*history.exchanges, Exchange(call.turn_input.message, reply))
-        history = dataclasses.replace(history, exchanges=exchanges)
-        await self._index.add_entry(history, entry, self._branches.read_prefix)
+            history = call.build_history(plan.turn_input)
+        exchanges = (*history.exchanges, Exchange(call.turn_input.message, event.reply))
+        history = History(call.tenant, plan.user_keys, history.system, exchanges)
+        await self._index.add_turn(history, call.position, self._branches.read_prefix)
+        return event
 
     async def _read_history(self, call: ChatCall, last_turn: Position) -> History:
         payloads = await self._dialogues.read_leading_payloads(
             call.tenant, last_turn.dialogue_id, last_turn.index + 1
         )
-        exchanges: list[Exchange] = []
-        for record in map(decode_record, payloads):
-            exchanges += record.turn_input.history or ()
-            exchanges.append(Exchange(record.turn_input.message, record.reply))
-        system = decode_record(payloads[0]).turn_input.system
-        return History(call.tenant, call.user_keys, system, tuple(exchanges))
+        return History(call.tenant, call.user_keys, *decode_context(payloads))
 
     async def _run_request(
         self, call: ChatCall, claim_log: ClaimLog, context: _Context
@@ -219,6 +190,8 @@ class ChatService:
             parent_token_count=turn.prefix.token_count,
             origin=TurnOrigin(turn.user_keys, claim.request_id),
             may_wait=claim.is_pinned or claim.position is None,
+            # A streamed retry with the same key can join an unstreamed turn.
+            needs_stream_entry=call.stream is not None or bool(call.idempotency_key),
         )
         return await self._dialogues.run_turn(call.tenant, turn_call, call.get_sink())
 

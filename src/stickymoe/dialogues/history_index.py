@@ -1,7 +1,8 @@
 """Records in the turn log that say which conversations have received exactly a given history.
 
-A history that only one dialogue produced identifies that dialogue's conversation. The second
-dialogue to produce it marks it as shared, for good, and later ones write nothing.
+A history that only one dialogue can have produced identifies that dialogue's conversation. Usually
+the `PromptLog` of its last turn says so. A history has a log of its own only if it is shared, if
+that prompt log is full, or if it is a legacy one.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import hashlib
 import itertools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
@@ -16,6 +18,7 @@ from msgspec import UNSET
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
 from stickymoe.dialogues.request_claims import ClaimLog, Position
 from stickymoe.lru import LruCache
@@ -39,6 +42,12 @@ class History:
     def build_key(self) -> str:
         return build_record_key(self.tenant.name, "history-v1", *self._list_values())
 
+    def build_prompt_key(self) -> str:
+        *earlier, last = self.exchanges
+        return build_prompt_key(
+            self.tenant.name, self.user_keys, self.system, earlier, last.message
+        )
+
     def create_cipher(self) -> AESSIV:
         """Return a cipher whose key is known only to someone who has the whole text."""
         secret = msgspec.msgpack.encode(("token-ids-v1", self.tenant.name, self._list_values()))
@@ -47,12 +56,6 @@ class History:
     def _list_values(self) -> list[object]:
         texts = [(exchange.message, exchange.reply) for exchange in self.exchanges]
         return [self.system, texts, *self.user_keys]
-
-
-class UnsavedEntry(msgspec.Struct, frozen=True, array_like=True, tag=2):
-    """The last reply was streamed, but its turn did not complete. Clients resend such text."""
-
-    dialogue_id: str
 
 
 class SharedEntry(msgspec.Struct, frozen=True, array_like=True, tag=3):
@@ -66,16 +69,21 @@ class SharedEntry(msgspec.Struct, frozen=True, array_like=True, tag=3):
     encrypted_ids: bytes
 
 
-_decode_entry = msgspec.msgpack.Decoder(Position | UnsavedEntry | SharedEntry).decode
+_decode_entry = msgspec.msgpack.Decoder(Position | SharedEntry).decode
 _decode_reply_ids = msgspec.msgpack.Decoder(dict[int, list[int]]).decode
 
 
 @dataclass(frozen=True)
 class HistoryRecord:
     history: History
-    first_turn: Position | None = None
-    """The first saved turn that ended the history. It may have been deleted."""
+    turns: tuple[Position, ...] = ()
+    """The first saved turns that ended the history. They may have been deleted."""
     shared_entry: SharedEntry | None = None
+    is_exclusive: bool = False
+
+    @property
+    def first_turn(self) -> Position | None:
+        return self.turns[0] if self.turns else None
 
 
 @dataclass(frozen=True)
@@ -87,6 +95,22 @@ class SavedPrefix:
     token_count: int = 0
 
 
+@dataclass(frozen=True)
+class _HistoryLogs:
+    history: History
+    key: str
+    view: DialogueLog
+    prompt_log: PromptLog
+
+    def decode_record(self) -> HistoryRecord:
+        entries: dict[type, Any] = {
+            type(entry): entry for entry in map(_decode_entry, self.view.payloads)
+        }
+        turns = tuple(filter(None, (entries.get(Position), self.prompt_log.find_turn(self.key))))
+        is_exclusive = not (entries or self.prompt_log.has_unknown_reply())
+        return HistoryRecord(self.history, turns, entries.get(SharedEntry), is_exclusive)
+
+
 PrefixReader = Callable[[Tenant, Position], Awaitable[SavedPrefix]]
 
 
@@ -95,6 +119,7 @@ class HistoryIndex:
 
     def __init__(self, turn_log: TurnLog) -> None:
         self._turn_log = turn_log
+        self._prompt_logs = PromptLogs(turn_log)
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES)
         self._latest_dialogue_ids = LruCache[str](LATEST_DIALOGUE_CAPACITY)
@@ -109,33 +134,30 @@ class HistoryIndex:
         """Read linearizably. Only a shared record is final, and so needs no round trip."""
         if not history.exchanges:
             return HistoryRecord(history)
-        key = history.build_key()
-        view = self._open_view(key)
-        if _decode_record(history, view).shared_entry is None:
-            await view.read()
-            self._retain_view(key, view)
-        return _decode_record(history, view)
+        logs = self._open_logs(history)
+        if logs.decode_record().shared_entry is None:
+            await asyncio.gather(logs.view.read(), logs.prompt_log.read_entries())
+            self._retain_view(logs.key, logs.view)
+        return logs.decode_record()
 
-    async def add_entry(
-        self, history: History, entry: Position | UnsavedEntry, read_prefix: PrefixReader
-    ) -> None:
-        """Record that the conversation of `entry.dialogue_id` has received `history`."""
-        key = history.build_key()
-        view = self._open_view(key)
-        self._latest_dialogue_ids.put(key, entry.dialogue_id)
-        while _decode_record(history, view).shared_entry is None:
-            entries = list(map(_decode_entry, view.payloads))
-            if entry in entries:
-                return
-            proposal: object = entry
-            if any(other.dialogue_id != entry.dialogue_id for other in entries):
-                prefix = SavedPrefix()
-                for candidate in (*entries, entry):
-                    if isinstance(candidate, Position) and not prefix.exchanges:
-                        prefix = await read_prefix(history.tenant, candidate)
-                proposal = _create_shared_entry(history, entry.dialogue_id, prefix)
-            await propose_entry(view, len(entries), proposal)
-        self._retain_view(key, view)
+    async def add_turn(
+        self, history: History, position: Position, read_prefix: PrefixReader
+    ) -> HistoryRecord:
+        """Record that the conversation of `position` has received `history`."""
+        logs = self._open_logs(history)
+        self._latest_dialogue_ids.put(logs.key, position.dialogue_id)
+        await logs.prompt_log.add_reply(logs.key, position)
+        while (record := logs.decode_record()).shared_entry is None and record.turns != (position,):
+            index, prefix = len(logs.view.payloads), SavedPrefix()
+            entry: Position | SharedEntry = position
+            if record.turns:
+                for turn in (*record.turns, position):
+                    if (prefix := await read_prefix(history.tenant, turn)).exchanges:
+                        break
+                entry = _create_shared_entry(history, position.dialogue_id, prefix)
+            await propose_entry(logs.view, index, entry)
+        self._retain_view(logs.key, logs.view)
+        return record
 
     async def restore_shared_prefix(self, record: HistoryRecord) -> SavedPrefix:
         """Return a shared history's token ids, with the newest known dialogue that produced it."""
@@ -156,18 +178,16 @@ class HistoryIndex:
         live_id = next(itertools.compress(dialogue_ids, homes), None)
         return SavedPrefix(exchanges, live_id, entry.token_count)
 
-    def _open_view(self, key: str) -> DialogueLog:
+    def _open_logs(self, history: History) -> _HistoryLogs:
+        key = history.build_key()
         view = self._views.get(key) or self._turn_log.open_dialogue(key)
         self._retain_view(key, view)
-        return view
+        return _HistoryLogs(
+            history, key, view, self._prompt_logs.open_log(history.build_prompt_key())
+        )
 
     def _retain_view(self, key: str, view: DialogueLog) -> None:
         self._views.put(key, view, VIEW_OVERHEAD_BYTES + sum(map(len, view.payloads)))
-
-
-def _decode_record(history: History, view: DialogueLog) -> HistoryRecord:
-    entries = {type(entry): entry for entry in map(_decode_entry, view.payloads)}
-    return HistoryRecord(history, entries.get(Position), entries.get(SharedEntry))
 
 
 def _create_shared_entry(history: History, dialogue_id: str, prefix: SavedPrefix) -> SharedEntry:

@@ -56,8 +56,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     origin: TurnOrigin = TurnOrigin()
     may_wait: bool = True
     """If False, another request that is running at `index` is a conflict at once."""
-    prompt_key: str | None = None
-    """The `PromptLog` that must name the dialogue before any text of the reply is sent."""
+    needs_stream_entry: bool = False
+    """Whether the turn's `PromptLog` must name the dialogue before any reply text is sent."""
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})

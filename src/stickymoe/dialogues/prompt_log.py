@@ -4,11 +4,17 @@ A client can resend a reply as soon as it has the text, even if the turn is neve
 is recorded before its first token, and may hold any reply until its dialogue has saved one.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 
 from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.messages import TurnCall
+from stickymoe.dialogues.record_keys import build_record_key
+from stickymoe.dialogues.records import decode_context
 from stickymoe.dialogues.request_claims import Position
 from stickymoe.lru import LruCache
+from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 # Part of the stored format. A full log stands for any number of further streams and replies.
@@ -27,6 +33,17 @@ class _ReplyEntry(msgspec.Struct, frozen=True, array_like=True, tag=2):
 
 
 _decode_entry = msgspec.msgpack.Decoder(_StreamEntry | _ReplyEntry).decode
+
+
+def build_prompt_key(
+    tenant_name: str,
+    user_keys: tuple[str, ...],
+    system: str | None,
+    history: Sequence[Exchange],
+    message: str,
+) -> str:
+    texts = [text for exchange in history for text in (exchange.message, exchange.reply)]
+    return build_record_key(tenant_name, "prompt-v1", system, [*texts, message], user_keys)
 
 
 class PromptLog:
@@ -56,8 +73,8 @@ class PromptLog:
         saved_ids = {entry.dialogue_id for entry in entries if isinstance(entry, _ReplyEntry)}
         return self.is_full or any(entry.dialogue_id not in saved_ids for entry in entries)
 
-    async def add_stream(self, dialogue_key: str) -> None:
-        await self._add_entry(_StreamEntry(dialogue_key.partition("/")[2]))
+    async def add_stream(self, dialogue_id: str) -> None:
+        await self._add_entry(_StreamEntry(dialogue_id))
 
     async def add_reply(self, history_key: str, position: Position) -> None:
         await self._add_entry(_ReplyEntry(position.dialogue_id, position.index, history_key))
@@ -81,3 +98,15 @@ class PromptLogs:
         log = self._logs.get(key) or PromptLog(self._turn_log.open_dialogue(key))
         self._logs.put(key, log)
         return log
+
+    async def add_stream(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
+        """Record the start of the turn `call`, which follows the saved turns `payloads`."""
+        tenant_name, _, dialogue_id = call.key.partition("/")
+        turn_input = call.turn_input
+        system, history = (
+            decode_context(payloads) if payloads else (turn_input.system, turn_input.history or ())
+        )
+        key = build_prompt_key(
+            tenant_name, call.origin.user_keys, system, history, turn_input.message
+        )
+        await self.open_log(key).add_stream(dialogue_id)

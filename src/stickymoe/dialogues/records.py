@@ -15,6 +15,7 @@ from stickymoe.schema import (
     DEFAULT_MAX_TOKENS,
     ChatFormat,
     CompleteEvent,
+    Exchange,
     FinishReason,
     Turn,
     TurnInput,
@@ -68,6 +69,14 @@ def count_context_tokens(payloads: Sequence[bytes]) -> int:
 
 def collect_user_keys(payloads: Sequence[bytes]) -> set[str]:
     return {key for payload in payloads for key in decode_record(payload).origin.user_keys}
+
+
+def decode_context(payloads: Sequence[bytes]) -> tuple[str | None, tuple[Exchange, ...]]:
+    """Return the system message and the text of all exchanges. `payloads` must not be empty."""
+    records = list(map(decode_record, payloads))
+    first_input = records[0].turn_input
+    exchanges = (Exchange(record.turn_input.message, record.reply) for record in records)
+    return first_input.system, (*(first_input.history or ()), *exchanges)
 
 
 class HistoryCodec:
