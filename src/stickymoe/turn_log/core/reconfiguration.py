@@ -170,7 +170,7 @@ async def _recover_shards(
         return None
     if proposer is not None:
         return await _decide_shard_map(environment, proposer, current, planned)
-    if planned.get_replicas(current.log_key).recovery_epoch != planned.version:
+    if planned.version == current.version + 1:  # Only the log may decide that version.
         return None
     # The map's own shard is lost. Equal commands ask the same node, which keeps its first map.
     decided = await environment.call(min(goal.targets), ExchangeMaps(planned))
