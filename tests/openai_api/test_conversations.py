@@ -85,6 +85,28 @@ async def test_other_end_user_branches_from_a_response_id(cluster):
     assert (await get_transcript(node, branch.dialogue_id))[2:] == ["from ben", branch.text]
 
 
+@pytest.mark.parametrize("is_stream_first", [False, True])
+@pytest.mark.parametrize("earlier_turn_count", [0, 1])
+async def test_text_of_an_unsaved_turn_does_not_continue_another_conversation(
+    cluster, streaming_sender, is_stream_first, earlier_turn_count
+):
+    node, reply_text = cluster.nodes[1], "x" * 50
+    texts = ["hello", reply_text] * (earlier_turn_count + 1)
+    cluster.configure_engines(forced_reply=b"x" * 100)
+    for is_unsaved in (is_stream_first, not is_stream_first):
+        for _ in range(earlier_turn_count):
+            await streaming_sender.send(node, HELLO, 50)
+        streaming_sender.deltas.clear()
+        if is_unsaved:
+            turn = await start_paused_turn(cluster, streaming_sender, build_messages(*texts[:-1]))
+            await wait_until(lambda: "".join(streaming_sender.deltas) == reply_text)
+        else:
+            other = await streaming_sender.send(node, build_messages(*texts[:-1]), 50)
+    await streaming_sender.send(node, build_messages(*texts, "secret"))
+    turn.cancel()
+    assert await get_transcript(node, other.dialogue_id) == texts
+
+
 async def test_regenerated_reply_is_continued_in_its_dialogue(cluster, sender):
     for _ in range(3):
         first = await sender.send(cluster.nodes[0], HELLO, seed=-1)

@@ -27,6 +27,7 @@ from stickymoe.dialogues.messages import (
     TurnCall,
     TurnOutcome,
 )
+from stickymoe.dialogues.prompt_log import PromptLogs
 from stickymoe.dialogues.records import (
     HistoryCodec,
     TurnRecord,
@@ -86,6 +87,7 @@ class Home:
     ) -> None:
         self.codec = codec
         self.user_index = UserIndex(turn_log)
+        self._prompt_logs = PromptLogs(turn_log)
         self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address
         self._engine = engine
@@ -344,6 +346,9 @@ class Home:
         if (outcome := await self._confirm_history(call, view, turn)) is not None:
             return outcome
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
+        if call.needs_stream_entry:  # The prefill is already running.
+            turn.require_generation()
+            await self._prompt_logs.add_stream(call, view.payloads)
         reply, result = await self._stream_and_index(turn, view)
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
