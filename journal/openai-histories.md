@@ -1,5 +1,7 @@
 # Finding the dialogue of a resent history
 
+Derived ids and write-once records were later replaced: see [conversations.md](conversations.md).
+
 ## Problem
 
 An OpenAI client sends text, with no dialogue id and no retry key. Any entry node must find the saved
