@@ -17,10 +17,11 @@ from pathlib import Path
 import msgspec
 import uvloop
 
+from benchmarks.audit.conversation_pairs import plan_conversation_rounds
 from benchmarks.audit.deletions import plan_deletion_rounds
 from benchmarks.audit.full_disks import enter_mount_namespace, plan_full_disk_rounds
+from benchmarks.audit.kernel_caches import plan_kernel_cache_rounds
 from benchmarks.audit.log_repairs import plan_log_repair_rounds
-from benchmarks.audit.long_replies import plan_long_reply_rounds
 from benchmarks.audit.rebalances import plan_lost_site_rounds, plan_rebalance_rounds
 from benchmarks.audit.replacements import plan_replacement_rounds
 from benchmarks.audit.restarts import plan_restart_rounds
@@ -39,12 +40,14 @@ PLANNERS = {
     "shedding": plan_shedding_rounds,
     "restarts": plan_restart_rounds,
     "log-repairs": plan_log_repair_rounds,
-    "rebalances": plan_rebalance_rounds,
+    "retirements": partial(plan_rebalance_rounds, "retire"),
+    "additions": partial(plan_rebalance_rounds, "add_site"),
     "lost-sites": plan_lost_site_rounds,
     "replacements": plan_replacement_rounds,
     "full-disks": plan_full_disk_rounds,
     "deletions": plan_deletion_rounds,
-    "long-replies": plan_long_reply_rounds,
+    "kernel-caches": plan_kernel_cache_rounds,
+    "conversations": plan_conversation_rounds,
 }
 
 

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 from benchmarks.audit.clients import Sender, send_and_disconnect, send_with_retries
 from benchmarks.audit.openai_api import CHAT_PATH, RESPONSES_PATH
 from benchmarks.audit.record import FRESH_SEED, Operation
-from benchmarks.audit.recorder import Recorder
+from benchmarks.audit.recorder import DisconnectError, Recorder
 from stickymoe.client import TokenCallback
-from stickymoe.schema import Exchange, TurnRequest
+from stickymoe.schema import Exchange, TokenEvent, TurnRequest
 
 # How a request names its history. "chain" sends `previous_response_id`.
 MODES = ("chat", "responses", "chain")
+BEHAVIOR_WEIGHTS = {"send": 6, "disconnect": 2, "stop": 1, "duplicate": 1, "regenerate": 1}
 REPLY_TOKENS = 6
 PAGE_LIMITS = (1, 2, 100)
 USER_NAME_SUFFIXES = ("", "@example.com", "/#é &+%2F")
@@ -85,26 +86,50 @@ class Conversation:
         attempts = await asyncio.gather(*(self.send_post(post) for _ in range(attempt_count)))
         attempt = self._rng.choice(attempts)
         if attempt.event:
-            exchange = Exchange(post.request.message, attempt.event.reply)
-            self.history = (*(post.request.history or ()), exchange)
-            self._response_id = attempt.response_id if post.path == RESPONSES_PATH else ""
+            self._add_exchange(attempt, attempt.event.reply)
 
     async def run_random_turn(self, request: TurnRequest) -> None:
         rng, post = self._rng, self.create_post(request)
-        match rng.choices(["send", "disconnect", "duplicate", "regenerate"], [6, 2, 1, 1])[0]:
+        match rng.choices(*zip(*BEHAVIOR_WEIGHTS.items(), strict=True))[0]:
             case "send":
                 await self.run_turn(post)
             case "disconnect":
                 send = partial(self._recorder.post_turn, post, self._recorder.choose_node(rng))
                 await send_and_disconnect(rng, send, REPLY_TOKENS)
                 await self.run_turn(post)
+            case "stop":
+                character_count = rng.choice([REPLY_TOKENS // 2, REPLY_TOKENS])
+                await self.stop_reply(post, self._recorder.choose_node(rng), character_count)
             case "duplicate":
                 await self.run_turn(post, 2)
             case "regenerate":
                 await self.send_post(post)
                 await self.run_turn(self.create_post(replace(request, seed=FRESH_SEED)), 2)
-        if rng.random() < 0.2:
+        if self._posts and rng.random() < 0.2:
             await self.send_post(rng.choice(self._posts))
+
+    async def stop_reply(
+        self,
+        post: Operation,
+        node: str,
+        character_count: int,
+        on_stop: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Disconnect after `character_count` characters, and keep that text as history."""
+        post.request = replace(post.request, stream=True)
+
+        def disconnect_at_limit(progress: TokenEvent) -> None:
+            if len(progress.text) >= character_count:
+                on_stop()
+                raise DisconnectError
+
+        attempt = await self._recorder.post_turn(post, node, disconnect_at_limit)
+        if attempt.streamed_text:
+            self._add_exchange(attempt, attempt.streamed_text)
+
+    def _add_exchange(self, attempt: Operation, reply: str) -> None:
+        self.history = (*(attempt.request.history or ()), Exchange(attempt.request.message, reply))
+        self._response_id = attempt.response_id if attempt.path == RESPONSES_PATH else ""
 
     async def read_dialogues(self) -> None:
         """Read every dialogue that a response or the user's list names."""

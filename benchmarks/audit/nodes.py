@@ -8,7 +8,7 @@ import time
 from collections.abc import Collection, Iterator
 from typing import Any
 
-from benchmarks.audit.record import Finding
+from benchmarks.audit.record import Fault, Finding
 from benchmarks.expert_limits import list_exceeded_limits
 from stickymoe.client import NodeClient, create_session
 from stickymoe.config.topology import Site
@@ -17,6 +17,15 @@ from tests.support.cluster import RunningCluster
 IDLE_TIMEOUT_S = 30.0
 ERROR_LEVELS = ("error", "critical")
 CORRUPTION_MESSAGE = "turn log is corrupt"
+# The start of each error message that a site may log if a fault with that action has hit it.
+EXPECTED_ERRORS = (
+    ("corrupt_log", CORRUPTION_MESSAGE),
+    ("damage_entries", CORRUPTION_MESSAGE),
+    ("full_disk", "turn log cannot write"),
+    ("full_disk", "turn log disk is full"),
+    ("fill_disks", "turn log disk is full"),
+    ("replace_node", "turn log is fenced"),
+)
 # Matches the marker of each API's messages, and the system message.
 MESSAGE_TEXT_PATTERN = re.compile(r"<([\w-]+:)?[0-9a-f]{12}>|Be brief\.")
 
@@ -52,11 +61,11 @@ def check_expert_limits(site: Site, status: dict[str, Any]) -> Iterator[Finding]
         yield Finding("over_limit", status["name"], detail)
 
 
-def check_node_logs(
-    cluster: RunningCluster, corrupted_sites: Collection[str] = ()
-) -> Iterator[Finding]:
+def check_node_logs(cluster: RunningCluster, faults: Collection[Fault] = ()) -> Iterator[Finding]:
     """Report messages, keys and errors. The API turns an unexpected exception into a 503."""
     for site in cluster.sites:
+        actions = {fault.action for fault in faults if site in fault.sites}
+        expected_prefixes = tuple(prefix for action, prefix in EXPECTED_ERRORS if action in actions)
         for line in cluster.read_log(site).splitlines():
             if (
                 MESSAGE_TEXT_PATTERN.search(line)
@@ -66,6 +75,6 @@ def check_node_logs(
                 yield Finding("logged_secret", site, line)
             with contextlib.suppress(ValueError):  # A full disk truncates lines.
                 entry = json.loads(line)
-                is_expected = site in corrupted_sites and entry["message"] == CORRUPTION_MESSAGE
+                is_expected = entry["message"].startswith(expected_prefixes)
                 if entry["level"] in ERROR_LEVELS and not is_expected:
                     yield Finding("logged_error", site, line)

@@ -45,12 +45,16 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
         *(finding for item in posts for finding in _check_attempt(item, histories)),
     ]
     for (tenant, conversation, key, _), attempts in attempts_by_request.items():
-        if key:
-            converted += _convert_keyed_attempts(attempts, histories)
-            continue
-        dialogue_ids = named_ids[tenant, conversation] | unnamed_ids[tenant, attempts[0].user]
-        for item in attempts:
-            converted += _convert_unkeyed_attempt(item, dialogue_ids, histories)
+        first = next((item for item in attempts if item.event), None)
+        if key and first:
+            converted += (
+                _convert_attempt(item, first.dialogue_id, first.index, histories)
+                for item in attempts
+            )
+        elif not (key and attempts[-1].outcome == "turn_conflict"):
+            dialogue_ids = named_ids[tenant, conversation] | unnamed_ids[tenant, attempts[0].user]
+            for item in attempts:
+                converted += _convert_independent_attempt(item, dialogue_ids, histories)
     return sorted(converted, key=lambda item: item.start_s), findings
 
 
@@ -126,16 +130,7 @@ def _has_context(request: TurnRequest, history: Sequence[Turn], index: int) -> b
     return request.system == history[0].system and sent_texts == list(iterate_saved_texts())
 
 
-def _convert_keyed_attempts(
-    attempts: Sequence[Operation], histories: Histories
-) -> Iterator[Operation]:
-    """Attribute every attempt to the position at which the request first completed."""
-    if first := next((item for item in attempts if item.event), None):
-        for item in attempts:
-            yield _convert_attempt(item, first.dialogue_id, first.index, histories)
-
-
-def _convert_unkeyed_attempt(
+def _convert_independent_attempt(
     attempt: Operation, dialogue_ids: Iterable[str], histories: Histories
 ) -> Iterator[Operation]:
     """An attempt that got no position may have saved any equal turn of `dialogue_ids`."""

@@ -38,13 +38,11 @@ STALLED_COMMAND_TIMEOUT_S = 12.0
 REPAIR_DELAY_S = 15.0
 
 
-def plan_rebalance_rounds(rng: random.Random) -> list[list[Fault]]:
+def plan_rebalance_rounds(action: str, rng: random.Random) -> list[list[Fault]]:
     """A second fault hits the site that moves ("target") or another, at a new map version."""
-    rounds = [[Fault(action, "target", "load")] for action in ("retire", *["random_commands"] * 3)]
+    rounds = [[Fault(name, "target", "load")] for name in ("retire", *["random_commands"] * 2)]
     rounds += [
-        [Fault(action, "target", "load"), Fault(*fields)]
-        for action in ("retire", "add_site")
-        for fields in FAULTS_DURING_REBALANCE
+        [Fault(action, "target", "load"), Fault(*fields)] for fields in FAULTS_DURING_REBALANCE
     ]
     rng.shuffle(rounds)
     return rounds
@@ -106,7 +104,6 @@ class RebalanceRound(ProbeRound):
         return list(dict.fromkeys([*{zones[site]: site for site in sites}.values(), *sites]))[:3]
 
     async def _retire_site(self, site: str) -> None:
-        await self.check_command_succeeds("drain", site)
         if await self.check_command_succeeds("rebalance", f"--retire={site}"):
             crash = self.inject_fault("kill", site)
             residue = await find_residue([node for node in self.list_nodes() if node.site == site])

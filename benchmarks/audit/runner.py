@@ -16,6 +16,7 @@ import msgspec
 from benchmarks.audit.checker import check_dialogue, group_by_dialogue
 from benchmarks.audit.clients import OUTSIDER_TENANT, DialogueClient
 from benchmarks.audit.conversation_checker import check_conversations, convert_user_deletions
+from benchmarks.audit.conversation_pairs import PAIR_ACTIONS, ConversationPairRound
 from benchmarks.audit.coverage import (
     count_log_messages,
     count_responses,
@@ -26,9 +27,9 @@ from benchmarks.audit.deletions import DELETION_ACTION, DeletionRound
 from benchmarks.audit.disks import check_all_disks, list_completions
 from benchmarks.audit.full_disks import FILL_ACTION, FullDiskRound, mount_data_directories
 from benchmarks.audit.injector import FaultInjector
+from benchmarks.audit.kernel_caches import KERNEL_DAMAGE_ACTION, KernelCacheRound
 from benchmarks.audit.load import generate_load
 from benchmarks.audit.log_repairs import DAMAGE_ACTION, LogRepairRound
-from benchmarks.audit.long_replies import LONG_REPLY_ACTION, LongReplyRound
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
 from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
@@ -66,7 +67,8 @@ ROUND_TYPES = {
     DAMAGE_ACTION: LogRepairRound,
     DELETION_ACTION: DeletionRound,
     FILL_ACTION: FullDiskRound,
-    LONG_REPLY_ACTION: LongReplyRound,
+    KERNEL_DAMAGE_ACTION: KernelCacheRound,
+    **dict.fromkeys(PAIR_ACTIONS, ConversationPairRound),
     REPLACEMENT_ACTION: ReplacementRound,
 }
 
@@ -144,7 +146,7 @@ async def audit_local_cluster(
         findings += check_all_disks(
             disks, operations, injector.corrupted_sites, injector.has_moved_shards
         )
-        findings += check_node_logs(cluster, injector.corrupted_sites)
+        findings += check_node_logs(cluster, injector.faults)
         coverage.update(count_log_messages(cluster))
         coverage["nodes that became slow without a slowdown"] = count_unexpected_slow_nodes(
             cluster, injector.faults
