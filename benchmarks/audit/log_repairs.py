@@ -45,7 +45,7 @@ def damage_entries(data_directory: Path, rng: random.Random) -> None:
         rows = connection.execute("SELECT id FROM entries WHERE length(payload) > 0").fetchall()
         for (entry_id,) in rng.sample(rows, min(len(rows), DAMAGED_ENTRY_COUNT)):
             with connection.blobopen("entries", "payload", entry_id) as payload:
-                payload.write(DAMAGE_MARKER)
+                payload.write(DAMAGE_MARKER[: len(payload)])
 
 
 def has_damaged_entries(data_directory: Path) -> bool:
