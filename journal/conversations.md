@@ -59,8 +59,8 @@ change alternating three times. The new side includes the release's other change
 
 Isolation is not free. A streamed OpenAI turn has one more log write. A turn chained by
 `previous_response_id` now also reads its dialogue and adds a key, because its client may resend the
-text later; without that the model test fails. The last row's first token was not explained: before
-the stream write was added, similar runs gave 165 against 161 ms, and 189 against 169 ms.
+text later; without that the model test fails. The last row's 226 ms did not recur: a second series of
+the roaming runs gave first tokens of 167 to 176 ms (dialogue), 175 to 175 (chat) and 163 to 177.
 
 `benchmarks/end_users.py`, one run on pinned nodes:
 
