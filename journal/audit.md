@@ -480,6 +480,68 @@ No check was eased, so I and L can fail again. Other observations:
 | The graceful stop in `test_recovery.py` | It now also requires the cache, but no longer covers a new home that has not heard of the stop |
 | The audit's search after a return (b6e1a84) | Stricter. A search before the exclusion could satisfy it, so entries now count from the exclusion |
 
+## End users, deletions and operator commands
+
+Seven audits passed a release that lost and exposed turns. Their clients never sent each other's text,
+no round ran an operator's command, and caches were checked only after a restart.
+
+| Decision | Reason |
+| --- | --- |
+| An unkeyed OpenAI request may complete at several positions, but only in its own conversation's dialogues. | The old rule, one position per request, required the sharing that the contract now forbids. A keyed request keeps that rule, and each copy is still checked against its history and the reference. |
+| An unkeyed repeat may get `busy`. | The server cannot tell it from a new request. |
+| Rounds check the purge at known points. | A continuous monitor would have to excuse each node for 30 s after every fault, which in the default plan is most of the time. |
+| KV is searched for as 32-byte chunks. | A reused block has no token ids of its former owner. |
+| A successor gets its own ports, and the proxy chooses which process a site reaches. | The old process must stay alive, so it keeps its address. |
+
+### Does it find the release's faults?
+
+On 4ef07f7, without `user` on the dialogue API, which that release refuses:
+
+| Plan | Found |
+| --- | --- |
+| Any | Dialogues named to up to five conversations, chains broken by another's DELETE, keyed retries saved again after a deletion, and no fresh seeds |
+| `conversations` | A short turn waited for another's 1,000 tokens, in 2 of 2 rounds |
+| `deletions` | Token ids on disk 30 s after a drain, and up to 92% of a deleted dialogue's KV in other files |
+| `retirements` | 124 dialogues on a retired disk; 81 of 200 unreadable after one crash |
+| `lost-sites` | 10 `lost` findings |
+| `replacements` | Both processes acknowledged turns, and some were lost |
+| `full-disks` | 16 of 17 deletions failed, then 115 of 115 reads after the restart; no state named the disk |
+| `kernel-caches` | 27 `wrong` findings |
+
+Two first versions found nothing. A crash at a random map version missed the fault in four rounds: it
+needs a command that resumes after every copy is complete, so the `interruption` phase was added. Two
+`--lost` commands lost no turn until the lagging site stayed cut off for 8 s more, which lets pending
+writes expire, and the probes were read before the lost sites returned.
+
+### Runs during the fixes
+
+These ran on successive commits, on a machine with a load of 25-60 on 32 cores.
+
+| Plan | Turns | Seconds | Violations |
+| --- | --- | --- | --- |
+| `conversations`, before and after the fix below | 1,637; 2,127 | 113; 189 | 9; 0 |
+| `deletions` | 9,136 | 425 | 0 |
+| `retirements` | 10,800 | 457 | 0 |
+| `additions` | 12,303 | 496 | 0 |
+| `lost-sites` | 6,310 | 377 | 0 |
+| `replacements` | 3,684 | 315 | 0 |
+| `full-disks` | 3,429 | 311 | 0 |
+| `kernel-caches` | 7,016 | 260 | 0 |
+| The default, `--time-limit 420` (62 faults) | 25,274 | 599 | 0 |
+| `log-repairs`, four rounds, twice with seed 1799441757 | 18,343; 10,731 | 450; 324 | 1; 0 |
+
+| Finding | State |
+| --- | --- |
+| A client that stopped on the last token and continued at once extended another conversation's dialogue, in 10 of 10 tries. After a crash of its entry node, it did so after a pause too. | Fixed: a stream is recorded before its first token. |
+| The copy of a damaged log had not ended after 120 s. Side by side, copies took 37-68 s, and up to 29 s on 4ef07f7. A node had 1.6 times the keys for 1.14 times the turns. Without load or pauses the copy takes 1.5 s. | **Open.** No turn was lost. |
+
+Three errors in the checks gave false findings. Turns of a deleted user were expected on disk, a
+keyed request that was stopped and never retried was not attributed to its saved turn, and a full
+disk's log message counted as unexpected.
+
+Still not checked: retention with a wrong clock, retiring a failed disk, an operator's change of the
+topology during a fault, and a request with both `user` and `safety_identifier`.
+
 ## Separate machines
 
 Commit a7a03d5, dialogue API, emulator off: six 4-core VMs with one site each, and 160 clients on a
