@@ -86,3 +86,9 @@ A reviewer who had not written the code found no lost or changed turn, and six f
 | The copy that removes damaged rows needed the old file's size | `--retire` never ended on a 58% full disk | It needs room for the used pages |
 | Half-accepted turns exceeded two full disks' reserves, and then all nodes restarted | 56 of 140 other dialogues unreadable | `PARTIAL_VOTER` abstains on those keys only |
 | Shards that advance by themselves make many map versions, and each step read them all | 419 versions to grow from 76 to 172 nodes (modelled); no quorum at 2,700 | A new log every 32 versions |
+
+## Random schedules
+
+After those fixes, 30,000 schedules (seeds from 40,000) and 10,000 with `--damage` (from 70,000) had no violation:
+475,199 saved turns, 392,057 empty or old disks, 14,000 duplicate processes, 58,922 full or failed disks,
+36,257 nodes declared lost and 83,115 map versions.

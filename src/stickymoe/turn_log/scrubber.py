@@ -127,20 +127,24 @@ class Scrubber:
                 self._worker.install_copy(copy)
 
         try:
-            await self._run_steps(replace_file, URGENT_DUTY_CYCLE)
+            # Deletions wait for the copy, so its waits for the GIL must not lengthen its pauses.
+            await self._run_steps(replace_file, URGENT_DUTY_CYCLE, time.thread_time)
             logger.info("turn log was copied without its damaged rows")
         except UnavailableError as error:
             logger.warning("turn log copy failed", extra={"reason": error.message})
             await asyncio.sleep(SCAN_PAUSE_S)
 
     async def _run_steps(
-        self, create_steps: Callable[[SqliteStore], Steps], duty_cycle: float
+        self,
+        create_steps: Callable[[SqliteStore], Steps],
+        duty_cycle: float,
+        read_clock: Callable[[], float] = time.monotonic,
     ) -> None:
         """Run the steps on the storage thread, in time slices between its batches."""
         worker = self._worker
         store = await worker.run_between_batches(lambda: worker.store)
         steps = create_steps(store)
-        run_slice = partial(self._run_time_slice, store, steps, duty_cycle)
+        run_slice = partial(self._run_time_slice, store, steps, duty_cycle, read_clock)
         try:
             while (pause_s := await worker.run_between_batches(run_slice)) is not None:
                 await asyncio.sleep(pause_s)
@@ -149,14 +153,18 @@ class Scrubber:
                 await worker.run_between_batches(steps.close)
 
     def _run_time_slice(
-        self, store: SqliteStore, steps: Iterator[float], duty_cycle: float
+        self,
+        store: SqliteStore,
+        steps: Iterator[float],
+        duty_cycle: float,
+        read_clock: Callable[[], float],
     ) -> float | None:
         """Return the pause before the next slice, or None after the last step."""
         if store is not self._worker.store:
             raise UnavailableError("the turn log file was replaced")
-        start_s = time.monotonic()
+        start_s = read_clock()
         for pause_s in steps:
-            elapsed_s = time.monotonic() - start_s
+            elapsed_s = read_clock() - start_s
             if pause_s or elapsed_s >= TIME_SLICE_S:
                 # The limit applies after a suspension of the process, which inflates elapsed_s.
                 return min(pause_s + elapsed_s * (1 / duty_cycle - 1), SCAN_PAUSE_S)
