@@ -70,3 +70,17 @@ may block votes for longer. The unchanged test then passed 9 times of 9.
 - The scan reads through the page cache, so it sees damage on the medium only after eviction or a reboot.
 - A salvage still blocks the replica for the whole file, and a site that fails during it leaves one voter.
 - While a salvage is deferred, a peer that restarts cannot catch up on the damaged records.
+
+## The copy on a busy node
+
+The audit's `log-repairs` plan exceeded its 120 s limit once, after chat turns came to store 1.4 times the keys.
+The first guess was the fsync of each step. Slices were then timed inside that audit, at a load average of 50 on 32 cores:
+
+| Fourth round's copy | Slices | Duration, s | In slices, s | Their CPU time, s |
+| --- | --- | --- | --- | --- |
+| As it was | 337 | 65.1 | 12.7 | 3.3 |
+| Without fsync until the rename | 309 | 59.1 | 11.6 | 3.0 |
+
+So the fsync is not the cause, and on an idle node removing it gained nothing (10.1 and 10.2 s). A slice spent three
+quarters of its time waiting for the GIL or a CPU, and the pause after it was three times that total. Slices and pauses
+of a copy are now measured in the thread's CPU time.

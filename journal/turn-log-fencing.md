@@ -92,3 +92,19 @@ A reviewer who had not written the code found no lost or changed turn, and six f
 After those fixes, 30,000 schedules (seeds from 40,000) and 10,000 with `--damage` (from 70,000) had no violation:
 475,199 saved turns, 392,057 empty or old disks, 14,000 duplicate processes, 58,922 full or failed disks,
 36,257 nodes declared lost and 83,115 map versions.
+
+## Cost
+
+4ef07f7 against 8c3c654, which also has the disk reserve, deletion watches and self-tests. Three alternating runs each on
+one idle 32-vCPU machine without VNNI: `benchmarks/short_run.py` on two metros at 14 per core (163 turns), and
+`benchmarks.turn_log operations`. The changes were not timed one by one.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Good turns, % | 98.2, 97.5, 98.2 | 98.2, 98.2, 98.2 |
+| CPU ms per token | 5.69, 5.57, 5.74 | 5.70, 5.69, 5.89 |
+| Median first token, ms | 124, 120, 125 | 122, 125, 123 |
+| CPU ms per append, 64 at once, over all nodes | 4.2, 3.4, 3.4 | 4.5, 4.8, 4.4 |
+| The whole command, s | 346, 336, 343 | 378, 416, 358 |
+
+An append costs about 1 ms more. The longer wall time, at equal CPU time, was not traced.
