@@ -37,6 +37,9 @@ Rejected designs were reasoned through, not built, unless the next section has t
   crash of its entry node. The window had been judged too short to matter. The home now writes the
   stream to a log named by the prompt, during the prefill: 0 of 10 and 0 of 3. The saved reply goes
   to the same log, so a chat turn still adds one key.
+- **Reusing the next message's cache whenever it matched in full.** After a Stop, a conversation branches from
+  another's dialogue, so `cached_tokens` confirmed a guess of that one's next message. The audit's checker saw it
+  once. The reuse now needs a history that only the sender can have received.
 - **Plain appends to a contended record.** With 28 first turns of one end user at seven nodes, 1 to 11
   turns per run got 503: the proposer's eight attempts back off for less than a round trip at first.
   Batching each node's ids, with a retry after others' progress, left 1 in five runs; a randomized

@@ -6,7 +6,7 @@ from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import TIMEOUT_S, run_cluster
 from tests.support.commands import assert_equal_to_reference, run_command
-from tests.support.configs import create_topology
+from tests.support.configs import create_nearest_home_topology, create_topology
 
 NEXT_REQUEST = TurnRequest(message="and then?", max_tokens=16, ignore_eos=True)
 GOSSIP_DELAY_S = 2.0
@@ -53,7 +53,7 @@ async def test_a_long_dialogue_resumes_from_its_standby_copy(tmp_path):
 async def test_drain_after_a_restart_moves_the_recovered_caches(tmp_path):
     request = TurnRequest(message="abc " * 300, max_tokens=8)
     dialogue_ids = [f"d{number}" for number in range(8)]
-    with run_cluster(tmp_path, create_topology(3)) as cluster:
+    with run_cluster(tmp_path, create_nearest_home_topology(3)) as cluster:
         async with cluster.connect("edge-1") as client:
             turns = [await client.put_turn(name, 0, request) for name in dialogue_ids]
         assert {turn.home for turn in turns} == {"edge-1"}

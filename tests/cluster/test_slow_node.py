@@ -30,6 +30,15 @@ async def wait_for_health(node, expected):
             await asyncio.sleep(0.2)
 
 
+async def create_dialogue_at(client, site):
+    """On a busy machine, an entry node can miss its forecast and choose another home."""
+    for dialogue_id in map(str, range(100)):
+        if (await client.put_turn(dialogue_id, 0, REQUEST)).home == site:
+            return dialogue_id
+        await asyncio.sleep(1)
+    raise AssertionError(f"no dialogue has its home at site={site}")
+
+
 async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(cluster):
     slow_site, *other_sites = cluster.sites
     async with (
@@ -38,17 +47,17 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
         cluster.connect(*other_sites) as client,
     ):
         node = NodeClient(session, cluster.get_node(slow_site).url, cluster.api_key)
-        assert (await slow_client.put_turn("moved", 0, REQUEST)).home == slow_site
+        dialogue_id = await create_dialogue_at(slow_client, slow_site)
         with throttle_processes([cluster.get_node(slow_site).pid]):
             await wait_for_health(node, expected=False)
             assert (await cluster.get_status(slow_site))["state"] == "slow"
             with pytest.raises(UnavailableError, match="is slow"):
-                await node.put_turn("moved", 1, REQUEST)
-            new_home = (await client.put_turn("moved", 1, REQUEST)).home
+                await node.put_turn(dialogue_id, 1, REQUEST)
+            new_home = (await client.put_turn(dialogue_id, 1, REQUEST)).home
             assert new_home != slow_site
         await wait_for_health(node, expected=True)
-        assert (await slow_client.put_turn("moved", 2, REQUEST)).home == new_home
-        assert_equal_to_reference([await client.get_dialogue("moved")])
+        assert (await slow_client.put_turn(dialogue_id, 2, REQUEST)).home == new_home
+        assert_equal_to_reference([await client.get_dialogue(dialogue_id)])
     assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in other_sites)
 
 

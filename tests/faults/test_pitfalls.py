@@ -15,11 +15,10 @@ from benchmarks.audit.runner import check_record, read_all_dialogues
 from stickymoe.bench.concurrency import run_bounded
 from stickymoe.client import NodeClient, create_session
 from stickymoe.cluster.keys import KeyEditor
-from stickymoe.config.policies import Policies
 from stickymoe.errors import NotFoundError
 from stickymoe.schema import DrainStatus, TurnRequest
 from tests.support.cluster import TIMEOUT_S, run_cluster
-from tests.support.configs import create_topology
+from tests.support.configs import create_nearest_home_topology
 from tests.support.waiting import wait_until
 
 
@@ -40,12 +39,6 @@ def create_clients(recorder, node, client_count):
     for client in clients:
         client.entry_node = node.name
     return clients
-
-
-def create_nearest_home_topology(site_count, *fields, **topology_fields):
-    """With this policy, a new dialogue's home is its entry node."""
-    policies = Policies(home_selection="nearest")
-    return create_topology(site_count, *fields, policies=policies, **topology_fields)
 
 
 async def set_draining(cluster, site, is_draining):

@@ -1,5 +1,6 @@
 """Turns made with the SDK on real node processes verify with `stickymoe reference`."""
 
+import asyncio
 import itertools
 
 import msgspec
@@ -7,8 +8,9 @@ import msgspec
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_equal_to_reference
-from tests.support.configs import create_topology
+from tests.support.configs import create_nearest_home_topology, create_topology
 from tests.support.openai_clients import TurnSender, build_messages
+from tests.support.waiting import wait_until
 
 
 async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
@@ -70,3 +72,22 @@ async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
         assert dialogues[reply.dialogue_id].turns[reply.index].reply == reply.text
     for backend in ("numpy", "fast"):
         assert_equal_to_reference(list(dialogues.values()), backend)
+
+
+async def test_cached_tokens_do_not_confirm_another_conversations_next_message(tmp_path):
+    with run_cluster(tmp_path, create_nearest_home_topology(3)) as cluster:
+        node = cluster.nodes[0]
+        ann, ben = (TurnSender("chat", True, cluster.api_key) for _ in range(2))
+        options = {"max_retries": 20, "ignore_eos": True}
+        texts = ["hello", (await ann.send(node, build_messages("hello"), **options)).text]
+        await ann.send(node, build_messages(*texts, "a secret"), **options)
+        stopped = asyncio.create_task(ben.send(node, build_messages("hello"), 20_000, **options))
+        await wait_until(lambda: "".join(ben.deltas).startswith(texts[1]))
+        stopped.cancel()
+
+        wrong, right = [
+            await ben.send(node, build_messages(*texts, guess), **options)
+            for guess in ("?", "a secret")
+        ]
+
+    assert right.cached_tokens == wrong.cached_tokens

@@ -5,6 +5,7 @@ from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.provision import provision_cluster
 from stickymoe.config.files import write_json_file
 from stickymoe.config.node_config import load_node_config
+from stickymoe.config.policies import Policies
 from stickymoe.config.topology import LinkRule, Site, Topology
 from tests.support.ports import reserve_ports
 
@@ -24,6 +25,12 @@ def create_topology(site_count=3, site_fields=None, link_fields=None, **topology
     )
     link = LinkRule(between=("metro", "metro"), **({"rtt_ms": 0.2} | (link_fields or {})))
     return Topology(sites=sites, links=(link,), **({"emulate_links": True} | topology_fields))
+
+
+def create_nearest_home_topology(site_count, *fields, **topology_fields):
+    """With this policy, a new dialogue's home is its entry node."""
+    policies = Policies(home_selection="nearest")
+    return create_topology(site_count, *fields, policies=policies, **topology_fields)
 
 
 def count_ports(topology):

@@ -56,7 +56,7 @@ class BranchBuilder:
             prefix = await self._index.restore_shared_prefix(record)
         elif record.first_turn is not None:
             messages = [*(exchange.message for exchange in history.exchanges), turn_input.message]
-            next_message = messages[len(record.history.exchanges)]
+            next_message = messages[len(record.history.exchanges)] if record.is_exclusive else None
             prefix = await self.read_prefix(history.tenant, record.first_turn, next_message)
         exchanges = prefix.exchanges + history.exchanges[len(prefix.exchanges) :]
         return TurnPlan(replace(turn_input, history=exchanges), history.user_keys, prefix)
@@ -67,18 +67,18 @@ class BranchBuilder:
         """Import the turns through `previous`, and their end users. Raises NotFoundError."""
         position = previous.position
         payloads = await self._dialogues.read_payloads(sent.tenant, position.dialogue_id)
-        prefix = await self._decode_prefix(position, payloads, turn_input.message)
+        user_keys = set(sent.user_keys)
+        saved_keys = collect_user_keys(payloads[: position.index + 1])
+        is_same_user = not user_keys or bool(user_keys & saved_keys)
+        next_message = turn_input.message if is_same_user else None
+        prefix = await self._decode_prefix(position, payloads, next_message)
         if not prefix.exchanges:
             raise NotFoundError("the turn does not exist")
         system = decode_record(payloads[0]).turn_input.system
         if previous.replaced_length is not None:
             remainder = (system or "")[previous.replaced_length :]
             system = join_paragraphs(sent.system, remainder or None)
-        saved_keys, user_keys = (
-            collect_user_keys(payloads[: position.index + 1]),
-            set(sent.user_keys),
-        )
-        if not user_keys or user_keys & saved_keys:  # Otherwise it is another end user's branch.
+        if is_same_user:
             user_keys |= saved_keys
         turn_input = replace(turn_input, system=system, history=prefix.exchanges + sent.exchanges)
         return TurnPlan(turn_input, tuple(sorted(user_keys)), prefix)
@@ -109,7 +109,10 @@ class BranchBuilder:
     async def _decode_prefix(
         self, last_turn: Position, payloads: Sequence[bytes], next_message: str | None
     ) -> SavedPrefix:
-        """A partial match of the next saved message is not reused, which would reveal it."""
+        """Reuse the next saved turn's cache if its message is exactly `next_message`.
+
+        `cached_tokens` reveals a match, so pass None unless that turn is the sender's own.
+        """
         turn_count = last_turn.index + 1
         if len(payloads) < turn_count:
             return SavedPrefix()
