@@ -533,7 +533,7 @@ These ran on successive commits, on a machine with a load of 25-60 on 32 cores.
 | Finding | State |
 | --- | --- |
 | A client that stopped on the last token and continued at once extended another conversation's dialogue, in 10 of 10 tries. After a crash of its entry node, it did so after a pause too. | Fixed: a stream is recorded before its first token. |
-| The copy of a damaged log had not ended after 120 s. Side by side, copies took 37-68 s, and up to 29 s on 4ef07f7. A node had 1.6 times the keys for 1.14 times the turns. Without load or pauses the copy takes 1.5 s. | **Open.** No turn was lost. |
+| The copy of a damaged log had not ended after 120 s. Side by side, copies took 37-68 s, and up to 29 s on 4ef07f7. A node had 1.6 times the keys for 1.14 times the turns. Without load or pauses the copy takes 1.5 s. | No turn was lost. The copy is now paced by CPU time, and this seed passes: see the last section. |
 
 Three errors in the checks gave false findings. Turns of a deleted user were expected on disk, a
 keyed request that was stopped and never retried was not attributed to its saved turn, and a full
@@ -562,3 +562,57 @@ The same VMs, idle, with round trips of 4 ms inside a metro and 10-14 ms between
 The forecast floor was 42.3 ms. The delayed network overshot its setting: an HTTP round trip inside a
 metro took 4.6-5.8 ms, against 0.2-0.6 ms locally. That is about the size of the 14% difference in
 token gap. These links are tunnels between VMs, not a wide-area network, and their speed varies.
+
+## The audit after the fixes for operator commands, end users and deletion
+
+Commit 719c5dd, by a reader who wrote neither the fixes nor the checks. Each plan ran once, three at a
+time, with a load of up to 68 on 32 cores. Of the 313 faults, 114 are operator commands.
+
+| Plan | Seed | Turns | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| The default, `--time-limit 420` | 1799444554 | 22,668 | 65 | 0 |
+| `log-repairs`, `--time-limit 420` | 1799441757, which had failed | 28,983 | 17 | 0 |
+| `conversations` | 1799445488 | 1,110 | 24 | 0 |
+| `lost-sites` | 1799445153 | 5,716 | 40 | 0 |
+| `replacements` | 1799445322 | 3,569 | 13 | 0 |
+| `full-disks` | 1799445361 | 1,628 | 8 | 0 |
+| `deletions` | 1799445082 | 6,611 | 31 | 0 |
+| `retirements` | 1799445011 | 10,475 | 54 | 0 |
+| `additions` | 1799444557 | 11,363 | 59 | 0 |
+| `kernel-caches` | 1799445419 | 5,725 | 2 | 0 |
+| Total | | 97,848 | 313 | 0 |
+
+With pacing by CPU time, the nine rounds' copies ended 9, 16, 41, 54, 27, under 33, 30 to 37, 48 and
+39 s after the damage was found; the limit is 120 s. Two figures are bounds, because the damaged rows
+were gone and the round killed the node before it had logged the end of its copy.
+
+### Checked by hand
+
+These are promises that no plan checks. They ran on six sites made with `init` and `serve`, by the
+steps of `docs/operations.md`.
+
+| Step | Result |
+| --- | --- |
+| `--retire` of a site whose writes fail, with and without a failed write before it | Ends in 5 s and warns that the data remains. After a failed write, `status` and the metrics name the disk. |
+| `--lost` of two sites, then `--accept-data-loss`, `init --change-sites` and a rolling restart | Refused without the option. With it, 60 of 60 dialogues verify and continue. |
+| A lost site, another node's restart, and the lost node's start on an empty disk | `rebalance` waits and names the remedy, and then completes. No turn is lost. |
+| Retention of 43 s | Every dialogue is readable after 15 s. After 75 s all get 404, and no file has their text. |
+| Both `user` and `safety_identifier` | Either lists the dialogue. After its erasure, a keyed retry gets 404. |
+| A guess of another conversation's first or second message | `cached_tokens` does not confirm it. |
+
+Fifteen reproduction scripts gave their expected results. Two needed a moved import, and the one for
+checkpoints had to continue after each refusal.
+
+### Changed checks
+
+| Change | Verdict | Stricter check, made once |
+| --- | --- | --- |
+| Unkeyed repeats may leave copies or get `busy` | The contract allows both, but the check could be stricter. It does not compare the replies of the copies, and one attempt without a position justifies any number of them. | All 4,344 repeated requests had equal replies, and none had more copies than attempts. One apparent excess was a keyed turn with the same message. |
+| After shard moves, two disks replace `saved_on` | Necessary, but weaker than promise 1. The check after each kill is skipped too, and the last one follows a catch-up, so a turn acknowledged on one disk would pass. | All nodes were killed at once during each of six rebalances. All 2,053 acknowledged turns were on two disks before any restart. |
+| Disk and fence errors are allowed at the faulted site | Acceptable. The allowance lasts for the whole run, and covers the successor too, whose votes are checked separately. | All 41 such errors were logged within 1 s of their fault's interval. |
+| The setup of `test_slow_node.py` and `test_cache_moves.py` | As strict as before: only a precondition changed, and `test_selection.py` covers the choice of the entry node. Two other tests in `test_cache_moves.py` still assume that choice. | |
+
+Still not checked by any plan or by hand: wrong clocks, the periodic integrity check, damaged model
+files, the built-in page, `bench` on a trace, and data from 4ef07f7, which are left to the test suite;
+`/health` of a node that is cut off; power loss with the new storage code; and a change of the topology
+during a fault.
