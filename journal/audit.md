@@ -616,3 +616,10 @@ Still not checked by any plan or by hand: wrong clocks, the periodic integrity c
 files, the built-in page, `bench` on a trace, and data from 4ef07f7, which are left to the test suite;
 `/health` of a node that is cut off; power loss with the new storage code; and a change of the topology
 during a fault.
+
+### Copies during a rebalance
+
+The second reader found that, once shards have moved, copies were counted only after catch-up. The `retirements` and
+`additions` plans now have a round that kills all sites during a rebalance and counts copies first. Its first run reported 465
+turns on no disk, all from the OpenAI endpoints: the round compared state digests, which those responses lack. Comparing
+their replies instead, the same seed (1799445717, three such rounds, 1,115 turns) had no violation.

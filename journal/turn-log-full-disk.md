@@ -66,3 +66,9 @@ reports a short read as an I/O error. A short read now counts as damage.
 
 Not solved: an entry with a damaged page pointer keeps its text until the copy ends, because finding
 its pages takes a pass over the whole file. A dialogue with a damaged head keeps it until the salvage.
+
+## Power loss
+
+Four processes wrote entries of 32 bytes to 32 KiB, purges and fences to their own stores, on a virtual disk that drops unsynced
+writes. After each of 13 power losses every store opened, and every acknowledged write was there: 140,710 keys at the end.
+That disk tears no 4 KiB block, it was not full, and no whole node ran on it.

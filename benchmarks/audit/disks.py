@@ -127,6 +127,12 @@ def check_all_disks(
             yield from check_site_disk(site, disk, completions, site in corrupted_sites)
         for dialogue_key in deleted_keys & disk.keys_with_text:
             yield Finding("not_purged", dialogue_key, f"deleted text is in a log file at {site}")
+    yield from check_copy_counts(disks, completions)
+
+
+def check_copy_counts(
+    disks: Mapping[str, SiteDisk], completions: Iterable[Operation]
+) -> Iterator[Finding]:
     for item in completions:
         sites = [site for site, disk in disks.items() if disk.has_turn(item)]
         if len(sites) < MIN_SAVED_SITES:

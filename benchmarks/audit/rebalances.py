@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from benchmarks.audit.clients import DialogueClient
+from benchmarks.audit.disks import check_copy_counts, list_completions
 from benchmarks.audit.probes import COMMAND_TIMEOUT_S, ProbeRound, wait_until
 from benchmarks.audit.purge import find_residue
 from benchmarks.audit.record import Fault
@@ -19,6 +20,7 @@ REBALANCE_ACTIONS = (
     "retire",
     "add_site",
     "random_commands",
+    "kill_all_sites",
     "lose_site",
     "lose_two_sites",
     "accept_data_loss",
@@ -40,7 +42,8 @@ REPAIR_DELAY_S = 15.0
 
 def plan_rebalance_rounds(action: str, rng: random.Random) -> list[list[Fault]]:
     """A second fault hits the site that moves ("target") or another, at a new map version."""
-    rounds = [[Fault(name, "target", "load")] for name in ("retire", *["random_commands"] * 2)]
+    names = "retire", "kill_all_sites", "random_commands", "random_commands"
+    rounds = [[Fault(name, "target", "load")] for name in names]
     rounds += [
         [Fault(action, "target", "load"), Fault(*fields)] for fields in FAULTS_DURING_REBALANCE
     ]
@@ -84,6 +87,8 @@ class RebalanceRound(ProbeRound):
                 case "random_commands":
                     await asyncio.gather(self._run_random_commands(), self._run_random_commands())
                     await self.check_dialogues_are_readable("after interrupted commands")
+                case "kill_all_sites":
+                    await self._kill_all_sites_during_rebalance(sites[0])
                 case "lose_site":
                     await self._lose_site(second_fault.action, sites[0])
                 case "lose_two_sites":
@@ -141,6 +146,24 @@ class RebalanceRound(ProbeRound):
         )
         await self.injector.revert_fault(fault)
         await command
+
+    async def _kill_all_sites_during_rebalance(self, site: str) -> None:
+        """Count each turn's copies before any catch-up can add one."""
+        injector = self.injector
+        timeout_s = self.rng.uniform(2, MAX_RANDOM_COMMAND_S)
+        await self.run_command("rebalance", f"--retire={site}", timeout_s=timeout_s)
+        crash = self.inject_fault("kill", *injector.cluster.sites)
+        await asyncio.to_thread(injector.cluster.kill, *crash.sites)
+        completions = list_completions(self.recorder.operations)
+        disks = {
+            name: await asyncio.to_thread(injector.read_disk, name, completions)
+            for name in crash.sites
+        }
+        for disk in disks.values():  # An OpenAI response has no state digest.
+            disk.turns |= {(key, index, reply, "") for key, index, reply, _ in disk.turns}
+        injector.findings += check_copy_counts(disks, completions)
+        self.coverage["turns counted on disks during a rebalance"] += len(completions)
+        await injector.revert_fault(crash)
 
     async def _run_random_commands(self) -> None:
         """Any exit status is valid. The sites that `--lost` names are in fact running."""
