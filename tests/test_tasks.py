@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from stickymoe.errors import UnavailableError
-from stickymoe.tasks import TaskSet, stop_on_failure
+from stickymoe.errors import IntegrityError, UnavailableError
+from stickymoe.tasks import TaskSet, contain_failure, failure_counts, stop_on_failure
 
 
 async def raise_error():
@@ -64,3 +64,21 @@ async def test_failure_of_a_peer_or_client_does_not_stop_a_starting_node(context
     with stop_on_failure(stop_event, lambda: False):
         asyncio.get_running_loop().call_exception_handler(context)
     assert not stop_event.is_set()
+
+
+async def test_a_loop_continues_after_failed_items_and_counts_them(caplog):
+    completed_indices = []
+    for index, error in enumerate([ValueError("bad item"), UnavailableError("no quorum"), None]):
+        async with contain_failure("test loop", backoff_s=0):
+            if error is not None:
+                raise error
+            completed_indices.append(index)
+    assert completed_indices == [2]
+    assert failure_counts.pop("test loop") == 2
+    assert [record.levelname for record in caplog.records] == ["ERROR", "WARNING"]
+
+
+async def test_an_integrity_failure_is_not_contained():
+    with pytest.raises(IntegrityError):
+        async with contain_failure("test loop"):
+            raise IntegrityError

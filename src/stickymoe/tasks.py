@@ -1,18 +1,25 @@
 """Ownership of a component's background tasks."""
 
 import asyncio
-from collections import deque
-from collections.abc import Callable, Coroutine, Iterator, Sequence
-from contextlib import contextmanager
+import logging
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 from typing import Any, TypeVar
 
-from stickymoe.errors import ServiceError
+from stickymoe.errors import IntegrityError, ServiceError
 
 T = TypeVar("T")
 ItemT = TypeVar("ItemT")
 
+FAILURE_BACKOFF_S = 1.0
+
 _IS_ESSENTIAL_KEY = "is_essential"
+
+logger = logging.getLogger(__name__)
+# The exceptions that `contain_failure` has suppressed in this process, by `operation`.
+failure_counts = Counter[str]()
 
 
 class TaskSet:
@@ -64,6 +71,25 @@ async def run_pipelined(
         for task in pending:
             task.cancel()
         await asyncio.gather(*pending, return_exceptions=True)
+
+
+@asynccontextmanager
+async def contain_failure(
+    operation: str, backoff_s: float = FAILURE_BACKOFF_S
+) -> AsyncIterator[None]:
+    """Log, count and suppress the exception of one item of a loop, then wait `backoff_s`.
+
+    IntegrityError is not suppressed. A caller that must not skip the item has to repeat it.
+    """
+    try:
+        yield
+    except IntegrityError:
+        raise
+    except Exception as error:
+        failure_counts[operation] += 1
+        level = logging.WARNING if isinstance(error, ServiceError) else logging.ERROR
+        logger.log(level, "operation failed", extra={"operation": operation}, exc_info=error)
+        await asyncio.sleep(backoff_s)
 
 
 @contextmanager
