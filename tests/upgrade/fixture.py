@@ -1,14 +1,15 @@
-"""The archive of data directories that a release wrote, and of the requests that it served.
+"""The archives of data directories that each release wrote, and of the requests that it served.
 
     recording.json               a `Recording`
     STATE/manifest.json          for each of `STATES`
     STATE/nodes/NAME/data/
 
-It has no configuration and no keys: provisioning the extracted directory creates new ones.
+An archive has no configuration and no keys: provisioning the extracted directory creates new ones.
 """
 
 import asyncio
 import itertools
+import json
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,10 @@ from stickymoe.client import create_session
 from tests.support.cluster import TIMEOUT_S
 from tests.support.configs import create_topology
 
-ARCHIVE_PATH = Path(__file__).with_name("data") / "4ef07f7.tar.xz"
+RELEASES = ("4ef07f7", "5d0fafb")
+RELEASES_WITH_END_USERS = RELEASES[1:]
+END_USERS = ("ann", "bob", "cyd", "dee")
+ERASED_END_USER = "eve"
 RECORDING_NAME = "recording.json"
 # The last two were stopped after the first and second map version of `--retire RETIRING_SITE`.
 STATES = ("balanced", "retire-step-1", "retire-step-2")
@@ -59,11 +63,19 @@ class Call(msgspec.Struct):
 
 
 class Recording(msgspec.Struct):
-    """`reads` has the last GET of every dialogue, which for a deleted one is a 404."""
+    """`reads` has the last GET of every dialogue, which for a deleted one is a 404.
+
+    `listings` has the last list of each end user's dialogues.
+    """
 
     live_turns: list[Call] = []
     deleted_turns: list[Call] = []
     reads: list[Call] = []
+    listings: list[Call] = []
+
+
+def get_archive_path(release):
+    return Path(__file__).with_name("data") / f"{release}.tar.xz"
 
 
 def create_site_topology(site_numbers=SITE_NUMBERS):
@@ -89,10 +101,23 @@ class Sender:
                 response = await session.request(
                     request.method, url, json=request.body, headers=headers
                 )
-                body = await response.json(content_type=None)
+                body = await _read_body(response)
                 if response.status not in (429, 503):
                     break
                 await asyncio.sleep(0.1)
         dialogue_id = response.headers.get("X-Dialogue-Id", "")
         index = int(response.headers.get("X-Turn-Index", 0))
         return Call(request, response.status, body, dialogue_id, index)
+
+
+async def _read_body(response):
+    """Return the JSON body, or the unstreamed equivalent of a complete OpenAI stream."""
+    if response.content_type != "text/event-stream":
+        return await response.json(content_type=None)
+    lines = (await response.text()).split("\n")
+    events = [json.loads(line[len("data: ") :]) for line in lines if line.startswith("data: {")]
+    if "response" in events[-1]:
+        return events[-1]["response"]
+    assert events[-1]["choices"][0]["finish_reason"], events[-1]
+    content = "".join(event["choices"][0]["delta"].get("content") or "" for event in events)
+    return {"choices": [{"message": {"content": content}}]}

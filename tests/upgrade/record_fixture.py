@@ -1,11 +1,12 @@
-"""Records the archive of fixture.py. Run it from this checkout with the release's interpreter:
+"""Records an archive of fixture.py. Run it from this checkout with the release's interpreter:
 
-RELEASE/.venv/bin/python -m tests.upgrade.record_fixture
+RELEASE_CHECKOUT/.venv/bin/python -m tests.upgrade.record_fixture RELEASE
 """
 
 import asyncio
 import contextlib
 import shutil
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -29,8 +30,9 @@ CACHED_ID, LATE_DELETED_ID = "cached", "deleted-while-down"
 
 
 class FixtureRecorder:
-    def __init__(self, root, cleanup):
+    def __init__(self, root, cleanup, release):
         self.recording = fixture.Recording()
+        self._has_end_users = release in fixture.RELEASES_WITH_END_USERS
         self._root = root
         self._cleanup = cleanup
         self._base_port = reserve_ports(15)
@@ -90,6 +92,31 @@ class FixtureRecorder:
             await self._post_response(f"{text} response"),
         ):
             await self._delete_dialogue(call.dialogue_id)
+        if self._has_end_users:
+            await self._send_shared_histories(label, f"{LIVE_MARKER} {label}")
+            await self._send_end_user_turns(label)
+
+    async def _send_shared_histories(self, label, text):
+        """Repeat one reply, and fill the record of one prompt with different replies."""
+        for fields in ({}, {"user": "dee", "stream": True}):
+            for _ in range(2):
+                call = await self._post_chat([f"{text} greeting"], **fields)
+            await self._post_chat([f"{text} greeting", call.reply, f"{text} next"], **fields)
+        for seed in range(1, 8):
+            call = await self._post_chat([f"{text} popular"], seed=seed, stream=True)
+        await self._post_chat([f"{text} popular", call.reply, text], f"{label}-stream", stream=True)
+        call = await self._post_response(f"{text} streamed response", stream=True)
+        await self._post_response(text, previous_response_id=call.body["id"], stream=True)
+
+    async def _send_end_user_turns(self, label):
+        for index, fields in enumerate([{}, {"user": "dee"}, {}]):
+            await self._put_turn(f"{label}-user", index, f"{LIVE_MARKER} {label}", **fields)
+        text, user = f"{DELETED_MARKER} {label} erased", fixture.ERASED_END_USER
+        await self._put_turn(f"{label}-erased", 0, text, user=user)
+        await self._post_chat([text], f"{label}-erased", user=user)
+        await self._post_response(f"{text} response", safety_identifier=user)
+        call = await self._sender.send_request(Request("DELETE", f"/v1/dialogues?user={user}"))
+        assert call.status == 204, call
 
     async def _send_dialogue_turns(self, label, text):
         await self._put_turn(label, 0, f"{text} é歪🙂", system="Be brief.")
@@ -170,6 +197,9 @@ class FixtureRecorder:
         for tenant, path in sorted({(call.request.tenant, _get_path(call)) for call in calls}):
             request = Request("GET", path, tenant=tenant)
             self.recording.reads.append(await self._sender.send_request(request))
+        for user in (*fixture.END_USERS, fixture.ERASED_END_USER) if self._has_end_users else ():
+            request = Request("GET", f"/v1/dialogues?user={user}")
+            self.recording.listings.append(await self._sender.send_request(request))
 
     async def _advance_retirement(self):
         version = (await self._cluster.get_status(fixture.RETIRING_SITE))["shard_map_version"]
@@ -205,19 +235,19 @@ def _delete_other_spill_files(data_directory):
             path.unlink()
 
 
-async def record_archive():
+async def record_archive(release):
     with contextlib.ExitStack() as cleanup:
         root, output_directory = (
             Path(cleanup.enter_context(tempfile.TemporaryDirectory())) for _ in range(2)
         )
-        recorder = FixtureRecorder(root, cleanup)
+        recorder = FixtureRecorder(root, cleanup, release)
         await recorder.record_states(output_directory)
         recording = msgspec.json.encode(recorder.recording)
         (output_directory / fixture.RECORDING_NAME).write_bytes(recording)
-        with tarfile.open(fixture.ARCHIVE_PATH, "w:xz", preset=9) as archive:
+        with tarfile.open(fixture.get_archive_path(release), "w:xz", preset=9) as archive:
             for path in sorted(output_directory.iterdir()):
                 archive.add(path, path.name)
 
 
 if __name__ == "__main__":
-    asyncio.run(record_archive())
+    asyncio.run(record_archive(sys.argv[1]))

@@ -1,4 +1,4 @@
-"""Today's nodes on the data directories that release 4ef07f7 wrote through all three APIs."""
+"""Today's nodes on the data directories that each release wrote through all three APIs."""
 
 import asyncio
 import contextlib
@@ -70,8 +70,8 @@ class UpgradedCluster:
 
 
 @contextlib.contextmanager
-def run_upgraded_cluster(root, state):
-    with tarfile.open(fixture.ARCHIVE_PATH) as archive:
+def run_upgraded_cluster(root, release, state):
+    with tarfile.open(fixture.get_archive_path(release)) as archive:
         archive.extractall(root, filter="data")
     recording = msgspec.json.decode(
         (root / fixture.RECORDING_NAME).read_bytes(), type=fixture.Recording
@@ -93,9 +93,10 @@ def run_upgraded_cluster(root, state):
         yield upgraded
 
 
-@pytest.fixture(scope="module")
-def upgraded(tmp_path_factory):
-    with run_upgraded_cluster(tmp_path_factory.mktemp("upgrade"), "balanced") as cluster:
+@pytest.fixture(scope="module", params=fixture.RELEASES)
+def upgraded(request, tmp_path_factory):
+    root = tmp_path_factory.mktemp("upgrade")
+    with run_upgraded_cluster(root, request.param, "balanced") as cluster:
         yield cluster
 
 
@@ -204,9 +205,28 @@ async def test_keyed_retry_of_a_deleted_turn_is_not_found(upgraded):
     assert {call.status for call in calls} == {404}
 
 
+@pytest.mark.parametrize("release", fixture.RELEASES_WITH_END_USERS)
+async def test_end_users_are_listed_and_erasure_deletes_exactly_their_dialogues(tmp_path, release):
+    with run_upgraded_cluster(tmp_path, release, "balanced") as upgraded:
+        erased_paths = set()
+        for expected in upgraded.recording.listings:
+            assert (await upgraded.send_request(expected.request)).body == expected.body
+            erased_paths |= {f"/v1/dialogues/{item['id']}" for item in expected.body["data"]}
+        assert len(erased_paths) >= len(fixture.END_USERS)
+
+        for listing in upgraded.recording.listings:
+            erasure = await upgraded.send_request(replace(listing.request, method="DELETE"))
+            assert erasure.status == 204
+            assert (await upgraded.send_request(listing.request)).body["data"] == []
+        for read in upgraded.live_reads:
+            is_erased = read.request.tenant == "default" and read.request.path in erased_paths
+            assert (await upgraded.send_request(read.request)).status == (404 if is_erased else 200)
+
+
 @pytest.mark.parametrize("state", fixture.STATES)
-async def test_site_can_be_retired_and_every_dialogue_deleted(tmp_path, state):
-    with run_upgraded_cluster(tmp_path, state) as upgraded:
+@pytest.mark.parametrize("release", fixture.RELEASES)
+async def test_site_can_be_retired_and_every_dialogue_deleted(tmp_path, release, state):
+    with run_upgraded_cluster(tmp_path, release, state) as upgraded:
         cluster = upgraded.cluster
         await upgraded.assert_recorded_turns_are_unchanged()
         options = f"--cluster={cluster.cluster_file}", f"--retire={fixture.RETIRING_SITE}"
