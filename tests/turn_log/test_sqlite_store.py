@@ -16,6 +16,7 @@ from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     PURGED_HEAD,
+    TOMBSTONE,
 )
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import SHARD_COUNT, ReplicaSet, ShardMap, get_bucket
@@ -115,6 +116,23 @@ def test_rejoining_node_erases_its_old_copy_in_bounded_transactions(log_file):
 
         assert list(store.iterate_keys()) == []
         assert statements.count("COMMIT") >= 10
+
+
+def test_entries_are_read_in_pages_and_tombstones_are_recorded(log_file):
+    with closing(log_file.open_store()) as store:
+        for payload in (b"aa", b"bb", b"cc"):
+            write_payload(store, "key", payload)
+        entries = store.get_entries("key", 0)
+        for max_bytes, count in [(0, 1), (2, 1), (3, 2), (6, 3), (7, 3)]:
+            assert store.get_entries("key", 0, max_bytes) == entries[:count]
+        assert store.tombstoned_keys == set()
+        write_payload(store, "key", TOMBSTONE)
+        store.commit()
+        assert store.tombstoned_keys == {"key"}
+
+    with closing(log_file.open_store()) as store:
+        list(verify_store(store))
+        assert store.tombstoned_keys == {"key"}
 
 
 def test_commits_use_fsync(log_file):

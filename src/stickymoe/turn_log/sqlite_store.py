@@ -1,9 +1,10 @@
 """The replica's store on SQLite, with checksums on every record."""
 
 import math
+import sqlite3
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import partial, reduce
 from itertools import starmap
 from operator import ne, xor
@@ -69,6 +70,7 @@ class SqliteStore(SqliteDatabase):
         self.fences: FenceTable = {}
         self.digests = RangeDigests()
         self.damaged_keys: set[str] = set()
+        self.tombstoned_keys: set[str] = set()  # Seen with a last entry that is a tombstone.
         self.erased_buckets: set[int] = set()  # For a copy in progress, which empties the set.
         self.on_purge: Callable[[str], None] = lambda key: None
 
@@ -173,7 +175,8 @@ class SqliteStore(SqliteDatabase):
             last_id = rows[-1][0]
             yield from (key for _, key in rows)
 
-    def get_entries(self, key: str, start_index: int) -> list[Entry]:
+    def get_entries(self, key: str, start_index: int, max_bytes: float = math.inf) -> list[Entry]:
+        """Stop after the entry at which the payloads reach `max_bytes`."""
         head_id, head = self._find_head(key)
         if head_id is None or start_index >= head.length:
             return []
@@ -184,10 +187,13 @@ class SqliteStore(SqliteDatabase):
                 "ORDER BY id",
                 (first_id + start_index, first_id + head.length),
             )
-            entries = msgspec.convert(rows.fetchall(), list[Entry])
+            entries, is_at_limit = _decode_entries(rows, max_bytes)
             is_complete = start_index + len(entries) == head.length
-            if not (is_complete and is_valid_chain(entries, head.digest)):
+            digest = entries[-1].digest if is_at_limit and not is_complete else head.digest
+            if not ((is_complete or is_at_limit) and is_valid_chain(entries, digest)):
                 raise CorruptLogError(f"the entries of head id={head_id} do not match its digest")
+        if not entries[-1].payload:
+            self.tombstoned_keys.add(key)
         return entries
 
     @contextmanager
@@ -202,6 +208,8 @@ class SqliteStore(SqliteDatabase):
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
         if head.is_purged:
             self.on_purge(key)
+        if last_entries and not last_entries[-1].payload:
+            self.tombstoned_keys.add(key)
         byte_count = sum(map(_estimate_stored_bytes, last_entries))
         has_payload = any(entry.payload for entry in last_entries)
         is_essential = not has_payload or key.startswith(SHARD_MAP_KEY)
@@ -330,6 +338,18 @@ def _decode_head(key: object, data: object, checksum: object) -> tuple[str, Head
         if compute_head_checksum(key, head) == checksum:
             return key, head
     raise CorruptLogError("a head does not match its checksum")
+
+
+def _decode_entries(rows: sqlite3.Cursor, max_bytes: float) -> tuple[list[Entry], bool]:
+    """Return the leading entries of `rows`, and whether their payloads reached `max_bytes`."""
+    entries, byte_count = [], 0
+    with closing(rows):
+        for row in rows:
+            entries.append(msgspec.convert(row, Entry))
+            byte_count += len(entries[-1].payload)
+            if byte_count >= max_bytes:
+                return entries, True
+    return entries, False
 
 
 def _estimate_stored_bytes(entry: Entry) -> int:
