@@ -85,7 +85,8 @@ class MemoryStore:
     def put_head(self, key, head, last_entries=()):
         self._check_writable()
         has_payload = any(entry.payload for entry in last_entries)
-        is_refused = self.disk_state is DiskState.NO_PAYLOAD_SPACE and has_payload
+        is_new_key = key not in self._logs and head != EMPTY_HEAD
+        is_refused = self.disk_state is DiskState.NO_PAYLOAD_SPACE and (has_payload or is_new_key)
         if is_refused and not key.startswith(SHARD_MAP_KEY):
             raise DiskFullError("the disk is full")
         start_index = head.length - len(last_entries)

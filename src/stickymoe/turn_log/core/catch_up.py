@@ -148,14 +148,14 @@ def _copy_bucket_digests(replica: Replica, shards: list[int]) -> dict[int, dict[
 
 def _merge_heads(replica: Replica, session: SyncSession, page: HeadPage) -> list[tuple[str, int]]:
     """Merge the heads that need no entries, and return the (key, start index) pairs of the rest."""
-    suffixes, positions = [], []
+    positions = []
     for key, peer_head in page.heads:
         head = replica.store.get_head(key)
         if (merged := merge_heads(head, peer_head)) == head:
             continue
         if merged.is_purged or merged.digest == head.digest:
-            suffixes.append(LogSuffix(key, merged, head.decided_length, []))
-        else:
-            positions.append((key, head.decided_length))
-    replica.merge_suffixes(session, suffixes)
+            with suppress(DiskFullError):  # A full disk stores no new key.
+                replica.merge_suffixes(session, [LogSuffix(key, merged, head.decided_length, [])])
+                continue
+        positions.append((key, head.decided_length))
     return positions

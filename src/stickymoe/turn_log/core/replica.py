@@ -1,7 +1,7 @@
 """One process's replica of its node's shards: answers requests, and merges its peers' state."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, cast
 
 import msgspec
@@ -33,12 +33,19 @@ class Replica:
     then only follows its peers, so that deletions still reach its disk.
     """
 
-    def __init__(self, name: str, incarnation: int, store: Store) -> None:
+    def __init__(
+        self,
+        name: str,
+        incarnation: int,
+        store: Store,
+        intact_shards: Mapping[int, ShardState] | None = None,
+    ) -> None:
+        """`intact_shards` are this process's earlier states of the shards that lost no write."""
         self.name = name
         self.incarnation = incarnation
         self.store = store
         self.is_fenced = False
-        self.shards: dict[int, ShardState] = {}
+        self.shards: dict[int, ShardState] = dict(intact_shards or {})
         self._index_shard_map(store.shard_map)
 
     def _index_shard_map(self, previous: ShardMap) -> None:

@@ -80,8 +80,8 @@ class Store(Protocol):
 
         Entries past that length are erased. Storing EMPTY_HEAD removes `key`. If `last_entries`
         is the whole log, `key` is removed from `damaged_keys`. Raises DiskFullError if there is
-        no space for non-empty payloads, other than those of the shard map's log. Unless `head`
-        is EMPTY_HEAD, the call may commit the writes so far.
+        no space for non-empty payloads or for a new key, except in the shard map's log. Unless
+        `head` is EMPTY_HEAD, the call may commit the writes so far.
         """
 
     def commit(self) -> None:
