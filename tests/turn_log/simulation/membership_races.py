@@ -391,6 +391,22 @@ async def accept_data_loss_that_loses_nothing(cluster):
     await cluster.assert_available()
 
 
+@register_race("recover_without_learner", violation="saved turn|stale read")
+async def accept_data_loss_beside_learner(cluster):
+    """Only the learner d survives with the turn, and the goal would put the shard on c, e and f."""
+    await cluster.save_turn_on("ab")
+    await cluster.copy_to_learner()
+    for node in "ab":
+        cluster.crash_node(node)
+    cluster.nodes.append("f")
+    cluster.disk_images["f"] = cluster.disk_images["e"][:1]
+    for node in "cdef":
+        cluster.restart_node(node)
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(cluster.create_goal("d", lost="ab", accept_data_loss=True))
+    await cluster.assert_available()
+
+
 @register_race("refuse_all_writes_when_full", "save_new_turns_in_reserve", violation="unavailable")
 async def fill_two_disks_during_append(cluster):
     home = cluster.create_proposer()

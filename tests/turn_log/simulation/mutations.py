@@ -333,6 +333,11 @@ def recover_without_catch_up(original, replicas, lost, allocator, version):
     return replace(recovered, recovery_epoch=replicas.recovery_epoch)
 
 
+@register_mutation(data_loss, "_remove_lost_nodes")
+def recover_without_learner(original, replicas, lost, allocator, version):
+    return original(replace(replicas, learner=None, outgoing=None), lost, allocator, version)
+
+
 @register_mutation(Replica, "_can_vote")
 def refuse_all_writes_when_full(original, self, state, request):
     return original(self, state, replace(request, needs_space=True))

@@ -74,8 +74,12 @@ def _awaits_lost_source(
 def _remove_lost_nodes(
     replicas: ReplicaSet, lost: Collection[str], allocator: ShardAllocator, version: int
 ) -> ReplicaSet:
-    """In a recovery epoch every source catches up again, so all continue on one history."""
-    members = exclude_nodes(replicas.members, lost)
+    """In a recovery epoch every source catches up again, so all continue on one history.
+
+    A surviving learner becomes a member, because it may have the only copy of a turn.
+    """
+    has_learner = replicas.learner is not None and replicas.learner not in lost
+    members = exclude_nodes(replicas.planned_members if has_learner else replicas.members, lost)
     while len(members) < REPLICA_COUNT:
         members = (*members, allocator.select_node(members))
         allocator.add_load(members[-1], 1)
