@@ -135,6 +135,7 @@ class TurnRouter:
                     raise
                 self.counters["home_failures"] += 1
                 failed_nodes.append(node)
+                call = replace(call, may_wait=True)  # The failed home may have proposed the turn.
                 outcome = Redirect(None)
             except BusyError:
                 if not self._can_start_elsewhere(call, node):
