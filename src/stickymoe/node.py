@@ -29,7 +29,7 @@ from stickymoe.kv_cache.transfer import CacheTransfer
 from stickymoe.model.registry import load_model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.service import PlacementService
-from stickymoe.tasks import stop_on_failure
+from stickymoe.tasks import failure_counts, stop_on_failure
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.speed_monitor import CpuMeter, SpeedMonitor
 from stickymoe.transport.transport import Transport
@@ -146,6 +146,7 @@ class Node:
             "shard_map_version": self._turn_log.shard_map.version,
             "turn_log": self._turn_log.get_statistics(),
             "unreachable_nodes": self._list_unreachable_nodes(),
+            "failure_counts": dict(failure_counts),
             "cores": config.site.cores_per_node,
             "load": self._engine.get_load(),
             "statistics": self._engine.get_statistics(),
