@@ -402,8 +402,10 @@ async def accept_data_loss_beside_learner(cluster):
     cluster.disk_images["f"] = cluster.disk_images["e"][:1]
     for node in "cdef":
         cluster.restart_node(node)
+    goal = cluster.create_goal("d", lost="ab", accept_data_loss=True)
+    await cluster.advance_map(goal)
     cluster.syncs_in_background = True
-    await cluster.rebalance_shards(cluster.create_goal("d", lost="ab", accept_data_loss=True))
+    await cluster.rebalance_shards(goal)
     await cluster.assert_available()
 
 
