@@ -38,6 +38,7 @@ class TurnInput(Struct, frozen=True, kw_only=True):
     """The fields that, with the model and the saved history, determine a reply.
 
     `max_tokens=None` selects the default of `resolve_max_tokens`. `seed` is taken modulo 2**64.
+    Saved turns are decoded with this type, so a new limit belongs in the request types instead.
     """
 
     message: str
@@ -48,9 +49,7 @@ class TurnInput(Struct, frozen=True, kw_only=True):
     seed: int = 0
     ignore_eos: bool = False
     stop: Annotated[tuple[StopString, ...], Meta(max_length=16)] | UnsetType = UNSET
-    history: Annotated[tuple[Exchange, ...], Meta(max_length=MAX_HISTORY_EXCHANGES)] | UnsetType = (
-        UNSET
-    )
+    history: tuple[Exchange, ...] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if self.seed not in SEED_RANGE:
@@ -72,6 +71,9 @@ class TurnInput(Struct, frozen=True, kw_only=True):
 class TurnRequest(TurnInput, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Body of `PUT /v1/dialogues/{id}/turns/{index}`."""
 
+    history: Annotated[tuple[Exchange, ...], Meta(max_length=MAX_HISTORY_EXCHANGES)] | UnsetType = (
+        UNSET
+    )
     stream: bool = True
     user: EndUser | UnsetType | None = UNSET
 

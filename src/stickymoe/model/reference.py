@@ -167,7 +167,10 @@ class _DialogueRunner:
             reply_ids = list(self._tokenizer.encode_text(reply).tolist())
         else:
             check_reply_ids(self._model, reply_ids, None if self._verify else reply)
-        if (token_count := len(self._context) + len(reply_ids)) > self._config.max_context_tokens:
+        token_count = len(self._context) + len(reply_ids)
+        # A stopped reply is tokenized again, possibly to more tokens than were sampled. They are
+        # run only as a later turn's history, which `resolve_max_tokens` checks.
+        if token_count > self._config.max_context_tokens and not turn.stop:
             raise ContextLengthExceededError(
                 f"history, message and reply ({token_count} tokens) "
                 f"exceed the context limit of {self._config.max_context_tokens} tokens"
