@@ -11,7 +11,8 @@ from collections import Counter, deque
 from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.cache_copies import LocalCaches
 from stickymoe.dialogues.home import Home
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import RetryableError
+from stickymoe.tasks import contain_failure
 
 CONCURRENT_READ_COUNT = 4
 RETRY_INTERVAL_S = 0.5
@@ -40,11 +41,15 @@ class CacheRecovery:
     async def _classify_keys(self, keys: deque[str]) -> None:
         while keys:
             key = keys.popleft()
-            try:
-                self._counts[await self._classify_cache(key)] += 1
-            except UnavailableError:
-                keys.append(key)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+            async with contain_failure("classify recovered cache"):
+                try:
+                    self._counts[await self._classify_cache(key)] += 1
+                except RetryableError:
+                    keys.append(key)
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                except Exception:
+                    self._home.release(key)  # The dialogue may have moved or been deleted.
+                    raise
 
     async def _classify_cache(self, key: str) -> str:
         """Return the name of the counter for the outcome."""

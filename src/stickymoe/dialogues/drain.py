@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections import defaultdict
 
 import msgspec
@@ -11,9 +13,10 @@ from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import count_context_tokens
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
-from stickymoe.errors import BusyError, RetryableError
+from stickymoe.errors import BusyError, ContextLengthExceededError, RetryableError, ServiceError
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import DrainStatus
+from stickymoe.tasks import contain_failure
 from stickymoe.transport.rpc import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -23,6 +26,9 @@ MAX_CONCURRENT_MOVES = 4
 # A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
 # this many, the target computes what it lacks, or adopts the dialogue without it.
 MAX_COPY_ATTEMPTS = 3
+# A target recomputes only while it has no other background prefill, which may be never. This long
+# after its first failed recomputation, a dialogue moves without its cache.
+RECOMPUTE_RETRY_TIMEOUT_S = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +68,7 @@ class Drainer:
         self._move_semaphore = asyncio.Semaphore(MAX_CONCURRENT_MOVES)
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._moving_keys: set[str] = set()
+        self._recompute_deadlines_s: dict[str, float] = {}
         self._moved_count = 0
         transport.register_stream(ADOPT, self._adopt_dialogue)
 
@@ -71,6 +78,7 @@ class Drainer:
             self._draining.set()
         else:
             self._draining.clear()
+            self._recompute_deadlines_s.clear()
             self._moved_count = 0
 
     def get_status(self) -> DrainStatus:
@@ -98,15 +106,15 @@ class Drainer:
         return not any(name in replica_set.holders for replica_set in shards.values())
 
     async def _try_move(self, key: str) -> None:
-        try:
-            await self._home.wait_for_turn(key)
-            async with self._move_semaphore:
-                if self._draining.is_set() and not self._home.has_running_turn(key):
-                    await self._move_dialogue(key)
-        except RetryableError as error:
-            logger.debug("dialogue move deferred", extra={"reason": error.message})
-        finally:
-            self._moving_keys.remove(key)
+        async with contain_failure("move dialogue"):
+            try:
+                await self._home.wait_for_turn(key)
+                async with self._move_semaphore:
+                    if self._draining.is_set() and not self._home.has_running_turn(key):
+                        await self._move_dialogue(key)
+            except RetryableError as error:
+                logger.debug("dialogue move deferred", extra={"reason": error.message})
+        self._moving_keys.remove(key)
 
     async def _move_dialogue(self, key: str) -> None:
         """Only the log knows whether the dialogue of a cache or a view is still homed here."""
@@ -115,6 +123,7 @@ class Drainer:
         if view.home == self._transport.config.name and view.payloads:
             await self._move_to_target(key, view, self._balancer.select_drain_target(key))
             self._moved_count += 1
+        self._recompute_deadlines_s.pop(key, None)
         self._home.release(key)
 
     async def _move_to_target(self, key: str, view: DialogueLog, target: str) -> None:
@@ -124,15 +133,19 @@ class Drainer:
 
         has_cache = self._caches.has_primary_cache(key)
         is_copy_faster = self._costs.is_copy_faster(target, count_context_tokens(view.payloads))
-        if not (has_cache and is_copy_faster):
-            await request_adoption(recomputes_cache=has_cache)
-        elif await self._copy_cache(key, target):
+        is_overdue = time.monotonic() > self._recompute_deadlines_s.get(key, math.inf)
+        if not has_cache or (is_copy_faster and await self._copy_cache(key, target)) or is_overdue:
             await request_adoption(recomputes_cache=False)
-        else:
-            try:
+            return
+        try:
+            async with self._copy_locks[target]:  # The target would refuse a second recomputation.
                 await request_adoption(recomputes_cache=True)
-            except BusyError:  # An overloaded target may never have memory for it.
-                await request_adoption(recomputes_cache=False)
+        except ServiceError as error:
+            deadline_s = time.monotonic() + RECOMPUTE_RETRY_TIMEOUT_S
+            self._recompute_deadlines_s.setdefault(key, deadline_s)
+            if not (is_copy_faster and isinstance(error, BusyError)):
+                raise
+            await request_adoption(recomputes_cache=False)  # It had no memory for the copy either.
 
     async def _copy_cache(self, key: str, target: str) -> bool:
         for _ in range(MAX_COPY_ATTEMPTS):
@@ -159,7 +172,10 @@ class Drainer:
     async def _recompute_cache(self, key: str, view: DialogueLog) -> None:
         history_ids = self._home.codec.build_history(view.payloads)
         request = GenerationRequest(key, history_ids, 0, SamplingParams(max_tokens=1))
-        generation = self._engine.submit(request, lambda _token_ids: None)
+        try:
+            generation = self._engine.submit(request, lambda _token_ids: None)
+        except ContextLengthExceededError:  # The dialogue is full, so no turn needs its cache.
+            return
         try:
             await generation.wait()
         finally:

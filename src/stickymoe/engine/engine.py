@@ -103,6 +103,7 @@ class Engine:
         self._scheduler.is_stopping = True
 
     def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
+        request.check_limits(self._model_config.max_context_tokens, self._model_config.vocab_size)
         if not self.dispatcher.has_full_coverage:
             raise UnavailableError("an expert has no reachable replica")
         predecessor = self._last_tasks.get(request.cache_key)

@@ -8,6 +8,7 @@ from typing import Literal, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
 from stickymoe.model.sampling import SamplingParams
 
 TokenCallback = Callable[[list[int]], None]
@@ -32,6 +33,21 @@ class GenerationRequest:
     def get_parent_prompt(self) -> NDArray[np.int32]:
         """Return the prompt to look up in the parent's cache, which never covers its last token."""
         return self.prompt_token_ids[: self.parent_token_count + 1]
+
+    def check_limits(self, context_limit: int, vocab_size: int) -> None:
+        """Raise unless kernels, which check no index, may use every position and token id."""
+        token_count = len(self.prompt_token_ids) + self.sampling.max_tokens
+        if token_count > context_limit:
+            raise ContextLengthExceededError(
+                f"the prompt and max_tokens ({token_count} tokens) exceed "
+                f"the context limit of {context_limit} tokens"
+            )
+        check_token_ids(self.prompt_token_ids, vocab_size)
+
+
+def check_token_ids(token_ids: NDArray[np.integer], vocab_size: int) -> None:
+    if not (len(token_ids) and 0 <= token_ids.min() <= token_ids.max() < vocab_size):
+        raise InvalidRequestError(f"token_ids must be one or more ids from 0 to {vocab_size - 1}")
 
 
 @dataclass(frozen=True)
@@ -75,7 +91,7 @@ class Generation(Protocol):
 
 class InferenceEngine(Protocol):
     def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
-        """Start a reply, or raise `BusyError` or `UnavailableError`."""
+        """Start a reply, or raise `BusyError`, `UnavailableError` or as `check_limits` does."""
 
     def drop_cache(self, cache_key: str) -> None: ...
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from stickymoe.engine.control import abort_sequence
 from stickymoe.engine.executor import Executor, RunningSequence
-from stickymoe.engine.interface import GenerationRequest
+from stickymoe.engine.interface import GenerationRequest, check_token_ids
 from stickymoe.engine.prefill_planning import PrefillClass, PrefillPlanner
 from stickymoe.engine.prefill_split import PrefillNode
 from stickymoe.engine.segment_messages import (
@@ -50,9 +50,7 @@ class SegmentServer:
 
     def _validate_request(self, request: SegmentRequest) -> None:
         """Kernels index with these values unchecked."""
-        vocab_size = self._executor.scheduler.decoder.vocab_size
-        if not 0 <= min(request.token_ids) <= max(request.token_ids) < vocab_size:
-            raise InvalidRequestError(f"token_ids must be from 0 to {vocab_size - 1}")
+        check_token_ids(np.array(request.token_ids), self._executor.scheduler.decoder.vocab_size)
         if request.start_position + len(request.token_ids) > MAX_CONTEXT_TOKENS:
             raise InvalidRequestError(f"the segment ends beyond position {MAX_CONTEXT_TOKENS}")
 

@@ -1,0 +1,66 @@
+"""A drain ends, and its node survives, whatever its targets answer."""
+
+import pytest
+
+from stickymoe.dialogues import drain
+from stickymoe.dialogues.cache_copies import CopyCosts
+from stickymoe.dialogues.home import Home
+from stickymoe.errors import BusyError, ContextLengthExceededError, InvalidRequestError
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(autouse=True)
+def prefer_recomputation(monkeypatch):
+    monkeypatch.setattr(drain, "RETRY_INTERVAL_S", 0.02)
+    monkeypatch.setattr(CopyCosts, "is_copy_faster", lambda *_: False)
+
+
+async def assert_drain_moves_dialogue(cluster, source):
+    """Return the next turn."""
+    source.dialogues.drainer.set_draining(True)
+    await wait_until(lambda: source.dialogues.drainer.get_status().moved_dialogues == 1)
+    cluster.configure_engines(refusal=None)
+    turn = await source.put_turn("d", 1)
+    assert turn.home != source.site
+    return turn
+
+
+async def test_a_dialogue_over_the_context_limit_moves_without_its_cache(cluster):
+    source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
+    cluster.configure_engines(refusal=ContextLengthExceededError("too long"))
+    await assert_drain_moves_dialogue(cluster, source)
+
+
+@pytest.mark.parametrize("error_type", [BusyError, InvalidRequestError])
+async def test_a_recomputation_is_not_repeated_without_limit(cluster, monkeypatch, error_type):
+    monkeypatch.setattr(drain, "RECOMPUTE_RETRY_TIMEOUT_S", 0.1)
+    source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
+    cluster.configure_engines(refusal=error_type("refused"))
+    await assert_drain_moves_dialogue(cluster, source)
+
+
+async def test_a_brief_refusal_does_not_lose_the_cache(cluster, monkeypatch):
+    source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
+    submit, refusals = type(source.engine).submit, [BusyError("full") for _ in range(5)]
+
+    def submit_after_refusals(*arguments):
+        if refusals:
+            raise refusals.pop()
+        return submit(*arguments)
+
+    monkeypatch.setattr(type(source.engine), "submit", submit_after_refusals)
+    assert (await assert_drain_moves_dialogue(cluster, source)).usage.cached_tokens > 0
+
+
+async def test_one_unreadable_dialogue_does_not_end_the_recovery_of_caches(cluster, monkeypatch):
+    node, open_view = cluster.nodes[0], Home.open_view
+
+    def open_unless_invalid(home, key):
+        if key == "alice/invalid":
+            raise InvalidRequestError("invalid")
+        return open_view(home, key)
+
+    monkeypatch.setattr(Home, "open_view", open_unless_invalid)
+    await node.stop()
+    await node.start({"alice/invalid": [1], "alice/unsaved": [1]})
+    await wait_until(lambda: not node.engine.caches)
