@@ -220,3 +220,20 @@ async def test_offer_of_a_removed_peer_is_dropped_before_the_next_refresh(tmp_pa
         assert {peer.name for peer in client.list_peers()} == {removed.name, other.name}
         home.engine.dispatcher.set_peer_experts(removed.name, None)
         assert [peer.name for peer in client.list_peers()] == [other.name]
+
+
+async def test_streams_carry_no_kv_of_a_blocks_previous_owner(tmp_path, monkeypatch):
+    request = create_request("key", 20)
+    async with start_splitting_engines(tmp_path, monkeypatch) as nodes:
+        pools = [node.kv_cache.pool[:, :8] for node in nodes]
+        for marker, pool in enumerate(pools, 1):
+            pool.fill(marker)
+        with monkeypatch.context() as patch:
+            patch.setattr(prefill_planning, "split_prefill", lambda *_: ())
+            request = create_next_request(request, await nodes[0].generate(request), 20)
+        for next_request in request, create_request("other-key", 20):
+            assert_matches_reference(next_request, await nodes[0].generate(next_request))
+            for own_marker, pool in enumerate(pools, 1):
+                markers = {item for item in (1, 2, 3) if bytes([item]) * 256 in pool.tobytes()}
+                assert markers == {own_marker}
+        assert count_prefills(nodes[0]) == (2, 0)

@@ -140,6 +140,8 @@ class EngineGeneration:
             sequence.on_tokens = self._on_tokens
             self._on_tokens(token_ids)
 
+        if self._reservation.prefill.segments:  # KV streams send whole blocks.
+            self._kv_cache.zero_unused_positions(lease, lease.num_cached_tokens)
         schedule = self._reservation.prefill.schedule
         sequence = self._sequence = self._executor.start_sequence(
             self._request, lease.block_table, schedule, on_first_tokens

@@ -79,6 +79,7 @@ class SegmentServer:
         lease = self._kv_cache.acquire(key, token_ids, positions.stop)
         if lease is None:
             raise BusyError(f"the node cannot reserve KV memory for {positions.stop} tokens")
+        self._kv_cache.zero_unused_positions(lease, positions.stop)  # Streams send whole blocks.
         prompt = GenerationRequest(key, token_ids, len(positions), SamplingParams(max_tokens=0))
         sequence = self._executor.start_sequence(
             prompt, lease.block_table, plan.schedule, lambda _token_ids: None

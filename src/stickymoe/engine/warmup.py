@@ -14,6 +14,7 @@ from stickymoe.engine.control import (
 from stickymoe.engine.pacing import collect_updates
 from stickymoe.engine.state import Scheduler, Sequence, Worker
 from stickymoe.engine.worker import run_worker
+from stickymoe.errors import UsageError
 from stickymoe.experts.channel import Channel
 from stickymoe.experts.sockets import attach_channel, detach_channel
 from stickymoe.experts.state import Exchange
@@ -22,9 +23,16 @@ from stickymoe.model.registry import Model
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.poller import Poller, register_reader
 
+MAX_LAYERS = 256
+"""`FrameHeader.layer` has one byte."""
+
 
 def prepare_engine(model: Model) -> PackedModel:
     """Return the packed model. Both it and the machine code are cached on disk."""
+    if model.config.num_layers > MAX_LAYERS:
+        raise UsageError(
+            f"model {model.config.name}: num_layers={model.config.num_layers} is over {MAX_LAYERS}"
+        )
     integers = get_pointer(np.zeros(1, np.int64))
     entry_points: dict[Any, tuple[object, ...]] = {
         run_worker: (Scheduler(), Worker()),

@@ -207,6 +207,13 @@ class KvCacheManager:
         self._mask.zero_unused_positions(blocks, token_count)
         return blocks
 
+    def zero_unused_positions(self, lease: CacheLease, token_count: int) -> None:
+        """Zero the rest of the block in which the first `token_count` positions end."""
+        block_index, used_count = divmod(token_count, BLOCK_SIZE)
+        if used_count:
+            block_id = lease.block_table[block_index]
+            self._mask.zero_unused_positions(self.pool[:, block_id : block_id + 1], used_count)
+
     async def _copy_blocks(self, entry: CacheEntry, block_indices: range, layers: range) -> Pool:
         resident_ids = entry.block_ids[block_indices.start : block_indices.stop]
         resident = self.pool[layers.start : layers.stop].take(resident_ids, axis=1)
