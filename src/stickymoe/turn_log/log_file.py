@@ -9,8 +9,8 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core.records import EMPTY_HEAD
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.salvage import copy_intact_records
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
@@ -24,19 +24,30 @@ _FILE_SUFFIXES = ("-wal", "")
 
 
 class LogFile:
-    """`create_initial_map` supplies the shard map of a file that has none."""
+    """`create_initial_map` supplies the shard map of a file that has none.
+
+    `authority_id` identifies the cluster. With None, a file of any cluster is accepted.
+    """
 
     def __init__(
-        self, directory: Path, fingerprint: str, create_initial_map: Callable[[], ShardMap]
+        self,
+        directory: Path,
+        fingerprint: str,
+        create_initial_map: Callable[[], ShardMap],
+        authority_id: str | None = None,
     ) -> None:
         self.path = directory / LOG_FILE_NAME
         self._quarantine_path = directory / QUARANTINE_FILE_NAME
         self._copy_path = directory / COPY_FILE_NAME
         self._fingerprint = fingerprint
         self._create_initial_map = create_initial_map
+        self._authority_id = authority_id
 
     def open_store(self) -> SqliteStore:
         """Raises UnavailableError if the disk fails, and UsageError for a foreign file."""
+        # SQLite reports a failed read as corruption, so only a repeated error counts as damage.
+        with suppress(CorruptLogError):
+            return self._open_verified_store()
         try:
             return self._open_verified_store()
         except CorruptLogError as error:
@@ -49,10 +60,19 @@ class LogFile:
 
     def quarantine_file(self) -> None:
         """Move the closed file aside. The next `open_store` salvages its intact dialogues."""
+        if self._quarantine_path.exists():
+            raise UnavailableError(
+                f"{self.path} is corrupt, and {self._quarantine_path} still needs a salvage; "
+                "repair the disk, or delete the first file to repeat that salvage"
+            )
         _delete_database(self._quarantine_path)
-        for suffix in _FILE_SUFFIXES:
-            with suppress(FileNotFoundError):
-                Path(f"{self.path}{suffix}").replace(f"{self._quarantine_path}{suffix}")
+        self.path.replace(self._quarantine_path)
+        self._quarantine_wal()
+
+    def _quarantine_wal(self) -> None:
+        with suppress(FileNotFoundError):
+            Path(f"{self.path}-wal").replace(f"{self._quarantine_path}-wal")
+        _sync_directory(self.path.parent)
 
     def check_free_space(self, used_bytes: float = math.inf) -> None:
         """Raise UnavailableError if a second file, with its WAL, would fill the disk."""
@@ -70,6 +90,8 @@ class LogFile:
             with closing(SqliteStore(self._copy_path)) as copy:
                 self._copy_path.chmod(0o600)
                 copy.load_metadata(self._fingerprint)
+                if self._authority_id is not None:
+                    copy.commit_cluster(self._authority_id)
                 yield copy
         finally:
             _delete_database(self._copy_path)
@@ -94,16 +116,22 @@ class LogFile:
         self.path.parent.mkdir(parents=True, exist_ok=True)
         if self._copy_path.exists():
             _delete_database(self._copy_path)
+        if self._quarantine_path.exists() and not self.path.exists():
+            self._quarantine_wal()  # A crash may have interrupted `quarantine_file`.
         with translate_errors(), ExitStack() as cleanup:
             store = cleanup.enter_context(closing(SqliteStore(self.path)))
             self.path.chmod(0o600)
             store.load_metadata(self._fingerprint)
+            authority_id = self._authority_id
+            is_bound = authority_id is not None and store.check_cluster(authority_id)
             store.fences = store.read_fences()
             store.load_digests()
             if store.shard_map == UNKNOWN_SHARD_MAP:
                 store.commit_shard_map(self._create_initial_map())
             if self._quarantine_path.exists():
                 self._salvage_file(store)
+            if authority_id is not None and not is_bound:
+                store.commit_cluster(authority_id)
             with suppress(UnavailableError):  # Reads work without it.
                 store.maintain_files()
             store.roll_back()
@@ -114,37 +142,19 @@ class LogFile:
         """Copy what still verifies. To the protocol the result is an old disk, which is safe.
 
         The quarantined file is then deleted, because later deletions could not purge it. After a
-        crash or a failed write it remains, and the next start continues.
+        crash or a failed read or write it remains, and the next start continues.
         """
         path = self._quarantine_path
         try:
-            with closing(SqliteStore(path)) as damaged:
-                _copy_readable_records(damaged, store, self._fingerprint)
+            copy_intact_records(path, store, self._authority_id)
         except UnavailableError as error:
             raise UnavailableError(
                 f"cannot salvage {path}: {error}; repair the disk or free space on it, "
                 "or delete that file to copy its dialogues from the other replicas"
             ) from error
+        _sync_directory(path.parent)
         _delete_database(path)
-
-
-def _copy_readable_records(source: SqliteStore, destination: SqliteStore, fingerprint: str) -> None:
-    with suppress(CorruptLogError), translate_errors():
-        source.load_metadata(fingerprint)
-        source.fences = source.read_fences()
-    if source.shard_map == UNKNOWN_SHARD_MAP:
-        return
-    if source.shard_map.version >= destination.shard_map.version:
-        destination.commit_shard_map(source.shard_map)
-    destination.commit_fences(destination.fences or source.fences)
-    for key in _iterate_readable_keys(source):
-        _copy_dialogue(source, destination, key)
-    destination.commit()
-
-
-def _iterate_readable_keys(store: SqliteStore) -> Iterator[str]:
-    with suppress(CorruptLogError, UnavailableError), translate_errors():
-        yield from store.iterate_keys()
+        _sync_directory(path.parent)
 
 
 def _delete_database(path: Path) -> None:
@@ -158,15 +168,3 @@ def _sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
-
-
-def _copy_dialogue(source: SqliteStore, destination: SqliteStore, key: str) -> None:
-    if destination.get_head(key) != EMPTY_HEAD:
-        return
-    try:
-        with translate_errors():
-            head, entries = source.get_head(key), source.get_entries(key, 0)
-    except (CorruptLogError, UnavailableError):
-        return
-    if head != EMPTY_HEAD:
-        destination.put_head(key, head, entries)

@@ -174,6 +174,8 @@ class Scrubber:
 def verify_store(store: SqliteStore) -> Steps:
     """Read every record, which fills `store.damaged_keys` or raises CorruptLogError."""
     _verify_replaceable_row(store, lambda: store.read_fences() == store.fences)
+    for table in ("metadata", "metadata_copy"):
+        _verify_replaceable_row(store, partial(store.has_intact_metadata, table))
     for key in store.iterate_keys():
         with suppress(DamagedEntriesError):
             store.get_entries(key, 0)

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import msgspec
 
-from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
@@ -34,15 +33,14 @@ from stickymoe.turn_log.core.shard_map import (
 )
 from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
+from stickymoe.turn_log.log_identity import check_cluster_row, check_identity, encode_cluster_row
 from stickymoe.turn_log.sqlite_database import CorruptLogError, SqliteDatabase, translate_errors
+from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
 
 FORMAT_VERSION = 1
 MAX_ENTRY_COUNT = 1 << 16
 
 _KEYS_PER_QUERY = 256
-# From "Cell Payload Overflow Pages" and "B-tree Pages" in SQLite's file format specification.
-_OVERFLOW_PAGE_BYTES = PAGE_BYTES - 4
-_MIN_LOCAL_BYTES = (PAGE_BYTES - 12) * 32 // 255 - 23
 # A payload with more wrong bytes than this may have been read from the pages of another row.
 _MAX_FLIPPED_BYTES = 8
 
@@ -76,25 +74,40 @@ class SqliteStore(SqliteDatabase):
 
     def load_metadata(self, fingerprint: str) -> None:
         """Create or identify the file. Raises UsageError for another format or model."""
-        identity = f"format_version={FORMAT_VERSION} and model fingerprint={fingerprint}"
+        self.identity = f"format_version={FORMAT_VERSION} and model fingerprint={fingerprint}"
         self._apply_settings()
         if self.connection.execute("SELECT count(*) FROM sqlite_master").fetchone() == (0,):
+            if self.connection.execute("PRAGMA page_count").fetchone() > (1,):
+                raise CorruptLogError("the schema is missing")
             self.connection.executescript(_SCHEMA)
-            row = zlib.compress(identity.encode()), encode_shard_map(UNKNOWN_SHARD_MAP)
+            row = zlib.compress(self.identity.encode()), encode_shard_map(UNKNOWN_SHARD_MAP)
             self.connection.execute("INSERT INTO metadata VALUES (?, ?)", row)
             self.connection.commit()
         match self.connection.execute("SELECT identity, shard_map FROM metadata").fetchall():
             case [(bytes(compressed_identity), bytes(encoded_map))]:
-                stored_identity = zlib.decompress(compressed_identity).decode()
+                check_identity(self._path, compressed_identity, self.identity)
             case _:
                 raise CorruptLogError("the metadata row is missing")
-        if stored_identity != identity:
-            raise UsageError(
-                f"turn log {self._path} has {stored_identity}, but this node has {identity}: "
-                "use the model and release that wrote it, or another data directory"
-            )
         self.shard_map = decode_shard_map(encoded_map)
         self._prepare_writes()
+
+    def check_cluster(self, authority_id: str) -> bool:
+        """Return whether the file names a cluster. Raises UsageError if that is another one."""
+        if not self.connection.execute("PRAGMA table_info(cluster)").fetchall():
+            return False
+        match self.connection.execute("SELECT authority_id, checksum FROM cluster").fetchall():
+            case [row]:
+                check_cluster_row(self._path, row, authority_id)
+                return True
+        raise CorruptLogError("the row of table cluster is missing")
+
+    def commit_cluster(self, authority_id: str) -> None:
+        """Bind a new file, or one that an earlier release wrote, to a cluster."""
+        row = encode_cluster_row(authority_id)
+        with self._write_rows():
+            self.connection.execute("CREATE TABLE cluster (authority_id TEXT, checksum INTEGER)")
+            self.connection.execute("INSERT INTO cluster VALUES (?, ?)", row)
+        self.commit_shard_map(self.shard_map)  # Earlier releases wrote no metadata_copy either.
 
     def read_fences(self) -> FenceTable:
         """The first `commit_fences` creates the table."""
@@ -102,8 +115,18 @@ class SqliteStore(SqliteDatabase):
             return {}
         match self.connection.execute("SELECT fences FROM fences").fetchall():
             case [(bytes(compressed),)]:
-                return msgspec.msgpack.decode(zlib.decompress(compressed), type=FenceTable)
+                return decode_fences(compressed)
         raise CorruptLogError("the row of table fences is missing")
+
+    def has_intact_metadata(self, table: str) -> bool:
+        """`table` is metadata or metadata_copy, which may not exist yet."""
+        if not self.connection.execute(f"PRAGMA table_info({table})").fetchall():
+            return True
+        match self.connection.execute(f"SELECT identity, shard_map FROM {table}").fetchall():
+            case [(bytes(identity), bytes(encoded_map))]:
+                stored = zlib.decompress(identity).decode(), decode_shard_map(encoded_map)
+                return stored == (self.identity, self.shard_map)
+        return False
 
     def load_digests(self) -> None:
         """Verify every head and its index entry, so that a later lookup cannot miss a key."""
@@ -112,7 +135,7 @@ class SqliteStore(SqliteDatabase):
         for bucket, *row in self.connection.execute(
             "SELECT bucket, key, head, checksum FROM heads"
         ):
-            key, _ = _decode_head(*row)
+            key, _ = decode_head(*row)
             if bucket != get_bucket(key):
                 raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
             self.digests.toggle_checksum(bucket, row[-1])
@@ -140,7 +163,7 @@ class SqliteStore(SqliteDatabase):
             "SELECT id, head, checksum FROM heads WHERE bucket = ? AND key = ?", (bucket, key)
         ).fetchone()
         if row:
-            return row[0], _decode_head(key, *row[1:])[1]
+            return row[0], decode_head(key, *row[1:])[1]
         if self.digests.get_bucket_digest(bucket) and key in self.read_bucket(bucket):
             raise CorruptLogError(f"the index of bucket={bucket} hides a key")
         return None, EMPTY_HEAD
@@ -150,7 +173,7 @@ class SqliteStore(SqliteDatabase):
         rows = self.connection.execute(
             "SELECT key, head, checksum FROM heads WHERE bucket = ? ORDER BY key", (bucket,)
         )
-        heads = dict(starmap(_decode_head, rows.fetchall()))
+        heads = dict(starmap(decode_head, rows.fetchall()))
         digest = reduce(xor, starmap(compute_head_checksum, heads.items()), 0)
         if digest != self.digests.get_bucket_digest(bucket):
             raise CorruptLogError(f"the heads of bucket={bucket} do not match its digest")
@@ -317,9 +340,17 @@ class SqliteStore(SqliteDatabase):
         self._undo_actions.append(partial(self.digests.toggle_checksum, bucket, checksum))
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:
+        """Also writes a copy for a salvage: a replica that has lost its map erases its shards."""
         encoded = encode_shard_map(shard_map)
-        with self._write_rows(len(encoded)):
+        with self._write_rows(2 * len(encoded)):
             self.connection.execute("UPDATE metadata SET shard_map = ?", (encoded,))
+            self.connection.execute(
+                "CREATE TABLE IF NOT EXISTS metadata_copy (identity BLOB, shard_map BLOB)"
+            )
+            self.connection.execute(
+                "REPLACE INTO metadata_copy (rowid, identity, shard_map) VALUES (1, ?, ?)",
+                (zlib.compress(self.identity.encode()), encoded),
+            )
         self.commit()
         self.shard_map = shard_map
 
@@ -332,7 +363,11 @@ class SqliteStore(SqliteDatabase):
         self.fences = fences
 
 
-def _decode_head(key: object, data: object, checksum: object) -> tuple[str, Head]:
+def decode_fences(compressed: bytes) -> FenceTable:
+    return msgspec.msgpack.decode(zlib.decompress(compressed), type=FenceTable)
+
+
+def decode_head(key: object, data: object, checksum: object) -> tuple[str, Head]:
     if isinstance(key, str) and isinstance(data, bytes):
         head = _HEAD_DECODER.decode(data)
         if compute_head_checksum(key, head) == checksum:
@@ -353,7 +388,7 @@ def _decode_entries(rows: sqlite3.Cursor, max_bytes: float) -> tuple[list[Entry]
 
 
 def _estimate_stored_bytes(entry: Entry) -> int:
-    return math.ceil(len(entry.payload) / _OVERFLOW_PAGE_BYTES) * PAGE_BYTES + 2 * _MIN_LOCAL_BYTES
+    return math.ceil(len(entry.payload) / OVERFLOW_PAGE_BYTES) * PAGE_BYTES + 2 * MIN_LOCAL_BYTES
 
 
 def _count_padding(entry: Entry) -> int:
@@ -363,4 +398,4 @@ def _count_padding(entry: Entry) -> int:
     that is on a b-tree page, and leaves old copies behind even with `secure_delete`
     (journal/turn-log-storage.md).
     """
-    return -len(entry.payload) % _OVERFLOW_PAGE_BYTES + _MIN_LOCAL_BYTES - 2 * len(ROOT_DIGEST)
+    return -len(entry.payload) % OVERFLOW_PAGE_BYTES + MIN_LOCAL_BYTES - 2 * len(ROOT_DIGEST)

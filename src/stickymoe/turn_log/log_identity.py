@@ -1,0 +1,44 @@
+"""The format, model and cluster to which a log file belongs."""
+
+import hashlib
+import zlib
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from stickymoe.errors import UsageError
+from stickymoe.turn_log.sqlite_database import CorruptLogError
+
+
+def read_authority_id(ca_file: Path) -> str:
+    """Return a hash of the public key of the cluster's authority, which no other cluster has."""
+    public_key = x509.load_pem_x509_certificate(ca_file.read_bytes()).public_key()
+    encoded = public_key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    return hashlib.sha256(encoded).hexdigest()[:16]
+
+
+def encode_cluster_row(authority_id: str) -> tuple[str, int]:
+    return authority_id, zlib.crc32(authority_id.encode())
+
+
+def check_cluster_row(path: Path, row: tuple[object, object], authority_id: str) -> None:
+    """Raise UsageError if `row` names another cluster, and CorruptLogError if it is damaged."""
+    if row != encode_cluster_row(str(row[0])):
+        raise CorruptLogError("the row of table cluster does not match its checksum")
+    if row[0] != authority_id:
+        raise UsageError(
+            f"turn log {path} belongs to another cluster: it was written under the certificate "
+            f"authority {row[0]}, but this node's is {authority_id}; "
+            "use this node's own data directory, or an empty one"
+        )
+
+
+def check_identity(path: Path, compressed_identity: bytes, identity: str) -> None:
+    """Raise UsageError for another format or model, and zlib.error for a damaged value."""
+    stored_identity = zlib.decompress(compressed_identity).decode()
+    if stored_identity != identity:
+        raise UsageError(
+            f"turn log {path} has {stored_identity}, but this node has {identity}: "
+            "use the model and release that wrote it, or another data directory"
+        )

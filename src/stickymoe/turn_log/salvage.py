@@ -1,0 +1,117 @@
+"""Copies every record of a damaged log file that still verifies."""
+
+import zlib
+from array import array
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from stickymoe.turn_log.core.acceptor import merge_suffix
+from stickymoe.turn_log.core.messages import LogSuffix
+from stickymoe.turn_log.core.records import ROOT_DIGEST, Entry, Head, create_entry
+from stickymoe.turn_log.core.shard_map import decode_shard_map
+from stickymoe.turn_log.log_identity import check_cluster_row, check_identity
+from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_pages import PageReader, Row, open_pages
+from stickymoe.turn_log.sqlite_store import SqliteStore, decode_fences, decode_head
+
+_DIGEST_PREFIX_BYTES = 7
+
+
+def copy_intact_records(path: Path, destination: SqliteStore, authority_id: str | None) -> None:
+    """Raises UnavailableError for any failed read or write, and UsageError for a foreign file."""
+    with translate_errors(), open_pages(path) as pages:
+        index = _RowIndex(pages)
+        for row in map(pages.read_row, index.metadata_positions):
+            with suppress(CorruptLogError), translate_errors():
+                match row:
+                    case [str(stored_id), checksum] if authority_id is not None:
+                        check_cluster_row(path, (stored_id, checksum), authority_id)
+                    case [bytes(identity), bytes()]:
+                        check_identity(path, identity, destination.identity)
+        for row in map(pages.read_row, index.metadata_positions):
+            _copy_metadata(row, destination)
+        for row in map(pages.read_row, index.head_positions):
+            _copy_dialogue(row, index, destination)
+        destination.commit()
+
+
+class _RowIndex:
+    """The position of every row. Column types tell the tables apart, and digests link entries."""
+
+    def __init__(self, pages: PageReader) -> None:
+        self.head_positions, self.metadata_positions = array("q"), array("q")
+        self._pages = pages
+        self._entry_positions, digest_prefixes = array("q"), array("q")
+        for page_number in range(1, pages.page_count + 1):
+            for position, row in pages.list_row_prefixes(page_number):
+                match row:
+                    case [_, _, str(), _, _]:
+                        self.head_positions.append(position)
+                    case [_, _, bytes(digest), _, _]:
+                        self._entry_positions.append(position)
+                        digest_prefixes.append(_get_digest_prefix(digest))
+                    case [_] | [_, _]:
+                        self.metadata_positions.append(position)
+        self._digest_prefixes = np.asarray(digest_prefixes)
+        self._entry_order = self._digest_prefixes.argsort()
+
+    def read_intact_prefix(self, head: Head) -> list[Entry]:
+        """Return the entries of `head` that precede its first damaged one."""
+        entries: list[Entry] = []
+        digest = head.digest
+        for _ in range(head.length):
+            entry = None
+            for entry in self._iterate_entries(digest):
+                if entry == create_entry(entry.parent_digest, entry.payload):
+                    entries.append(entry)
+                    break
+            else:
+                entries.clear()
+            if entry is None:
+                return []
+            digest = entry.parent_digest
+        return entries[::-1] if digest == ROOT_DIGEST else []
+
+    def _iterate_entries(self, digest: bytes) -> Iterator[Entry]:
+        """Logs that begin with equal payloads have equal entries."""
+        prefix = _get_digest_prefix(digest)
+        bounds = self._digest_prefixes.searchsorted([prefix, prefix + 1], sorter=self._entry_order)
+        for entry_index in self._entry_order[slice(*bounds)]:
+            match self._pages.read_row(self._entry_positions[entry_index]):
+                case [_, bytes(parent_digest), stored, _, bytes(payload)] if stored == digest:
+                    yield Entry(parent_digest, digest, payload)
+
+
+def _get_digest_prefix(digest: bytes) -> int:
+    return int.from_bytes(digest[:_DIGEST_PREFIX_BYTES])
+
+
+def _copy_metadata(row: Row, destination: SqliteStore) -> None:
+    with suppress(zlib.error, msgspec.DecodeError):
+        match row:
+            case [bytes(), bytes(encoded_map)]:
+                shard_map = decode_shard_map(encoded_map)
+                if shard_map.version >= destination.shard_map.version:
+                    destination.commit_shard_map(shard_map)
+            case [bytes(encoded_fences)] if not destination.fences:
+                destination.commit_fences(decode_fences(encoded_fences))
+
+
+def _copy_dialogue(head_row: Row, index: _RowIndex, destination: SqliteStore) -> None:
+    """A shortened log has only decided entries, which are valid under any ballot."""
+    try:
+        with translate_errors():
+            key, head = decode_head(*head_row[2:])
+    except CorruptLogError:
+        return
+    entries = index.read_intact_prefix(head)
+    if len(entries) < head.length:
+        if not entries:
+            return
+        head = replace(head, length=len(entries), digest=entries[-1].digest)
+    merge_suffix(destination, LogSuffix(key, head, 0, entries))

@@ -1,0 +1,173 @@
+"""A salvage keeps every intact record, and never deletes a file that it could not read."""
+
+import errno
+import os
+import random
+import shutil
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
+from stickymoe.turn_log.disk_reserve import PAGE_BYTES
+from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME
+from stickymoe.turn_log.sqlite_store import SqliteStore
+from tests.support.log_stores import SHARD_MAP, create_log_file, dump_logs, write_payload
+
+KEYS = [f"tenant/é-{index:03}" for index in range(200)] + ["long/" + "k" * 2000]
+STORED_MAP = replace(SHARD_MAP, version=7)
+TABLE_LEAF_TYPE = 0x0D
+
+
+@pytest.fixture
+def log_file(tmp_path):
+    return create_log_file(tmp_path / "data")
+
+
+def write_logs(store):
+    rng = random.Random(0)
+    store.commit_shard_map(STORED_MAP)
+    for key in KEYS:
+        write_payload(store, key, rng.choice([b"greeting", rng.randbytes(rng.randint(1, 3000))]))
+    for key in rng.choices(KEYS, k=100):
+        write_payload(store, key, rng.randbytes(rng.choice([1, 1019, 1020, 1021, 2040])))
+    store.put_head(KEYS[1], PURGED_HEAD)
+    store.commit()
+    return dump_logs(store, KEYS)
+
+
+@pytest.fixture
+def expected(log_file):
+    with closing(log_file.open_store()) as store:
+        return write_logs(store)
+
+
+def read_logs(log_file):
+    with closing(log_file.open_store()) as store:
+        assert store.shard_map == STORED_MAP
+        return dump_logs(store, KEYS)
+
+
+def overwrite_bytes(path, offset, data):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), data, offset)
+
+
+def test_destroyed_page_of_heads_loses_only_its_own_dialogues(log_file, expected):
+    contents = log_file.path.read_bytes()
+    offset, page = next(
+        (offset, page)
+        for offset in range(0, len(contents), PAGE_BYTES)
+        if (page := contents[offset : offset + PAGE_BYTES])[0] == TABLE_LEAF_TYPE
+        and KEYS[50].encode() in page
+    )
+    overwrite_bytes(log_file.path, offset, bytes(PAGE_BYTES))
+
+    logs = read_logs(log_file)
+
+    lost_keys = [key for key in KEYS if logs[key] != expected[key]]
+    assert KEYS[50] in lost_keys
+    assert all(key.encode() in page and logs[key] == (EMPTY_HEAD, []) for key in lost_keys)
+
+
+@pytest.mark.parametrize(
+    "table", ["sqlite_master", "metadata", "heads", "sqlite_autoindex_heads_1", "entries"]
+)
+def test_destroyed_root_page_loses_nothing(log_file, expected, table):
+    with closing(sqlite3.connect(log_file.path)) as connection:
+        root_pages = dict(connection.execute("SELECT name, rootpage FROM sqlite_master"))
+    page_number = (root_pages | {"sqlite_master": 1})[table]
+    overwrite_bytes(log_file.path, (page_number - 1) * PAGE_BYTES, b"\xff" * PAGE_BYTES)
+    log_file.quarantine_file()
+
+    assert read_logs(log_file) == expected
+    assert not log_file.path.with_name(QUARANTINE_FILE_NAME).exists()
+
+
+def test_file_without_schema_rows_is_not_taken_for_a_new_one(log_file, expected):
+    overwrite_bytes(log_file.path, 100, bytes([TABLE_LEAF_TYPE, 0, 0, 0, 0, 4, 0, 0]))
+
+    assert read_logs(log_file) == expected
+
+
+def test_turns_before_a_damaged_one_are_kept(log_file):
+    with closing(log_file.open_store()) as store:
+        for payload in (b"<first>", b"<second>", b"<third>", b"<fourth>"):
+            write_payload(store, "key", payload)
+        store.commit()
+        entries = store.get_entries("key", 0)
+    overwrite_bytes(log_file.path, log_file.path.read_bytes().index(b"<third>"), b"?")
+    log_file.quarantine_file()
+
+    with closing(log_file.open_store()) as store:
+        assert store.get_entries("key", 0) == entries[:2]
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_salvage_includes_the_committed_frames_of_the_wal(log_file, tmp_path, is_interrupted):
+    with closing(log_file.open_store()) as store:
+        write_logs(store)
+        write_payload(store, KEYS[0], b"<committed>")
+        store.commit()
+        expected = dump_logs(store, KEYS)
+        store.connection.execute("PRAGMA cache_size = 1")
+        write_payload(store, KEYS[0], b"<uncommitted>" * 5000)
+        crashed = create_log_file(shutil.copytree(log_file.path.parent, tmp_path / "image"))
+    assert b"<committed>" not in crashed.path.read_bytes()
+    assert b"<uncommitted>" in Path(f"{crashed.path}-wal").read_bytes()
+    if is_interrupted:
+        crashed.path.rename(crashed.path.with_name(QUARANTINE_FILE_NAME))
+    else:
+        crashed.quarantine_file()
+
+    assert read_logs(crashed) == expected
+
+
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_read_errors_that_sqlite_reports_as_corruption_lose_nothing(
+    log_file, expected, monkeypatch, caplog, failure_count
+):
+    errors = [sqlite3.DatabaseError("database disk image is malformed")] * failure_count
+    load_metadata = SqliteStore.load_metadata
+
+    def load_or_fail(store, fingerprint):
+        if errors and store._path.stat().st_size:
+            raise errors.pop()
+        load_metadata(store, fingerprint)
+
+    monkeypatch.setattr(SqliteStore, "load_metadata", load_or_fail)
+
+    assert read_logs(log_file) == expected
+    assert ("turn log is corrupt" in caplog.text) == (failure_count > 1)
+
+
+def test_salvage_with_a_read_error_keeps_the_file(log_file, expected, monkeypatch):
+    failing_offset = log_file.path.stat().st_size // PAGE_BYTES // 2 * PAGE_BYTES
+    log_file.quarantine_file()
+    pread = os.pread
+
+    def read_or_fail(descriptor, byte_count, offset):
+        if offset == failing_offset and byte_count == PAGE_BYTES:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return pread(descriptor, byte_count, offset)
+
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="Input/output"):
+        patch.setattr(os, "pread", read_or_fail)
+        log_file.open_store()
+
+    assert read_logs(log_file) == expected
+
+
+def test_second_quarantine_does_not_replace_an_unsalvaged_file(log_file, expected):
+    log_file.quarantine_file()
+    log_file.path.write_bytes(b"?" * PAGE_BYTES)
+
+    with pytest.raises(UnavailableError, match="still needs a salvage"):
+        log_file.open_store()
+
+    log_file.path.unlink()
+    assert read_logs(log_file) == expected
