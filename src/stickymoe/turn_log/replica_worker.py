@@ -248,8 +248,11 @@ class ReplicaWorker:
                 replica = self._replica or self._open_replica()
                 self.store.on_purge = self._purged_keys.add
                 try:
+                    if self.store.write_error:
+                        self.store.check_paths()
                     results = [job(replica) for job in jobs]
                     self.store.commit()
+                    self.store.check_paths()
                 except Exception:
                     if self._replica is not None:
                         self.store.roll_back()

@@ -1,5 +1,6 @@
 """Transactions on the log's SQLite file, on a disk that may be full or failing."""
 
+import os
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterator
@@ -93,6 +94,17 @@ class SqliteDatabase:
         self.reserve = DiskReserve(self.connection, self._path, self._wal)
         self._cleanup.callback(self.reserve.close)
         self._cleanup.callback(self._close_connection)
+        self._opened_files = {path: path.stat() for path in (self._path, self._wal.path)}
+
+    def check_paths(self) -> None:
+        """Raise UnavailableError if a file was deleted, moved or replaced while it is open.
+
+        SQLite would go on writing to the open file, which the next start cannot find.
+        """
+        with self._record_write_error():
+            for path, opened_file in self._opened_files.items():
+                if not os.path.samestat(path.stat(), opened_file):
+                    raise OSError(f"{path} was replaced while the node ran")
 
     def maintain_files(self) -> bool:
         """Retry a failed disk, and refill part of the reserve. Returns whether work may remain."""

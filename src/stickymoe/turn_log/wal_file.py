@@ -17,8 +17,8 @@ class WalFile:
     """Create it once the connection to `database_path` has opened its WAL."""
 
     def __init__(self, database_path: Path) -> None:
-        self._path = Path(f"{database_path}-wal")
-        self._file = self._path.open("r+b", buffering=0)
+        self.path = Path(f"{database_path}-wal")
+        self._file = self.path.open("r+b", buffering=0)
         self._allocated_bytes = 0
         # Frames are written without gaps, but an interrupted `erase_frames` leaves some.
         self._may_have_gaps = True
@@ -43,7 +43,7 @@ class WalFile:
                     os.pwrite(descriptor, zeros[:_HEADER_BYTES], 0)
                     os.fdatasync(descriptor)
                 if os.pwrite(descriptor, zeros, offset) < len(zeros):
-                    raise OSError(f"short write at offset={offset} of {self._path.name}")
+                    raise OSError(f"short write at offset={offset} of {self.path.name}")
             elif not may_have_gaps:
                 break
         self._may_have_gaps = False
@@ -51,9 +51,9 @@ class WalFile:
     @contextmanager
     def prevent_deletion(self) -> Iterator[None]:
         """Rename the erased file while the connection closes."""
-        renamed_path = self._path.replace(self._path.with_suffix(".reserve"))
+        renamed_path = self.path.replace(self.path.with_suffix(".reserve"))
         yield
-        renamed_path.replace(self._path)
+        renamed_path.replace(self.path)
 
     def close(self) -> None:
         self._file.close()
