@@ -39,5 +39,5 @@ With only two clocks, a turn takes the later and a sweep the earlier: late delet
 for, and early deletion cannot. A sample is an interval of one round trip, and the local time is
 clamped to it, so correct clocks give exactly the local time.
 
-What remains: a virtual machine whose wall and monotonic clocks both stop during a pause stamps
-turns early until its next sample, up to 2 s after it resumes.
+A virtual machine whose wall and monotonic clocks both stopped during a pause still stamped turns
+early until its next sample. Each turn now takes new samples: bug-paused-clocks.md.

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -38,7 +39,8 @@ async def drain_node(node):
 
 async def save_old_turn(node, dialogue_id, idle_s, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(node.dialogues.clock, "get_time", lambda: time.time() - idle_s)
+        create_timestamp = AsyncMock(side_effect=lambda: time.time() - idle_s)
+        patch.setattr(node.dialogues.clock, "create_timestamp", create_timestamp)
         await node.put_turn(dialogue_id, 0)
 
 

@@ -6,10 +6,11 @@ import time
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.errors import NotFoundError, UnavailableError
 from stickymoe.turn_log.core.proposer import Proposer
-from stickymoe.turn_log.service import DialogueLog
+from stickymoe.turn_log.service import DialogueLog, TurnLog
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
 from tests.support.waiting import wait_until
@@ -127,12 +128,74 @@ async def test_a_slow_home_that_reaches_only_one_site_uses_the_later_clock(clust
     await verify_history(home, "d", 1)
 
 
-async def test_a_turn_does_not_wait_for_a_clock_sample(cluster):
-    home = cluster.nodes[0]
-    await home.dialogues.clock.fetch_confirmed_time()
-    home.dialogues.clock._sample_peers = asyncio.Future
+@pytest.mark.parametrize("silent_index", [1, 2])
+async def test_a_turn_does_not_wait_for_a_second_clock_sample(cluster, silent_index):
+    home, silent_site = cluster.nodes[0], cluster.nodes[silent_index].site
+    sample_peer = home.dialogues.clock._sample_peer
+
+    async def sample_unless_silent(site, *arguments):
+        return await (asyncio.Future() if site == silent_site else sample_peer(site, *arguments))
+
+    home.dialogues.clock._sample_peer = sample_unless_silent
     async with asyncio.timeout(30):
         assert (await home.put_turn("d", 0)).home == home.site
+
+
+async def test_a_pause_of_both_clocks_during_a_turn_does_not_shorten_retention(cluster):
+    home = cluster.nodes[0]
+    clock, pause_s = home.dialogues.clock, 2 * RETENTION_S
+    await clock.fetch_confirmed_time()
+    clock._sample_peers = asyncio.Future  # No background sample follows the pause.
+    cluster.configure_engines(token_limit=5)
+    running = home.put_turn("d", 0)
+    await running.wait_for_tokens(5)
+    for node in cluster.nodes[1:]:
+        set_clock_offset(node, pause_s)
+    cluster.configure_engines(token_limit=math.inf)
+    assert (await running).home == home.site
+    for node in cluster.nodes[1:]:
+        await node.dialogues.retention.delete_idle_dialogues(RETENTION_S)
+    await verify_history(home, "d", 1)
+
+
+async def restart_with_retention(cluster, retention_periods_s):
+    for node, retention_s in zip(cluster.nodes, retention_periods_s, strict=True):
+        await node.stop()
+        topology = replace(
+            node.config.topology, retention_days=retention_s and retention_s / 86_400
+        )
+        node.config = replace(node.config, topology=topology)
+    await asyncio.gather(*(node.start() for node in cluster.nodes))
+    await cluster.wait_until_converged()
+
+
+@pytest.mark.parametrize("other_periods_s", [(None, None), (9000, 9000), (RETENTION_S, None)])
+async def test_the_longest_retention_of_the_replicas_applies(cluster, other_periods_s):
+    stale = cluster.nodes[0]
+    await stale.put_turn("d", 0)
+    await restart_with_retention(cluster, (RETENTION_S, *other_periods_s))
+    for node in cluster.nodes:
+        set_clock_offset(node, 2 * RETENTION_S)
+    await stale.dialogues.retention.delete_idle_dialogues(RETENTION_S)
+    await verify_history(stale, "d", 1)
+
+
+async def test_retention_continues_while_one_replica_is_down(cluster):
+    node, _, lost = cluster.nodes
+    await restart_with_retention(cluster, [RETENTION_S] * 3)
+    await lost.stop()
+    await node.put_turn("d", 0)
+    await node.dialogues.retention.delete_idle_dialogues(-1)
+    assert node.dialogues.retention.expired_count == 1
+
+
+async def test_a_fenced_process_expires_nothing(cluster, monkeypatch):
+    fenced, peer, lost = cluster.nodes
+    await lost.stop()
+    await fenced.put_turn("d", 0)
+    monkeypatch.setattr(TurnLog, "is_fenced", property(lambda log: log is fenced.log))
+    await fenced.dialogues.retention.delete_idle_dialogues(-1)
+    await verify_history(peer, "d", 1)
 
 
 async def test_one_fast_clock_deletes_nothing(cluster):

@@ -1,7 +1,8 @@
 """Unix time as the median of three sites' clocks, so that one wrong clock has no effect.
 
 Peers' clocks are sampled in the background, and kept as offsets from the local monotonic clock,
-which a step of the local wall clock does not change (journal/retention.md).
+which a step of the local wall clock does not change. A hypervisor's pause can stop both local
+clocks, so a time that is saved or deletes data comes from new samples (journal/retention.md).
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import itertools
 import statistics
 import time
 from collections.abc import Iterable
+from functools import partial
 from typing import NamedTuple
 
 from stickymoe.errors import RetryableError, UnavailableError
@@ -23,6 +25,10 @@ GET_TIME: Method[None, float] = Method("dialogues.get_time", type(None), float)
 GET_TIME_TIMEOUT_S = 2.0
 SAMPLE_INTERVAL_S = 2.0
 PEER_SITE_COUNT = 2
+TIMESTAMP_TIMEOUT_S = 5.0
+TIMESTAMP_RETRY_DELAY_S = 0.1
+AGREEMENT_TOLERANCE_S = 0.1
+NO_PEER_MESSAGE = "no other site is reachable to confirm the time"
 
 
 class _Sample(NamedTuple):
@@ -37,8 +43,11 @@ class ClusterClock:
         config = transport.config
         neighbors = select_neighbors(config.address, config.nodes, config.topology)
         peers = (node for node in config.nodes if node.site != config.address.site)
-        # Neighbors have open connections, and differ between nodes, which spreads the calls.
-        self._peers = sorted(peers, key=lambda node: node.name not in neighbors)
+        get_link = partial(config.topology.get_link, config.address.site)
+        # Neighbors have open connections, and each turn waits for the nearest one.
+        self._peers = sorted(
+            peers, key=lambda node: (node.name not in neighbors, get_link(node.site).rtt_ms)
+        )
         self._transport = transport
         self._membership = membership
         self._samples_by_site: dict[str, _Sample] = {}
@@ -54,11 +63,14 @@ class ClusterClock:
     async def create_timestamp(self) -> float:
         """Return a time that one slow clock cannot make early. Raises UnavailableError.
 
-        This waits for peers only if none has been sampled since the start of the process.
+        This waits for the nearest peer, and for a second one only if the two clocks disagree.
         """
-        if not self._samples_by_site:
-            await self._sample_peers()
-        return self.get_time()
+        deadline = time.monotonic() + TIMESTAMP_TIMEOUT_S
+        while (timeout_s := deadline - time.monotonic()) > 0:
+            if samples := await self._sample_until_agreement(timeout_s):
+                return statistics.median_high(self._estimate_times(samples))
+            await asyncio.sleep(TIMESTAMP_RETRY_DELAY_S)
+        raise UnavailableError(NO_PEER_MESSAGE)
 
     async def fetch_confirmed_time(self) -> float:
         """Return a time that one fast clock cannot make late. Raises UnavailableError."""
@@ -92,13 +104,33 @@ class ClusterClock:
         calls = itertools.starmap(self._sample_peer, self._select_peers().items())
         if samples := list(filter(None, await asyncio.gather(*calls))):
             return samples
-        raise UnavailableError("no other site is reachable to confirm the time")
+        raise UnavailableError(NO_PEER_MESSAGE)
 
-    async def _sample_peer(self, site: str, node: str) -> _Sample | None:
+    async def _sample_until_agreement(self, timeout_s: float) -> list[_Sample]:
+        """Return new samples. Two clocks that agree determine the median of three."""
+        peers = list(self._select_peers().items())
+        peers = [(site, node) for site, node in peers if self._membership.is_alive(node)] or peers
+        calls = [asyncio.create_task(self._sample_peer(*peer, timeout_s)) for peer in peers]
+        samples = []
+        try:
+            for call in asyncio.as_completed(calls):
+                if (sample := await call) is not None:
+                    samples.append(sample)
+                    local_s, peer_s = self._estimate_times([sample])
+                    if abs(local_s - peer_s) <= AGREEMENT_TOLERANCE_S:
+                        break
+        finally:
+            for task in calls:
+                task.cancel()
+        return samples
+
+    async def _sample_peer(
+        self, site: str, node: str, timeout_s: float = GET_TIME_TIMEOUT_S
+    ) -> _Sample | None:
         """The latest samples are kept at any age: the monotonic clock drifts by seconds a day."""
         start_s = time.monotonic()
         try:
-            time_s = await self._transport.call(node, GET_TIME, None, GET_TIME_TIMEOUT_S)
+            time_s = await self._transport.call(node, GET_TIME, None, timeout_s)
         except RetryableError:
             return None
         sample = _Sample(time_s - time.monotonic(), time_s - start_s)

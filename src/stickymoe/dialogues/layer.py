@@ -65,7 +65,7 @@ class DialogueLayer:
             self.home, handovers, self.balancer, self.shedder, turn_log, transport
         )
         self._deleter = DialogueDeleter(self.home)
-        self.retention = RetentionSweeper(turn_log, clock, config.topology.retention_days)
+        self.retention = RetentionSweeper(turn_log, clock, transport)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
         self.drainer = Drainer(
