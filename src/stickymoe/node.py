@@ -94,6 +94,7 @@ class Node:
         ]
         self._server = HttpServer(transport, self._key_store, self._dialogues, self, routes)
         self._has_been_ready = False
+        self._key_reload_error: str | None = None
 
     async def run(self, stop_event: asyncio.Event) -> None:
         """Components close in reverse order, so running turns finish on a working node."""
@@ -117,8 +118,10 @@ class Node:
     def reload_keys(self) -> None:
         try:
             self._key_store.reload_keys()
+            self._key_reload_error = None
             logger.info("API keys reloaded")
         except UsageError as error:
+            self._key_reload_error = str(error)
             logger.error("API keys not reloaded", extra={"reason": str(error)})
 
     def is_ready(self) -> bool:
@@ -147,6 +150,8 @@ class Node:
             "turn_log": self._turn_log.get_statistics(),
             "unreachable_nodes": self._list_unreachable_nodes(),
             "failure_counts": dict(failure_counts),
+            "key_reload_error": self._key_reload_error,
+            "retention_days": config.topology.retention_days,
             "cores": config.site.cores_per_node,
             "load": self._engine.get_load(),
             "statistics": self._engine.get_statistics(),
@@ -254,5 +259,6 @@ async def run_node(config: NodeConfig) -> None:
     loop.add_signal_handler(signal.SIGTERM, stop_event.set)
     loop.add_signal_handler(signal.SIGINT, stop_event.set)
     loop.add_signal_handler(signal.SIGHUP, node.reload_keys)
+    node.reload_keys()  # SIGHUP was ignored while `Node` was constructed.
     with stop_on_failure(stop_event, node.is_ready):
         await node.run(stop_event)

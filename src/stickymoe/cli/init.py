@@ -9,6 +9,7 @@ import typer
 from stickymoe.cli import options
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT, assign_addresses
 from stickymoe.cluster.directory import ClusterDirectory
+from stickymoe.cluster.keys import lock_keys
 from stickymoe.cluster.locks import lock_directory
 from stickymoe.cluster.manifest import update_manifest
 from stickymoe.config.cluster_file import load_cluster_file
@@ -45,13 +46,17 @@ def initialize_cluster(
     model = load_model(topology.model)
     check_capacity(topology, model.config)
     directory = ClusterDirectory(data_directory)
-    with lock_directory(directory.root):
+    with lock_directory(directory.root), lock_keys(directory):
+        _refuse_local_cluster(directory)
         if change_sites:
             asyncio.run(check_shard_holders(load_cluster_file(directory.root), node_names))
         update_manifest(directory, topology, model.fingerprint, change_sites)
         cluster = provision_cluster(topology, directory, base_port, https=https)
         write_json_file(directory.cluster_file, cluster)
-    print("Copy each directory to its host, and run `stickymoe serve DIRECTORY/node.json` there:")
+    print(
+        "Install each directory's *.json and *.pem files on its host (never data/), and run "
+        "`stickymoe serve DIRECTORY/node.json` there:"
+    )
     for address in resolve_addresses(topology, directory, base_port):
         node_directory = directory.get_config_file(address.name).parent
         ports = f"{address.http_port}-{address.expert_port}"
@@ -59,6 +64,15 @@ def initialize_cluster(
     print(f"Client addresses and keys: {directory.cluster_file}")
     if https is None and topology.sites[0].hosts:
         typer.echo("warning: the API uses plain HTTP; see --https-certificate", err=True)
+
+
+def _refuse_local_cluster(directory: ClusterDirectory) -> None:
+    if directory.reserve_file.exists() and directory.list_data_directories():
+        raise UsageError(
+            f"{directory.root} holds the turn logs of `stickymoe up` in nodes/*/data, and copying "
+            "them would overwrite a deployed node's log: use another --data-dir. To keep this "
+            f"cluster instead, delete {directory.reserve_file}, and never copy a data/ directory"
+        )
 
 
 def _create_https_config(

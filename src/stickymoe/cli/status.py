@@ -27,8 +27,12 @@ def print_status(
         typer.echo(msgspec.json.encode(statuses))
     else:
         _print_table(statuses)
-    if any(status["state"] not in HEALTHY_STATES for status in statuses.values()):
+    if not all(map(_is_healthy, statuses.values())):
         raise typer.Exit(1)
+
+
+def _is_healthy(status: NodeStatus) -> bool:
+    return status["state"] in HEALTHY_STATES and not status.get("key_reload_error")
 
 
 async def _fetch_statuses(cluster: ClusterFile) -> dict[str, NodeStatus]:
@@ -73,7 +77,23 @@ def _list_problems(status: NodeStatus) -> list[str]:
         problems.append(f"{status['catching_up_shards']} log shards are catching up")
     if status["unreachable_nodes"]:
         problems.append(f"cannot reach {', '.join(status['unreachable_nodes'])}")
+    if error := status.get("key_reload_error"):
+        problems.append(f"still accepts its previous API keys; fix this and send SIGHUP: {error}")
+    for operation, count in status.get("failure_counts", {}).items():
+        problems.append(f"{count} failures of {operation!r} since its start; see its log")
     return problems
+
+
+def _print_retention_mismatch(statuses: dict[str, NodeStatus]) -> None:
+    names_by_value: dict[float | None, list[str]] = {}
+    for name, status in statuses.items():
+        if "retention_days" in status:
+            names_by_value.setdefault(status["retention_days"], []).append(name)
+    if len(names_by_value) > 1:
+        values = (
+            f"{days or 'unset'} at {', '.join(names)}" for days, names in names_by_value.items()
+        )
+        typer.echo(f"retention_days differs, and the longest applies: {'; '.join(values)}")
 
 
 def _print_table(statuses: dict[str, NodeStatus]) -> None:
@@ -89,3 +109,4 @@ def _print_table(statuses: dict[str, NodeStatus]) -> None:
     for name, status in statuses.items():
         for problem in _list_problems(status):
             typer.echo(f"{name}: {problem}")
+    _print_retention_mismatch(statuses)

@@ -14,6 +14,7 @@ class ClusterDirectory:
         self.root = root.resolve()
         self.cluster_file = self.root / CLUSTER_FILE_NAME
         self.manifest_file = self.root / "manifest.json"
+        self.reserve_file = self.root / "reserve"  # Only `up` writes it.
         self.secrets_directory = self.root / "secrets"
         self.operator_keys_file = self.secrets_directory / "operator-keys.json"
         self.ca_file = self.secrets_directory / "ca.pem"

@@ -1,12 +1,13 @@
 """Creation, rotation and distribution of tenant and admin keys."""
 
 import signal
+from contextlib import AbstractContextManager
 
 import msgspec
 from msgspec.structs import replace
 
 from stickymoe.cluster.directory import ClusterDirectory
-from stickymoe.cluster.locks import signal_lock_owner
+from stickymoe.cluster.locks import lock_directory, signal_lock_owner
 from stickymoe.config.api_keys import ApiKeys, Tenant, generate_key, hash_key
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import load_file, write_json_file
@@ -15,6 +16,8 @@ from stickymoe.errors import UsageError
 
 DEFAULT_TENANT = "default"
 KEY_ID_LENGTH = 12
+# The lock's owner syncs several files per node.
+KEYS_LOCK_TIMEOUT_S = 60.0
 
 
 class OperatorKeys(msgspec.Struct, kw_only=True):
@@ -26,6 +29,15 @@ class OperatorKeys(msgspec.Struct, kw_only=True):
 
 def get_key_id(key_hash: str) -> str:
     return key_hash[:KEY_ID_LENGTH]
+
+
+def lock_keys(directory: ClusterDirectory) -> AbstractContextManager[None]:
+    """Hold this from reading the keys to writing a copy, or the copy can undo a revocation."""
+    return lock_directory(directory.secrets_directory, KEYS_LOCK_TIMEOUT_S)
+
+
+def load_operator_keys(directory: ClusterDirectory) -> OperatorKeys:
+    return load_file(directory.operator_keys_file, OperatorKeys, "json")
 
 
 def create_initial_keys(directory: ClusterDirectory) -> None:
@@ -43,7 +55,7 @@ class KeyEditor:
         api_keys = load_file(directory.api_keys_file, ApiKeys, "json")
         self.tenants = {tenant.name: tenant for tenant in api_keys.tenants}
         self.admin_key_hashes = api_keys.admin_key_hashes
-        self.operator_keys = load_file(directory.operator_keys_file, OperatorKeys, "json")
+        self.operator_keys = load_operator_keys(directory)
         self._directory = directory
 
     def add_tenant_key(self, name: str) -> str:
@@ -86,16 +98,23 @@ class KeyEditor:
     def save_keys(self) -> list[str]:
         """Write every copy of the keys and send SIGHUP to the nodes that run from this directory.
 
-        Returns the names of the other nodes.
+        Returns the names of the other nodes. The master copy is written after the nodes' copies,
+        so an interrupted or failed command can be repeated.
         """
         directory, api_keys = self._directory, self._build_api_keys()
+        unsignalled_names, failures = [], []
+        for config_file in directory.list_config_files():
+            try:
+                config = load_node_config(config_file)
+                write_json_file(config.api_keys_file, api_keys)
+                if not signal_lock_owner(config.data_dir, signal.SIGHUP):
+                    unsignalled_names.append(config.name)
+            except (UsageError, OSError) as error:  # The other nodes still get the change.
+                failures.append(f"node {config_file.parent.name}: {error}")
+        if failures:
+            raise UsageError(f"cannot update {'; '.join(failures)}; fix it and repeat the command")
         write_json_file(directory.api_keys_file, api_keys)
         write_json_file(directory.operator_keys_file, self.operator_keys)
-        unsignalled_names = []
-        for config in map(load_node_config, directory.list_config_files()):
-            write_json_file(config.api_keys_file, api_keys)
-            if not signal_lock_owner(config.data_dir, signal.SIGHUP):
-                unsignalled_names.append(config.name)
         if directory.cluster_file.exists():
             cluster = load_cluster_file(directory.cluster_file)
             key_fields = msgspec.structs.asdict(self.operator_keys)

@@ -14,10 +14,11 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stickymoe.cluster.addresses import remove_hosts
 from stickymoe.cluster.directory import ClusterDirectory
+from stickymoe.cluster.keys import load_operator_keys, lock_keys
 from stickymoe.cluster.locks import find_lock_owner, lock_directory, signal_lock_owner
 from stickymoe.cluster.manifest import update_manifest
 from stickymoe.cluster.preflight import check_capacity, check_ports
@@ -34,7 +35,6 @@ CATCH_UP_TIMEOUT_S = 30.0
 STOP_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.05
 LOG_TAIL_BYTES = 4096
-RESERVE_FILE_NAME = "reserve"
 RESERVE_BYTES = 256 << 10
 
 
@@ -49,8 +49,9 @@ class LocalCluster:
 
     @property
     def description(self) -> ClusterFile:
-        """The contents of cluster.json, with the pid of each node's latest start."""
-        return replace(self._description, nodes=tuple(self.nodes.values()))
+        """The contents of cluster.json, with the current keys and each node's latest pid."""
+        key_fields = asdict(load_operator_keys(self.directory))
+        return replace(self._description, nodes=tuple(self.nodes.values()), **key_fields)
 
     def prepare_model(self) -> None:
         """Pack the model and compile the kernels once, instead of in every node.
@@ -72,7 +73,7 @@ class LocalCluster:
         self.write_cluster_file()
 
     def write_cluster_file(self) -> None:
-        with _release_reserved_space(self.directory):
+        with lock_keys(self.directory), _release_reserved_space(self.directory):
             write_json_file(self.directory.cluster_file, self.description)
 
     def start_nodes(self, names: Iterable[str]) -> None:
@@ -137,7 +138,7 @@ class LocalCluster:
 
     def _fetch_json(self, name: str, path: str) -> dict[str, Any]:
         """Return the body of a successful GET, or an empty dict."""
-        headers = {"Authorization": f"Bearer {self._description.admin_key}"}
+        headers = {"Authorization": f"Bearer {self.description.admin_key}"}
         connection = http.client.HTTPConnection(urlsplit(self.nodes[name].url).netloc, timeout=5)
         with (
             contextlib.closing(connection),
@@ -179,7 +180,7 @@ def open_local_cluster(
         check_ports(resolve_addresses(topology, directory, base_port))
         model = load_model(topology.model)
         check_capacity(topology, model.config)
-        with _release_reserved_space(directory):
+        with _release_reserved_space(directory), lock_keys(directory):
             update_manifest(directory, topology, model.fingerprint)
             description = provision_cluster(topology, directory, base_port, allowed_cpu_ids)
         cluster = LocalCluster(directory, description)
@@ -205,7 +206,7 @@ def open_temporary_cluster(topology: Topology, base_port: int) -> Iterator[Local
 @contextlib.contextmanager
 def _release_reserved_space(directory: ClusterDirectory) -> Iterator[None]:
     """Delete a file of zeros for the block, so that it can rewrite files on a full disk."""
-    path = directory.root / RESERVE_FILE_NAME
+    path = directory.reserve_file
     path.unlink(missing_ok=True)
     try:
         yield

@@ -19,16 +19,16 @@ _FLOCK = struct.Struct("hhqqi4x")  # l_type, l_whence, l_start, l_len, l_pid
 
 
 @contextlib.contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
+def lock_directory(directory: Path, timeout_s: float = LOCK_TIMEOUT_S) -> Iterator[None]:
     """Create and lock `directory`. Raises UsageError if another process holds the lock."""
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock_file = (directory / LOCK_FILE_NAME).open("a")
+        descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
     except OSError as error:
         raise UsageError(f"cannot use {directory} as a data directory: {error.strerror}") from None
-    deadline = time.monotonic() + LOCK_TIMEOUT_S
-    with lock_file:
-        while not _try_lock(lock_file.fileno()):
+    deadline = time.monotonic() + timeout_s
+    with os.fdopen(descriptor, "a"):
+        while not _try_lock(descriptor):
             if time.monotonic() > deadline:
                 raise UsageError(f"{directory} is in use by process {find_lock_owner(directory)}")
             time.sleep(POLL_INTERVAL_S)
