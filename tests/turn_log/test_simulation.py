@@ -31,6 +31,13 @@ def test_schedules_with_damaged_entries_have_no_violation(first_seed):
         assert violation is None, f"seed={seed}"
 
 
+@pytest.mark.parametrize("first_seed", range(400, 500, 50))
+def test_schedules_with_paged_reads_have_no_violation(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        violation, _ = find_violation(seed, has_small_pages=True)
+        assert violation is None, f"seed={seed}"
+
+
 def test_schedule_is_deterministic():
     assert run_schedule(0) == run_schedule(0) != run_schedule(1)
 

@@ -46,6 +46,8 @@ class IncomingConnection(Connection):
         self._get_peer = get_peer
         self._call_count = 0
         self._cancellable_tasks: dict[int, asyncio.Task[None]] = {}
+        # The calls that the peer still awaits, each with the task that sends its response, if any.
+        self._awaited_calls: dict[int, asyncio.Task[None] | None] = {}
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         try:
@@ -78,7 +80,8 @@ class IncomingConnection(Connection):
             self._fragments.add_fragment(message)
         elif isinstance(message, frames.Cancel):
             self._fragments.pop_payload(message.call_id)
-            if task := self._cancellable_tasks.pop(message.call_id, None):
+            sending_task = self._awaited_calls.pop(message.call_id, None)
+            if task := self._cancellable_tasks.pop(message.call_id, sending_task):
                 task.cancel()
         else:
             raise frames.ProtocolError(f"unexpected {type(message).__name__} from a client")
@@ -102,11 +105,13 @@ class IncomingConnection(Connection):
             task = self._context.tasks.spawn_task(self._serve_call(call_id, registration, payload))
             task.add_done_callback(functools.partial(self._remove_call, call_id))
             self._call_count += 1
+            self._awaited_calls[call_id] = None
             if registration.is_stream:
                 self._cancellable_tasks[call_id] = task
 
     def _remove_call(self, call_id: int, _task: asyncio.Task[None]) -> None:
         self._call_count -= 1
+        self._awaited_calls.pop(call_id, None)
         self._cancellable_tasks.pop(call_id, None)
 
     async def _serve_call(self, call_id: int, registration: Registration, payload: bytes) -> None:
@@ -126,8 +131,10 @@ class IncomingConnection(Connection):
             self._log_handler_failure(method.name)
             self._send_failure(call_id, None, f"{method.name} raised {type(error).__name__}")
         else:
-            payload = await self._send_fragments(call_id, payload)
-            self.send_message(frames.Response(call_id, payload), len(payload))
+            if call_id in self._awaited_calls:
+                self._awaited_calls[call_id] = asyncio.current_task()
+                payload = await self._send_fragments(call_id, payload)
+                self.send_message(frames.Response(call_id, payload), len(payload))
 
     def _send_item(self, call_id: int, item: object) -> None:
         payload = frames.encode_payload(item, frames.MAX_ITEM_BYTES)

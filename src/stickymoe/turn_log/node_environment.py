@@ -4,22 +4,30 @@ import asyncio
 import random
 import time
 from collections.abc import Callable, Mapping
-from contextlib import suppress
-from typing import Any
+from contextlib import AbstractAsyncContextManager, suppress
+from typing import Any, cast
 
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import ServiceError, UnavailableError
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.environment import ArgumentsT, ResultT
-from stickymoe.turn_log.core.messages import RESPONSE_TYPES, Fetch, Request, ResponseT
-from stickymoe.turn_log.core.records import Ballot, BallotFactory
+from stickymoe.turn_log.core.messages import (
+    RESPONSE_TYPES,
+    Accept,
+    Fetch,
+    ReadEntries,
+    Request,
+    ResponseT,
+)
+from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
+from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import ShardMap
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
+from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
 CALL_TIMEOUT_S = 3.0
-BULK_CALL_TIMEOUT_S = 30.0
 BACKOFF_UNIT_S = 0.002
 
 METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
@@ -27,7 +35,7 @@ METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
         f"turn_log.{request_type.__name__}",
         request_type,
         response_type,
-        is_bulk=request_type is Fetch,
+        is_bulk=request_type in (Fetch, ReadEntries),
     )
     for request_type, response_type in RESPONSE_TYPES.items()
 }
@@ -41,11 +49,28 @@ class NodeEnvironment:
         self._transport = transport
         self._worker = worker
         self._ballots = BallotFactory(create_incarnation())
+        self._remembered_map = UNKNOWN_SHARD_MAP
+        self._recovery_version = UNKNOWN_SHARD_MAP, 0
         self.tasks = TaskSet()
+        self.transfers = TransferLimiter()
 
     @property
     def shard_map(self) -> ShardMap:
-        return self._worker.status.shard_map
+        stored_map, remembered_map = self._worker.status.shard_map, self._remembered_map
+        return remembered_map if remembered_map.version > stored_map.version else stored_map
+
+    def remember_shard_map(self, shard_map: ShardMap) -> None:
+        if shard_map.version > self.shard_map.version:
+            self._remembered_map = shard_map
+
+    def get_recovery_version(self) -> int:
+        """Cache `ShardMap.get_recovery_version`, which visits every shard."""
+        if (shard_map := self.shard_map) is not self._recovery_version[0]:
+            self._recovery_version = shard_map, shard_map.get_recovery_version()
+        return self._recovery_version[1]
+
+    def limit_large_reads(self, key: str) -> AbstractAsyncContextManager[None]:
+        return self.transfers.limit_large_reads(key)
 
     def create_ballot(self, minimum_round: int) -> Ballot:
         # The clock lets a first prepare outbid an unknown earlier ballot. Skew costs one retry.
@@ -60,11 +85,28 @@ class NodeEnvironment:
         return await self._worker.run_job(lambda replica: function(replica, *arguments))
 
     async def call(self, node: str, request: Request[ResponseT]) -> ResponseT:
+        if isinstance(request, ReadEntries) or (
+            isinstance(request, Accept) and count_payload_bytes(request.entries) > READ_PAGE_BYTES
+        ):
+            async with self.transfers.limit_calls(node, request.key):
+                return cast(ResponseT, await self._send_request(node, request, is_large=True))
+        return await self._send_request(node, request, is_large=isinstance(request, Fetch))
+
+    async def _send_request(
+        self, node: str, request: Request[ResponseT], is_large: bool
+    ) -> ResponseT:
+        """The time of a large call depends on the link, so it fails only if `node` does."""
         if node == self.name:
             return await self._worker.run_job(lambda replica: replica.handle_request(request))
         method: Method[Any, ResponseT] = METHODS[type(request)]
-        timeout_s = BULK_CALL_TIMEOUT_S if method.is_bulk else CALL_TIMEOUT_S
-        return await self._transport.call(node, method, request, timeout_s)
+        try:
+            if is_large:
+                return await self._transport.call_stream(node, method, request, lambda _item: None)
+            return await self._transport.call(node, method, request, CALL_TIMEOUT_S)
+        except UnavailableError:
+            raise
+        except ServiceError as error:
+            raise UnavailableError(f"node {node} refused {method.name}: {error.message}") from None
 
     async def broadcast(
         self,

@@ -1,22 +1,22 @@
 """`TurnLog` and `DialogueLog`, the interface that the rest of a node uses."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
-from contextlib import asynccontextmanager, suppress
-from typing import Any
+from collections.abc import AsyncIterator, Collection
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.messages import GetProgress, Read, Register, Request, Vote
-from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import (
     RebalanceGoal,
     RebalanceStatus,
     advance_shard_map,
 )
-from stickymoe.turn_log.core.records import TOMBSTONE
+from stickymoe.turn_log.core.records import TOMBSTONE, Entry, get_last_digest
 from stickymoe.turn_log.core.shard_map import (
     SHARD_COUNT,
     SHARD_MAP_KEY,
@@ -29,6 +29,13 @@ from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.scrubber import Scrubber
+from stickymoe.turn_log.shared_proposer import (
+    EMPTY_SNAPSHOT,
+    LogSnapshot,
+    Operation,
+    ProposerPool,
+    SharedProposer,
+)
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from stickymoe.turn_log.statistics import LogStatistics
 from stickymoe.turn_log.synchronizer import Synchronizer
@@ -43,40 +50,61 @@ HINT_FALLBACK_TIMEOUT_S = 0.5
 SCAN_PAGE_INTERVAL_S = 0.02
 
 
-class DialogueLog:
-    """This node's view of one dialogue's log. Keep it between turns; drop it at any time.
+class HistoryToken(NamedTuple):
+    """Identifies the first `length` payloads of a log, and the last accepted data loss."""
 
-    Methods run one at a time, are safe to cancel, transfer only entries missing from `payloads`,
-    and raise UnavailableError without a quorum within OPERATION_TIMEOUT_S.
+    length: int
+    digest: bytes
+    recovery_version: int
+
+
+class DialogueLog:
+    """One caller's view of a dialogue's log. Keep it between turns; drop it at any time.
+
+    Methods are safe to cancel, transfer only entries that the node lacks, and raise
+    UnavailableError without a quorum within OPERATION_TIMEOUT_S.
     """
 
-    def __init__(self, proposer: Proposer) -> None:
-        self._proposer = proposer
-        self._lock = asyncio.Lock()
+    def __init__(self, shared: SharedProposer, environment: NodeEnvironment) -> None:
+        self._shared = shared
+        self._proposer = shared.proposer
+        self._environment = environment
+        self._snapshot = EMPTY_SNAPSHOT
 
     @property
     def payloads(self) -> list[bytes]:
-        """The decided payloads known here. The list only grows, until a deletion empties it."""
-        return [entry.payload for entry in self._proposer.entries]
+        """The decided payloads seen by this view's calls.
+
+        The list only grows, until a deletion or an accepted data loss empties it.
+        """
+        return [entry.payload for entry in self._get_snapshot().entries]
 
     @property
     def is_deleted(self) -> bool:
-        return self._proposer.is_deleted
+        return self._get_snapshot().is_deleted
 
     @property
     def saved_on(self) -> list[str]:
         """Two sites that have confirmed having all of `payloads` on disk."""
-        return self._proposer.saved_on
+        return self._get_snapshot().saved_on
 
     @property
     def home(self) -> str | None:
         """The home hint (a node name) seen by the last operation."""
-        return self._proposer.home
+        return self._get_snapshot().home
 
     @property
     def has_full_replica(self) -> bool:
         """Whether the last votes showed a full disk. `take_over` needs two that are not."""
         return bool(self._proposer.full_replicas)
+
+    def get_history_token(self) -> HistoryToken:
+        return self._create_history_token(self._get_snapshot().entries)
+
+    def check_history(self, token: HistoryToken) -> None:
+        """Raise UnavailableError if any log may have lost entries since `get_history_token`."""
+        if token != self._create_history_token(self._get_snapshot().entries[: token.length]):
+            raise HistoryLostError
 
     async def read(self) -> bool:
         """Update the view linearizably. Returns whether it was already current."""
@@ -102,33 +130,47 @@ class DialogueLog:
                 f"a dialogue of {index + 1} turns and {byte_count} bytes exceeds the limit of "
                 f"{MAX_ENTRY_COUNT - 1} turns or {MAX_DIALOGUE_BYTES} bytes"
             )
-        async with self._run_operation():
-            return await self._proposer.append(index, payload)
+        return await self._decide_slot(index, payload)
 
     async def delete(self) -> None:
         """Decide a tombstone and purge the payloads, also if the log is empty."""
-        async with self._run_operation():
-            await self._proposer.delete()
+        await self._update_view(self._proposer.delete)
 
     async def delete_if_length(self, length: int) -> bool:
         """Delete the log unless slot `length` gets a payload first. Returns `is_deleted`."""
-        async with self._run_operation():
-            await self._proposer.append(length, TOMBSTONE)
+        await self._decide_slot(length, TOMBSTONE)
         return self.is_deleted
 
-    async def _update_view(self, operation: Callable[[], Awaitable[None]]) -> bool:
-        previous = len(self._proposer.entries), self.is_deleted
-        async with self._run_operation():
-            await operation()
-        return previous == (len(self._proposer.entries), self.is_deleted)
+    async def _decide_slot(self, index: int, payload: bytes) -> bool:
+        entries = self._get_snapshot().entries
+        if self.is_deleted:
+            return False
+        if not 0 <= index <= len(entries):
+            raise ValueError(f"index={index} is not in the range 0..{len(entries)}")
+        if index == len(entries):
+            await self._update_view(self._shared.select_append_operation(entries, payload))
+        if self.is_deleted:
+            return False
+        decided = self._get_snapshot().entries[index : index + 1]
+        if not decided or decided[0].parent_digest != get_last_digest(entries[:index]):
+            raise HistoryLostError
+        return decided[0].payload == payload
 
-    @asynccontextmanager
-    async def _run_operation(self) -> AsyncIterator[None]:
-        try:
-            async with asyncio.timeout(OPERATION_TIMEOUT_S), self._lock:
-                yield
-        except TimeoutError:
-            raise self._proposer.create_quorum_error() from None
+    async def _update_view(self, operation: Operation) -> bool:
+        previous = self._get_snapshot()
+        snapshot = await self._shared.run_operation(operation, OPERATION_TIMEOUT_S)
+        if not self._shared.is_valid(snapshot):
+            raise HistoryLostError
+        self._snapshot = current = max(self._snapshot, snapshot, key=lambda item: item.sequence)
+        has_same_entries = get_last_digest(previous.entries) == get_last_digest(current.entries)
+        return has_same_entries and previous.is_deleted == current.is_deleted
+
+    def _get_snapshot(self) -> LogSnapshot:
+        return self._snapshot if self._shared.is_valid(self._snapshot) else EMPTY_SNAPSHOT
+
+    def _create_history_token(self, entries: list[Entry]) -> HistoryToken:
+        recovery_version = self._environment.get_recovery_version()
+        return HistoryToken(len(entries), get_last_digest(entries), recovery_version)
 
 
 class TurnLog:
@@ -155,6 +197,7 @@ class TurnLog:
         self._log_file = LogFile(config.data_dir, fingerprint, create_initial_map)
         self._worker = ReplicaWorker(config.name, self._log_file)
         self._environment = NodeEnvironment(config.name, transport, self._worker)
+        self._proposers = ProposerPool(self._environment)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
         self._scrubber = Scrubber(self._environment, self._worker, self._log_file)
         watch_server = WatchServer(
@@ -200,7 +243,7 @@ class TurnLog:
         """Return an empty view of the log named `key`, without any I/O."""
         if not key or key.startswith(SHARD_MAP_KEY):
             raise ValueError(f"key={key!r} is reserved")
-        return DialogueLog(Proposer(self._environment, key))
+        return DialogueLog(self._proposers.open_proposer(key), self._environment)
 
     async def scan_last_payloads(self) -> AsyncIterator[tuple[str, bytes]]:
         """Yield each local key with its last payload, which may be stale or undecided.
@@ -273,7 +316,8 @@ class TurnLog:
         def find_vote(votes: list[Vote]) -> Vote | None:
             return next((vote for vote in votes if vote.generation is not None), None)
 
-        requests = dict.fromkeys(nodes, Read(key, start_index=None))
+        recovery_epoch = self.shard_map.get_replicas(key).recovery_epoch
+        requests = dict.fromkeys(nodes, Read(key, start_index=None, recovery_epoch=recovery_epoch))
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 return find_vote(

@@ -17,13 +17,19 @@ def main():
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--mutation", nargs="+", choices=[*MUTATIONS, "all"], default=[None])
     parser.add_argument("--damage", action="store_true", help="also damage stored entries")
+    parser.add_argument("--small-pages", action="store_true", help="read one entry per request")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.schedules)
     has_unexpected_result = False
     with ProcessPoolExecutor(options.processes) as pool:
         for mutation in MUTATIONS if "all" in options.mutation else options.mutation:
             totals, violations = Counter(), []
-            run_seed = partial(find_violation, mutation=mutation, has_damage=options.damage)
+            run_seed = partial(
+                find_violation,
+                mutation=mutation,
+                has_damage=options.damage,
+                has_small_pages=options.small_pages,
+            )
             results = pool.map(run_seed, seeds, chunksize=20)
             for seed, (violation, counts) in zip(seeds, results, strict=True):
                 totals += counts

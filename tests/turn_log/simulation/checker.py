@@ -32,6 +32,7 @@ class KeyChecker:
         self._histories = {}
         self._homes = {None}
         self._is_delete_requested = False
+        self._has_lost_data = False
         self._proposals = {}
         self._highest_ballot = NO_BALLOT
         network.response_callbacks.append(self._check_request)
@@ -83,7 +84,8 @@ class KeyChecker:
             slot = request.start_index + len(request.entries) - 1
             entry = self._proposals.setdefault((request.ballot, slot), request.entries[-1])
             assert entry == request.entries[-1], "two values under one ballot"
-            self._highest_ballot = max(self._highest_ballot, request.ballot)
+            if request.recovery_epoch or not self._has_lost_data:
+                self._highest_ballot = max(self._highest_ballot, request.ballot)
         elif isinstance(request, ExchangeMaps):
             self.check_voters()
 
@@ -92,7 +94,7 @@ class KeyChecker:
         voters = [
             (process, state)
             for process in self._network.list_processes()
-            if process.name in process.shard_map.get_members(self.key)
+            if process.name in process.store.shard_map.get_members(self.key)
             and (state := process.replica.shards[get_shard(self.key)]).is_caught_up(
                 self.key, process.store.durable_image.get_head
             )
@@ -114,7 +116,7 @@ class KeyChecker:
         stored = {payload for _, entries in logs for payload in get_payloads(entries)}
         self.decided = [payload for payload in self.decided if payload in stored]
         self.is_deleted = any(head.is_purged for head, _ in logs)
-        self._highest_ballot = NO_BALLOT
+        self._highest_ballot, self._has_lost_data = NO_BALLOT, True
 
     def check_convergence(self):
         """After repair, the three members and no other nodes store the decided log."""

@@ -138,7 +138,7 @@ class SimulatedCluster:
         stores = self.network.list_processes() + [
             images[-1] for images in self.disk_images.values()
         ]
-        return all(store.shard_map.version <= process.shard_map.version for store in stores)
+        return all(store.shard_map.version <= process.store.shard_map.version for store in stores)
 
     async def wait_until_caught_up(self):
         deadline_ms = self.scheduler.now_ms + LIVENESS_TIMEOUT_MS

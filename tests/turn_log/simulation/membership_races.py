@@ -87,10 +87,10 @@ class SteppedCluster(SimulatedCluster):
             await self.checker.run_read(proposer)
             await self.checker.run_append(proposer)
 
-    async def assert_available(self, checker=None):
+    async def assert_available(self, checker=None, node="e"):
         checker = checker or self.checker
         try:
-            await checker.run_read(self.create_proposer(key=checker.key))
+            await checker.run_read(self.create_proposer(node, checker.key))
         except UnavailableError:
             raise AssertionError("unavailable") from None
 
@@ -407,6 +407,81 @@ async def accept_data_loss_beside_learner(cluster):
     cluster.syncs_in_background = True
     await cluster.rebalance_shards(goal)
     await cluster.assert_available()
+
+
+async def _recover_without_proposers(cluster):
+    """Lose b and c. The existing proposers of e miss the recovery, as behind a partition."""
+    cluster.restart_node("e")
+    for node in "bc":
+        cluster.crash_node(node)
+    cluster.checker.accept_data_loss([cluster.processes["a"].store.durable_image])
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(cluster.create_goal(lost="bc", accept_data_loss=True))
+    await cluster.assert_available()
+
+
+@register_race("keep_history_after_recovery", violation="lost turn")
+async def append_to_history_from_before_data_loss(cluster):
+    home = cluster.create_proposer()
+    with cluster.restrict_votes("bc"):
+        await cluster.checker.run_append(home)
+    (lost_payload,) = cluster.checker.decided
+    await _recover_without_proposers(cluster)
+    for _ in range(2):
+        with suppress(UnavailableError):
+            await cluster.checker.run_append(home)
+    assert lost_payload not in cluster.checker.decided, "the lost turn is back"
+    assert cluster.checker.decided, "the lost turn blocks the home"
+
+
+@register_race("vote_across_recovery_epochs")
+async def use_ballot_from_before_data_loss(cluster):
+    home = cluster.create_proposer()
+    cluster.processes["e"].create_ballot(minimum_round=1000)
+    with cluster.restrict_votes("bc"):
+        await cluster.checker.run_take_over(home, "e")
+    await _recover_without_proposers(cluster)
+    await cluster.save_turn_on("ade")
+    with suppress(UnavailableError):
+        await cluster.checker.run_append(home)
+
+
+@register_race("forget_accept_order", violation="reader preempted")
+async def read_after_takeover(cluster):
+    await cluster.save_turn_on("abc")
+    await cluster.scheduler.sleep(REQUEST_TIME_MS)
+    await cluster.checker.run_take_over(cluster.create_proposer("d"), "d")
+    cluster.network.request_counts.clear()
+    await cluster.checker.run_read(cluster.create_proposer("a"))
+    assert cluster.network.request_counts.keys() == {"Read"}, "a reader preempted the home"
+
+
+@register_race("record_copied_accept")
+async def prepare_after_copied_accept(cluster):
+    """A duplicate of the promised prepare reaches b after catch-up has copied the older accept."""
+    old_home, new_home = cluster.create_proposer("d"), cluster.create_proposer()
+    await cluster.checker.run_take_over(old_home, "d")
+    with cluster.restrict_votes("a"):
+        append = cluster.scheduler.spawn_task(cluster.checker.run_append(old_home))
+        await cluster.scheduler.sleep(REQUEST_TIME_MS)
+        append.cancel()
+    requests = []
+    cluster.network.response_callbacks.append(lambda _, request, __: requests.append(request))
+    with cluster.restrict_votes("bc"):
+        await cluster.checker.run_take_over(new_home, "e")
+    prepare = requests[-1]
+    await cluster.sync_node("b", "a")
+    await cluster.processes["e"].call("b", prepare)
+    with cluster.restrict_votes("ab"):
+        await cluster.checker.run_read(cluster.create_proposer("a"))
+    await cluster.checker.run_append(new_home)
+
+
+@register_race("use_only_stored_map", violation="unavailable")
+async def propose_at_retired_failed_disk(cluster):
+    await retire_failed_disk(cluster)
+    cluster.crash_node("a")
+    await cluster.assert_available(node="c")
 
 
 @register_race("refuse_all_writes_when_full", "save_new_turns_in_reserve", violation="unavailable")

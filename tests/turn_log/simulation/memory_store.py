@@ -1,7 +1,10 @@
 """An in-memory store, whose snapshots serve as disk images."""
 
 import enum
+import math
+from bisect import bisect_left
 from collections.abc import Mapping
+from itertools import accumulate
 from types import MappingProxyType
 from typing import NamedTuple
 
@@ -66,11 +69,13 @@ class MemoryStore:
     def get_head(self, key):
         return self._logs[key][0] if key in self._logs else EMPTY_HEAD
 
-    def get_entries(self, key, start_index):
+    def get_entries(self, key, start_index, max_bytes=math.inf):
         if self._find_unreadable_slots(key, start_index):
             self.damaged_keys.add(key)
             raise DamagedEntriesError(f"key={key} has an unreadable entry")
-        return self._get_written_entries(key)[start_index:]
+        entries = self._get_written_entries(key)[start_index:]
+        byte_counts = list(accumulate(len(entry.payload) for entry in entries))
+        return entries[: bisect_left(byte_counts, max_bytes) + 1]
 
     def _get_written_entries(self, key):
         return self._logs[key][1] if key in self._logs else []

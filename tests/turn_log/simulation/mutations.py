@@ -14,6 +14,7 @@ from stickymoe.turn_log.core import (
     reconfiguration,
     shard_planner,
 )
+from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.messages import Purge
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
@@ -336,6 +337,31 @@ def recover_without_catch_up(original, replicas, lost, allocator, version):
 @register_mutation(data_loss, "_remove_lost_nodes")
 def recover_without_learner(original, replicas, lost, allocator, version):
     return original(replace(replicas, learner=None, outgoing=None), lost, allocator, version)
+
+
+@register_mutation(Replica, "_can_vote")
+def vote_across_recovery_epochs(original, self, state, request):
+    return original(self, state, replace(request, recovery_epoch=state.replicas.recovery_epoch))
+
+
+@register_mutation(Proposer, "reset_history")
+def keep_history_after_recovery(original, self):
+    self.recovery_epoch = self.get_current_recovery_epoch()
+
+
+@register_mutation(AcceptOrder, "record_head")
+def forget_accept_order(original, self, key, head, state):
+    pass
+
+
+@register_mutation(AcceptOrder, "record_head")
+def record_copied_accept(original, self, key, head, state):
+    original(self, key, replace(head, promised=head.accepted), state)
+
+
+@register_mutation(Process, "remember_shard_map")
+def use_only_stored_map(original, self, shard_map):
+    pass
 
 
 @register_mutation(Replica, "_can_vote")

@@ -1,7 +1,7 @@
 """A simulated network, and node processes that implement the core's Environment on it."""
 
 from collections import Counter, defaultdict
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from typing import NamedTuple
 
@@ -98,12 +98,20 @@ class Process:
         self.replica = Replica(name, network.rng.getrandbits(63), self.store)
         self.ballots = BallotFactory(self.replica.incarnation)
         self._network = network
+        self._remembered_map = image.shard_map
         self._tasks = []
         self._unreleased_outcomes = []
 
     @property
     def shard_map(self):
-        return self.store.shard_map
+        return max(self.store.shard_map, self._remembered_map, key=lambda item: item.version)
+
+    def remember_shard_map(self, shard_map):
+        if shard_map.version > self.shard_map.version:
+            self._remembered_map = shard_map
+
+    def limit_large_reads(self, key):
+        return nullcontext()
 
     def spawn_task(self, coroutine):
         self._tasks.append(self._network.scheduler.spawn_task(coroutine))

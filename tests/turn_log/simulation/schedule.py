@@ -7,9 +7,11 @@ lost writes, which is the protocol's only assumption.
 import itertools
 import random
 from collections import Counter, defaultdict
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from unittest.mock import patch
 
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log.core import ranges
 from stickymoe.turn_log.core.messages import (
     Accept,
     ExchangeMaps,
@@ -28,10 +30,12 @@ from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
 FAULT_PHASE_MS = 1500
 
 
-def run_schedule(seed, has_damage=False):
+def run_schedule(seed, has_damage=False, has_small_pages=False):
     """Return counts of what happened. Raises AssertionError on a violation."""
     schedule = Schedule(seed, has_damage)
-    schedule.cluster.run_scenario(schedule.run_phases())
+    page_limits = patch.multiple(ranges, MAX_VOTE_BYTES=1, READ_PAGE_BYTES=1)
+    with page_limits if has_small_pages else nullcontext():
+        schedule.cluster.run_scenario(schedule.run_phases())
     return schedule.counts + schedule.cluster.network.request_counts
 
 

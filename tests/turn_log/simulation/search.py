@@ -7,10 +7,10 @@ from tests.turn_log.simulation.mutations import MUTATIONS
 from tests.turn_log.simulation.schedule import run_schedule
 
 
-def find_violation(seed, mutation=None, has_damage=False):
+def find_violation(seed, mutation=None, has_damage=False, has_small_pages=False):
     """Return (the violated property or None, event counts)."""
     with MUTATIONS[mutation] if mutation else nullcontext():
         try:
-            return None, run_schedule(seed, has_damage)
+            return None, run_schedule(seed, has_damage, has_small_pages)
         except (AssertionError, ValueError) as error:  # ValueError: the log lost a map version.
             return str(error), Counter()

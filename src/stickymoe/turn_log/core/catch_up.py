@@ -30,6 +30,7 @@ MAX_MISSING_HEADS_PER_SHARD = 512
 async def exchange_maps(environment: Environment, node: str) -> None:
     """Leave this node and `node` with the newer of their shard maps."""
     shard_map = await environment.call(node, ExchangeMaps(environment.shard_map))
+    environment.remember_shard_map(shard_map)
     await environment.run_on_replica(Replica.install_shard_map, shard_map)
 
 

@@ -1,6 +1,7 @@
 """The effects that the protocol's coroutines await. A node and the simulation each provide them."""
 
 from collections.abc import Callable, Mapping
+from contextlib import AbstractAsyncContextManager
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from stickymoe.turn_log.core.messages import Request, ResponseT
@@ -17,7 +18,13 @@ class Environment(Protocol):
 
     @property
     def shard_map(self) -> ShardMap:
-        """The local replica's map."""
+        """The local replica's map, or a newer one from `remember_shard_map`."""
+
+    def remember_shard_map(self, shard_map: ShardMap) -> None:
+        """Let proposers use a decided map even if the local disk cannot store it."""
+
+    def limit_large_reads(self, key: str) -> AbstractAsyncContextManager[None]:
+        """Bound the number of large logs that are being read. Entering may raise BusyError."""
 
     def create_ballot(self, minimum_round: int) -> Ballot:
         """Return a ballot that no proposer has used."""

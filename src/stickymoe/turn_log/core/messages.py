@@ -20,7 +20,7 @@ class Vote(Record, frozen=True):
     """A replica's answer to a proposer. `head` is its state before the request.
 
     `generation` is None if the replica abstains: it is catching up, is not a member, has damaged
-    entries for the key, or lacks the space that the request needs.
+    entries for the key, lacks the space that the request needs, or is in another recovery epoch.
     """
 
     node: str
@@ -31,11 +31,15 @@ class Vote(Record, frozen=True):
     head: Head = EMPTY_HEAD
     entries: tuple[Entry, ...] = ()
     is_full: bool = False
+    is_accept_before_promise: bool = False
+    """The replica held its last entry's accept before it promised any higher ballot."""
 
 
 class _VoteOptions(Request[Vote], frozen=True, kw_only=True):
     needs_space: bool = False
     """The request leads to a new payload, so it may not use a replica's reserved disk space."""
+    recovery_epoch: int = 0
+    """The sender's entries and ballot are valid only within this recovery epoch of the shard."""
 
 
 class VoteRequest(_VoteOptions, frozen=True):
@@ -43,9 +47,15 @@ class VoteRequest(_VoteOptions, frozen=True):
 
 
 class Read(VoteRequest, frozen=True):
-    """Return the head and the entries from `start_index` on (no entries if it is None)."""
+    """Return the head, and the entries from `start_index` on if they fit in MAX_VOTE_BYTES."""
 
     start_index: int | None
+
+
+class ReadEntries(VoteRequest, frozen=True):
+    """Return the head and one page of the entries from `start_index` on."""
+
+    start_index: int
 
 
 class Prepare(VoteRequest, frozen=True):
@@ -156,6 +166,7 @@ class GetReport(Request[ReplicaReport], frozen=True):
 
 RESPONSE_TYPES: dict[type[Request[Any]], Any] = {
     Read: Vote,
+    ReadEntries: Vote,
     Prepare: Vote,
     Accept: Vote,
     Purge: Vote,

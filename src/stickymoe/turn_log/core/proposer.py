@@ -3,7 +3,10 @@
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.entry_reader import EntryReader, HistoryLostError
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.messages import Accept, Prepare, Purge, Read, VoteRequest
 from stickymoe.turn_log.core.quorum import Quorum, find_quorum, is_decided, request_votes
@@ -17,6 +20,8 @@ from stickymoe.turn_log.core.records import (
 )
 
 MAX_ATTEMPTS = 8
+# Applies while a quorum answers, but has promised a competing ballot.
+MAX_CONTENDED_ATTEMPTS = 24
 
 
 class Proposer:
@@ -33,6 +38,10 @@ class Proposer:
         self.home: str | None = None
         self.saved_on: list[str] = []
         self.full_replicas: list[str] = []
+        self.recovery_epoch = environment.shard_map.get_replicas(key).recovery_epoch
+        self.reset_count = 0  # How often a data loss has invalidated `entries`.
+        self.reader = EntryReader(environment, key, self.recovery_epoch)
+        self._has_quorum = False
         self._environment = environment
         self._key = key
         self._needs_space = needs_space
@@ -54,18 +63,41 @@ class Proposer:
         if not self.is_deleted and not 0 <= index <= len(self.entries):
             raise ValueError(f"index={index} is not in the range 0..{len(self.entries)}")
         if not self.is_deleted and index == len(self.entries):
-            await self._retry_operation(partial(self._try_append, index, payload))
+            await self._retry_operation(partial(self._try_append, index, payload), can_reset=False)
         return not self.is_deleted and self.entries[index].payload == payload
 
     async def delete(self) -> None:
         await self._retry_operation(self._try_delete)
 
-    async def _retry_operation(self, try_operation: Callable[[], Awaitable[bool]]) -> None:
-        for attempt in range(MAX_ATTEMPTS):
+    def get_current_recovery_epoch(self) -> int:
+        return self._environment.shard_map.get_replicas(self._key).recovery_epoch
+
+    def reset_history(self) -> None:
+        """Forget the entries and the ballot: the replicas that held them may be lost."""
+        self.entries, self.is_deleted, self.home, self.saved_on = [], False, None, []
+        self._ballot = None
+        self.recovery_epoch = self.get_current_recovery_epoch()
+        self.reader = EntryReader(self._environment, self._key, self.recovery_epoch)
+        self.reset_count += 1
+
+    async def _retry_operation(
+        self, try_operation: Callable[[], Awaitable[bool]], can_reset: bool = True
+    ) -> None:
+        """With `can_reset=False`, the operation fails if `entries` are lost."""
+        for attempt in range(MAX_CONTENDED_ATTEMPTS):
+            if attempt >= MAX_ATTEMPTS and not self._has_quorum:
+                break
             if attempt > 1:
-                await self._environment.back_off(attempt)
-            if await try_operation():
-                return
+                await self._environment.back_off(min(attempt, MAX_ATTEMPTS))
+            try:
+                if self.recovery_epoch != self.get_current_recovery_epoch():
+                    raise HistoryLostError
+                if await try_operation():
+                    return
+            except HistoryLostError:
+                self.reset_history()
+                if not can_reset:
+                    raise
         raise self.create_quorum_error()
 
     def create_quorum_error(self) -> UnavailableError:
@@ -88,10 +120,11 @@ class Proposer:
 
     async def _try_append(self, index: int, payload: bytes) -> bool:
         needs_space = self._needs_space and payload != TOMBSTONE
-        if self._ballot is None and not await self._try_prepare(None, needs_space):
-            return False
+        has_ballot = self._ballot is not None or await self._try_prepare(None, needs_space)
         if self.is_deleted or index < len(self.entries):
             return True
+        if not has_ballot:
+            return False
         ballot = self._consume_ballot()
         entries = [*self.entries, create_entry(get_last_digest(self.entries), payload)]
         if not await self._try_accept(ballot, entries, needs_space):
@@ -114,8 +147,11 @@ class Proposer:
         self._ballot = None
         ballot = self._environment.create_ballot(self._highest_promise.round + 1)
         request = Prepare(self._key, len(self.entries), ballot, home, needs_space=needs_space)
-        quorum = await self._send_to_members(request)
-        if quorum is None or not all(vote.is_granted or vote.head.is_purged for vote in quorum):
+        if (quorum := await self._send_to_members(request)) is None:
+            return False
+        if not all(vote.is_granted or vote.head.is_purged for vote in quorum):
+            if is_decided(quorum):  # The loser of a slot then needs no further ballot.
+                await self._try_learn(quorum, None)
             return False
         if not await self._try_learn(quorum, ballot):
             return False
@@ -133,12 +169,13 @@ class Proposer:
             return await self._try_purge()
         self.home = max(heads, key=lambda head: head.home_ballot).home
         latest = max(quorum, key=lambda vote: vote.head.rank)
-        if not latest.entries:
+        if latest.head.digest == get_last_digest(self.entries):
             if heads[0].digest == heads[1].digest:
                 self.saved_on = self._quorum_sites
             return True
         self._ballot = None
-        entries = [*self.entries, *latest.entries]
+        if (entries := await self.reader.read_log(self.entries, latest, quorum)) is None:
+            return False
         if is_decided(quorum) or await self._try_accept(ballot or latest.head.accepted, entries):
             return await self._try_adopt(entries)
         return False
@@ -179,7 +216,7 @@ class Proposer:
         holders = self._environment.shard_map.get_replicas(self._key).holders
         if await self._send_requests(dict.fromkeys(holders, Purge(self._key))) is None:
             return False
-        self.entries, self.is_deleted = [], True
+        self.entries, self.reader.decided_entries, self.is_deleted = [], [], True
         return True
 
     async def _send_to_members(self, request: VoteRequest) -> Quorum | None:
@@ -189,9 +226,14 @@ class Proposer:
     async def _send_requests(self, requests: dict[str, VoteRequest]) -> Quorum | None:
         shard_map = self._environment.shard_map
         epoch = shard_map.get_replicas(self._key).epoch
+        requests = {
+            node: replace(request, recovery_epoch=self.recovery_epoch)
+            for node, request in requests.items()
+        }
         votes = await request_votes(self._environment, epoch, requests)
         self.full_replicas = sorted(vote.node for vote in votes if vote.is_full)
         quorum = find_quorum(votes)
+        self._has_quorum = quorum is not None
         if quorum is not None:
             self._quorum_sites = [shard_map.locations[vote.node].site for vote in quorum]
             self._highest_promise = max(vote.head.promised for vote in quorum)

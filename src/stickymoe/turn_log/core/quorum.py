@@ -36,10 +36,12 @@ def find_quorum(votes: list[Vote]) -> Quorum | None:
 def is_decided(quorum: Quorum) -> bool:
     """Return whether the two heads prove that their last entry is decided.
 
-    An accept below the promise proves nothing: catch-up may have copied it after that promise.
+    An accept below the promise counts only if it came first: catch-up may have copied it later.
     """
-    first, second = (vote.head for vote in quorum)
-    return first.rank == second.rank and first.promised == second.promised == first.accepted
+    first, second = quorum
+    return first.head.rank == second.head.rank and all(
+        vote.head.promised == vote.head.accepted or vote.is_accept_before_promise for vote in quorum
+    )
 
 
 async def request_votes(

@@ -3,13 +3,21 @@
 from collections.abc import Container
 
 from stickymoe.turn_log.core.messages import Fetch, HeadPage, ListHeads, LogSuffix
-from stickymoe.turn_log.core.records import EMPTY_HEAD, Head
+from stickymoe.turn_log.core.records import EMPTY_HEAD, Entry, Head, count_payload_bytes
 from stickymoe.turn_log.core.shard_map import get_bucket
 from stickymoe.turn_log.core.store import Store
 
 PAGE_HEAD_COUNT = 256
 PAGE_BYTES = 512 << 10
 PAGE_ERASE_COUNT = 32
+MAX_VOTE_BYTES = 4 << 10
+READ_PAGE_BYTES = 256 << 10
+
+
+def get_vote_entries(store: Store, key: str, start_index: int | None) -> list[Entry]:
+    """Return all entries from `start_index` on, or none if they need a paged read."""
+    entries = [] if start_index is None else store.get_entries(key, start_index, MAX_VOTE_BYTES)
+    return entries if count_payload_bytes(entries) < MAX_VOTE_BYTES else []
 
 
 def list_different_heads(store: Store, request: ListHeads) -> HeadPage:

@@ -56,6 +56,10 @@ def get_last_digest(entries: Sequence[Entry]) -> bytes:
     return entries[-1].digest if entries else ROOT_DIGEST
 
 
+def count_payload_bytes(entries: Sequence[Entry]) -> int:
+    return sum(len(entry.payload) for entry in entries)
+
+
 def is_valid_chain(entries: Sequence[Entry], last_digest: bytes) -> bool:
     """Return whether `entries` are the end of the history that `last_digest` identifies."""
     for entry in reversed(entries):

@@ -9,6 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import acceptor, messages, ranges
+from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.records import Head, Record
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
@@ -46,6 +47,7 @@ class Replica:
         self.store = store
         self.is_fenced = False
         self.shards: dict[int, ShardState] = dict(intact_shards or {})
+        self._accept_order = AcceptOrder()
         self._index_shard_map(store.shard_map)
 
     def _index_shard_map(self, previous: ShardMap) -> None:
@@ -264,16 +266,19 @@ class Replica:
         if state is None or not self._can_vote(state, request):
             return Vote(self.name, store.shard_map.get_replicas(key).epoch, is_full=store.is_full)
         head = store.get_head(key)
-        is_granted, start_index = True, None
+        is_accept_before_promise = self._accept_order.check_head(key, head, state)
+        is_granted, entries = True, []
         match request:
             case messages.Read():
-                start_index = request.start_index
+                entries = ranges.get_vote_entries(store, key, request.start_index)
+            case messages.ReadEntries():
+                entries = store.get_entries(key, request.start_index, ranges.READ_PAGE_BYTES)
             case messages.Prepare():
                 is_granted = acceptor.apply_prepare(store, head, request)
-                start_index = request.start_index if is_granted else None
+                entries = ranges.get_vote_entries(store, key, request.start_index)
+                self._accept_order.record_head(key, head, state)
             case messages.Accept():
                 is_granted = acceptor.apply_accept(store, head, request)
-        entries = () if start_index is None else tuple(store.get_entries(key, start_index))
         return Vote(
             self.name,
             state.replicas.epoch,
@@ -281,14 +286,16 @@ class Replica:
             state.fences,
             is_granted,
             head,
-            entries,
+            tuple(entries),
             store.is_full,
+            is_accept_before_promise,
         )
 
     def _can_vote(self, state: ShardState, request: messages.VoteRequest) -> bool:
         return (
             state.is_caught_up(request.key, self.store.get_head)
             and self.name in state.replicas.members
+            and request.recovery_epoch == state.replicas.recovery_epoch
             and request.key not in self.store.damaged_keys
             and not (request.needs_space and self.store.is_full)
         )

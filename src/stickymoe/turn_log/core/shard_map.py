@@ -116,6 +116,10 @@ class ShardMap(Record, frozen=True):
     def log_index(self) -> int:
         return self.version - self.log_start_version
 
+    def get_recovery_version(self) -> int:
+        """Return the last version that accepted a data loss in any shard, or 0."""
+        return max((replicas.recovery_epoch for replicas in self.shards.values()), default=0)
+
     def get_replicas(self, key: str) -> ReplicaSet:
         return self.shards.get(get_shard(key), NO_REPLICAS)
 

@@ -1,5 +1,6 @@
 """What a replica needs from its storage."""
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
 from typing import Protocol
@@ -70,7 +71,8 @@ class Store(Protocol):
     def get_head(self, key: str) -> Head:
         """Return EMPTY_HEAD for an unknown `key`."""
 
-    def get_entries(self, key: str, start_index: int) -> list[Entry]: ...
+    def get_entries(self, key: str, start_index: int, max_bytes: float = math.inf) -> list[Entry]:
+        """Stop after the first entry at which the payloads reach `max_bytes`."""
 
     def list_heads(self, bucket: int, after_key: str, limit: int) -> list[tuple[str, Head]]:
         """Return the first `limit` heads of `bucket` whose keys sort after `after_key`."""

@@ -1,0 +1,156 @@
+"""One proposer per key and node, so that local callers share rounds, a ballot and the entries."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import NamedTuple
+from weakref import WeakValueDictionary
+
+from stickymoe.errors import UnavailableError
+from stickymoe.lru import LruCache
+from stickymoe.turn_log.core.entry_reader import HistoryLostError
+from stickymoe.turn_log.core.proposer import Proposer
+from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
+from stickymoe.turn_log.core.records import Entry, count_payload_bytes, get_last_digest
+from stickymoe.turn_log.node_environment import NodeEnvironment
+
+INTERRUPTED_READ_CACHE_BYTES = 32 << 20
+TRANSFER_POLL_INTERVAL_S = 0.5
+
+Operation = Callable[[], Awaitable[None]]
+
+
+class LogSnapshot(NamedTuple):
+    """A proposer's state after its operation number `sequence`. The lists are never modified."""
+
+    sequence: int
+    reset_count: int
+    entries: list[Entry]
+    is_deleted: bool
+    home: str | None
+    saved_on: list[str]
+
+
+EMPTY_SNAPSHOT = LogSnapshot(0, 0, [], False, None, [])
+
+
+@dataclass
+class _Execution:
+    task: asyncio.Task[LogSnapshot | UnavailableError]
+    waiter_count: int = 0
+
+
+class SharedProposer:
+    """Runs the operations of one key in FIFO order."""
+
+    def __init__(
+        self, environment: NodeEnvironment, key: str, interrupted: "LruCache[SharedProposer]"
+    ) -> None:
+        self.proposer = Proposer(environment, key)
+        self._key = key
+        self._tasks = environment.tasks
+        self._activity = environment.transfers.get_activity(key)
+        self._interrupted = interrupted
+        self._lock = asyncio.Lock()
+        self._queued: dict[Operation, _Execution] = {}
+        self._sequence = 0
+
+    def is_valid(self, snapshot: LogSnapshot) -> bool:
+        """Return False if a data loss may have removed entries of `snapshot` from the log."""
+        return snapshot.reset_count == self.proposer.reset_count and self._has_current_epoch()
+
+    def select_append_operation(self, parents: list[Entry], payload: bytes) -> Operation:
+        """Return an operation that decides the slot after `parents`, and gives a fresh snapshot."""
+        is_decided = self.proposer.is_deleted or len(self.proposer.entries) > len(parents)
+        if is_decided and self._has_current_epoch():
+            return self.proposer.read
+        return partial(self._append_after, parents, payload)
+
+    async def run_operation(self, operation: Operation, timeout_s: float) -> LogSnapshot:
+        """Share an execution of `operation` that has yet to start, which keeps it linearizable.
+
+        `timeout_s` excludes transfers of entries. The execution ends with its last caller.
+        """
+        if (execution := self._queued.get(operation)) is None:
+            task = asyncio.create_task(self._execute_operation(operation))
+            self._tasks.add_task(task)
+            execution = self._queued[operation] = _Execution(task)
+        execution.waiter_count += 1
+        try:
+            return await self._wait_for_snapshot(execution, timeout_s)
+        finally:
+            execution.waiter_count -= 1
+            if not execution.waiter_count:
+                execution.task.cancel()
+                if self._queued.get(operation) is execution:
+                    del self._queued[operation]
+
+    def _has_current_epoch(self) -> bool:
+        return self.proposer.recovery_epoch == self.proposer.get_current_recovery_epoch()
+
+    async def _append_after(self, parents: list[Entry], payload: bytes) -> None:
+        digest = get_last_digest(self.proposer.entries[: len(parents)])
+        if digest != get_last_digest(parents) and not self.proposer.is_deleted:
+            raise HistoryLostError
+        await self.proposer.append(len(parents), payload)
+
+    async def _wait_for_snapshot(self, execution: _Execution, timeout_s: float) -> LogSnapshot:
+        task, activity, remaining_s = execution.task, self._activity, timeout_s
+        while remaining_s > 0 and not task.done():
+            await asyncio.wait([task], timeout=remaining_s)
+            remaining_s = activity.last_success_s + timeout_s - task.get_loop().time()
+            if activity.pending_count:
+                remaining_s = max(remaining_s, TRANSFER_POLL_INTERVAL_S)
+        if not task.done() or task.cancelled():
+            raise self.proposer.create_quorum_error()
+        if isinstance(outcome := task.result(), UnavailableError):
+            raise outcome.with_traceback(None)
+        return outcome
+
+    async def _execute_operation(self, operation: Operation) -> LogSnapshot | UnavailableError:
+        """Return an expected error, since the last caller may leave without retrieving it."""
+        proposer = self.proposer
+        async with self._lock:
+            del self._queued[operation]
+            if not self._has_current_epoch():
+                proposer.reset_history()
+            try:
+                await operation()
+            except UnavailableError as error:
+                return error
+            finally:
+                self._retain_interrupted_read()
+            self._sequence += 1
+            return LogSnapshot(
+                self._sequence,
+                proposer.reset_count,
+                proposer.entries,
+                proposer.is_deleted,
+                proposer.home,
+                proposer.saved_on,
+            )
+
+    def _retain_interrupted_read(self) -> None:
+        """Keep the transferred pages for a retry, which usually has a new view."""
+        entries = self.proposer.reader.decided_entries
+        if len(entries) > len(self.proposer.entries):
+            byte_count = max(count_payload_bytes(entries), READ_PAGE_BYTES)
+            self._interrupted.put(self._key, self, byte_count)
+        else:
+            self._interrupted.discard(self._key)
+
+
+class ProposerPool:
+    """A key's proposer lives for as long as one of its views does."""
+
+    def __init__(self, environment: NodeEnvironment) -> None:
+        self._environment = environment
+        self._proposers = WeakValueDictionary[str, SharedProposer]()
+        self._interrupted = LruCache[SharedProposer](INTERRUPTED_READ_CACHE_BYTES)
+
+    def open_proposer(self, key: str) -> SharedProposer:
+        if (shared := self._proposers.get(key)) is None:
+            shared = SharedProposer(self._environment, key, self._interrupted)
+            self._proposers[key] = shared
+        return shared

@@ -1,0 +1,98 @@
+"""Logs whose transfer takes longer than the timeouts of a vote."""
+
+import asyncio
+
+import pytest
+
+from stickymoe.errors import BusyError
+from stickymoe.turn_log import service, transfer_limiter
+from stickymoe.turn_log.core.messages import ReadEntries, Vote
+from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
+from stickymoe.turn_log.core.records import count_payload_bytes
+from tests.support.waiting import wait_until
+
+KEY = "tenant/dialogue"
+PAYLOADS = [bytes([index]) * READ_PAGE_BYTES for index in range(5)]
+
+
+class RemoteReader:
+    """Counts the payload bytes that `node` receives, and holds its pages from `held_index` on."""
+
+    def __init__(self, node, monkeypatch):
+        self.node, self.byte_count = node, 0
+        self.held_index, self.held_count = len(PAYLOADS), 0
+        for name in ("call", "call_stream"):
+            monkeypatch.setattr(
+                node.transport, name, self._wrap_call(getattr(node.transport, name))
+            )
+
+    def _wrap_call(self, call):
+        async def call_and_count(peer, method, request, *arguments):
+            if isinstance(request, ReadEntries) and request.start_index >= self.held_index:
+                self.held_count += 1
+                await wait_until(lambda: request.start_index < self.held_index)
+            response = await call(peer, method, request, *arguments)
+            if isinstance(response, Vote):
+                self.byte_count += count_payload_bytes(response.entries)
+            return response
+
+        return call_and_count
+
+
+async def store_payloads(cluster):
+    await cluster.get_replicas(KEY)[0].append_payloads(KEY, PAYLOADS)
+    for replica in cluster.get_replicas(KEY):
+        await replica.wait_until_stored(KEY, PAYLOADS)
+
+
+@pytest.fixture
+async def reader(cluster, monkeypatch):
+    await store_payloads(cluster)
+    node = next(node for node in cluster.nodes if node not in cluster.get_replicas(KEY))
+    return RemoteReader(node, monkeypatch)
+
+
+async def test_concurrent_reads_transfer_and_hold_one_copy(reader):
+    views = await asyncio.gather(*(reader.node.read_dialogue(KEY) for _ in range(20)))
+
+    assert views[0].payloads == PAYLOADS
+    assert all(view.payloads[0] is views[0].payloads[0] for view in views)
+    assert reader.byte_count == sum(map(len, PAYLOADS))
+
+
+async def test_retry_resumes_an_interrupted_transfer(reader):
+    reader.held_index = 3
+    read = asyncio.create_task(reader.node.read_dialogue(KEY))
+    await wait_until(lambda: reader.held_count)
+    read.cancel()
+    await asyncio.wait([read])
+    del read
+    reader.held_index = len(PAYLOADS)
+
+    assert (await reader.node.read_dialogue(KEY)).payloads == PAYLOADS
+    assert reader.byte_count == sum(map(len, PAYLOADS))
+
+
+async def test_transfer_time_does_not_count_as_a_missing_quorum(reader, monkeypatch):
+    reader.held_index = 3
+    first_read = asyncio.create_task(reader.node.read_dialogue(KEY))
+    await wait_until(lambda: reader.held_count)
+    monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", 0.01)
+    second_read = asyncio.create_task(reader.node.read_dialogue(KEY))
+
+    finished, _ = await asyncio.wait([second_read], timeout=0.2)
+
+    assert not finished
+    second_read.cancel()
+    reader.held_index = len(PAYLOADS)
+    assert (await first_read).payloads == PAYLOADS
+
+
+async def test_large_read_beyond_the_limit_gets_busy(reader, monkeypatch):
+    monkeypatch.setattr(transfer_limiter, "MAX_LARGE_READS", 0)
+    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
+    reader.node.log._environment.transfers = transfer_limiter.TransferLimiter()
+
+    with pytest.raises(BusyError, match="reads of large dialogues") as error:
+        await reader.node.read_dialogue(KEY)
+    assert error.value.status == 429
