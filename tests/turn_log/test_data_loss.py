@@ -5,6 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import get_shard
 from tests.turn_log.test_rebalance import rebalance_until_complete
 
 KEY = "tenant/dialogue"
@@ -46,3 +48,15 @@ async def test_history_token_holds_while_the_log_grows(cluster):
 
     view.check_history(token)
     assert view.get_history_token() != token
+
+
+async def test_listing_includes_a_key_that_the_local_replica_lacks(cluster, monkeypatch):
+    lagging, writer, _ = cluster.get_replicas(KEY)
+    monkeypatch.setattr(Replica, "merge_suffixes", lambda *_: None)
+    cluster.isolate_node(lagging)
+    await writer.append_payloads(KEY, [b"saved"])
+
+    with pytest.raises(UnavailableError, match="no quorum"):
+        await lagging.log.list_keys(get_shard(KEY))
+    lagging.transport.set_blocked_sites([])
+    assert await lagging.log.list_keys(get_shard(KEY)) == {KEY}

@@ -186,7 +186,7 @@ async def test_replicas_converge_on_the_watched_keys_despite_lost_messages(clust
                 await asyncio.sleep(rng.choice([0, 0.002, 0.02]))
             await client.wait_until_registered()
             for node in cluster.nodes:
-                server = node.log._worker.on_purge.__self__
+                server = node.log._watch_server
                 unsent_removals = client._subscriptions[node.name].removed_keys
                 expected = {key for key in watched_keys if node in cluster.get_replicas(key)}
                 assert server._watchers[holder.name].watched_keys - unsent_removals == expected

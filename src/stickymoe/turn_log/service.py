@@ -5,11 +5,14 @@ from collections.abc import AsyncIterator, Collection
 from contextlib import suppress
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
+from stickymoe.turn_log.core.key_listing import list_shard_keys
 from stickymoe.turn_log.core.messages import GetProgress, Read, Register, Request, Vote
 from stickymoe.turn_log.core.reconfiguration import (
     RebalanceGoal,
@@ -26,6 +29,7 @@ from stickymoe.turn_log.core.shard_map import (
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LogFile
+from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
 from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.scrubber import Scrubber
@@ -39,6 +43,7 @@ from stickymoe.turn_log.shared_proposer import (
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from stickymoe.turn_log.statistics import LogStatistics
 from stickymoe.turn_log.synchronizer import Synchronizer
+from stickymoe.turn_log.tombstone_sweeper import TombstoneSweeper
 from stickymoe.turn_log.watch_server import WatchServer
 
 MAX_DIALOGUE_BYTES = 16 << 20
@@ -200,10 +205,17 @@ class TurnLog:
         self._proposers = ProposerPool(self._environment)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
         self._scrubber = Scrubber(self._environment, self._worker, self._log_file)
-        watch_server = WatchServer(
+        self._watch_server = WatchServer(
             transport, membership, self._worker.find_purged_keys, self._environment.tasks
         )
-        self._worker.on_purge = watch_server.notify_watchers
+        recent_purges = RecentPurges(transport)
+        self._eraser = MovedShardEraser(self._environment, transport)
+
+        def publish_purges(keys: set[str]) -> None:
+            recent_purges.add_keys(keys)
+            self._watch_server.notify_watchers(keys)
+
+        self._worker.on_purge = publish_purges
         for method in METHODS.values():
             transport.register(method, self._handle_request)
 
@@ -229,6 +241,9 @@ class TurnLog:
         except UnavailableError as error:
             raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
         self._membership.subscribe_liveness(self._handle_liveness_change)
+        tasks = self._environment.tasks
+        tasks.spawn_essential_task(self._eraser.erase_periodically())
+        tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
         await asyncio.gather(self._synchronizer.start(), self._scrubber.start())
 
     async def close(self) -> None:
@@ -237,7 +252,19 @@ class TurnLog:
         await self._environment.tasks.cancel_tasks()
 
     def get_statistics(self) -> LogStatistics:
-        return self._worker.get_statistics(self.catching_up_shards)
+        statistics = self._worker.get_statistics(self.catching_up_shards)
+        return replace(
+            statistics, has_residue=statistics.has_residue or self._eraser.has_moved_shards
+        )
+
+    def get_recovery_version(self) -> int:
+        """Return the version of the last shard map that accepted a data loss, or 0."""
+        return self._environment.get_recovery_version()
+
+    async def list_keys(self, shard: int) -> set[str]:
+        """Return at least the keys of `shard` that have payloads. Raises UnavailableError."""
+        keys = await list_shard_keys(self._environment, shard)
+        return {key for key in keys if not key.startswith(SHARD_MAP_KEY)}
 
     def open_dialogue(self, key: str) -> DialogueLog:
         """Return an empty view of the log named `key`, without any I/O."""

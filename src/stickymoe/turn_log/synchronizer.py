@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from stickymoe.errors import UnavailableError
+from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import GetProgress
 from stickymoe.turn_log.core.replica import Replica
@@ -135,11 +136,13 @@ class Synchronizer:
 
     async def _try_pass(self, peer: str) -> str | None:
         """Return the error message of a failed pass."""
-        try:
-            await sync_from_peer(self._environment, peer)
-        except UnavailableError as error:
-            return error.message
-        return None
+        async with contain_failure("sync turn log", backoff_s=0):
+            try:
+                await sync_from_peer(self._environment, peer)
+            except UnavailableError as error:
+                return error.message
+            return None
+        return "the pass raised an unexpected error"
 
     async def _fetch_shard_map(self) -> None:
         """A node without shards has no peers, so it follows the map of random nodes."""
@@ -156,6 +159,3 @@ class Synchronizer:
                 self.request_sync(peers[round_index % len(peers)])
             else:
                 await self._fetch_shard_map()
-            with suppress(UnavailableError):
-                while await self._worker.run_job(Replica.erase_moved_shards):
-                    pass

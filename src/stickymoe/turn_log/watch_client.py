@@ -7,9 +7,11 @@ Only changes are sent: keys that stay watched cause no traffic (journal/cache-de
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Set
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from stickymoe.errors import ServiceError
+from stickymoe.tasks import contain_failure
 from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
@@ -120,10 +122,12 @@ class WatchClient:
 
     async def _update_replica(self, node: str, subscription: _Subscription) -> None:
         try:
-            await self._send_update(node, subscription)
-            while subscription.needs_update:
-                await self._send_update(node, subscription)
-        except ServiceError:
+            async with contain_failure("update deletion watches", backoff_s=0):
+                with suppress(ServiceError):
+                    await self._send_update(node, subscription)
+                    while subscription.needs_update:
+                        await self._send_update(node, subscription)
+                    return
             subscription.version = None
         finally:
             subscription.is_updating = False

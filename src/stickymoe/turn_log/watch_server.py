@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from stickymoe.errors import ServiceError
-from stickymoe.tasks import TaskSet
+from stickymoe.tasks import TaskSet, contain_failure
 from stickymoe.transport.membership import Membership, Topic
 from stickymoe.transport.rpc import ItemCallback, Method
 from stickymoe.transport.transport import Transport
@@ -144,7 +144,8 @@ class WatchServer:
 
     async def _try_notify(self, node: str, notification: Notification) -> bool:
         if self._membership.is_alive(node):
-            with contextlib.suppress(ServiceError):
-                await self._transport.call(node, NOTIFY_WATCHER, notification, NOTIFY_TIMEOUT_S)
-                return True
+            async with contain_failure("notify deletion watcher", backoff_s=0):
+                with contextlib.suppress(ServiceError):
+                    await self._transport.call(node, NOTIFY_WATCHER, notification, NOTIFY_TIMEOUT_S)
+                    return True
         return False

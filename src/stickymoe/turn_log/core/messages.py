@@ -122,6 +122,14 @@ class ListHeads(Request[HeadPage], frozen=True):
     after_key: str | None
 
 
+class ListShard(Request[HeadPage], frozen=True):
+    """List all heads of `shard`, in the order of ListHeads. Only a voter of `epoch` answers."""
+
+    shard: int
+    epoch: int
+    after_key: str | None
+
+
 class LogSuffix(Record, frozen=True):
     key: str
     head: Head
@@ -172,6 +180,7 @@ RESPONSE_TYPES: dict[type[Request[Any]], Any] = {
     Purge: Vote,
     Register: Registration,
     ListHeads: HeadPage,
+    ListShard: HeadPage,
     Fetch: list[LogSuffix],
     ExchangeMaps: ShardMap,
     GetProgress: Progress,

@@ -214,6 +214,8 @@ class Replica:
             case messages.ListHeads():
                 self._check_scope(request.scope)
                 return ranges.list_different_heads(self.store, request)
+            case messages.ListShard():
+                return self._list_shard(request)
             case messages.Fetch():
                 self._check_scope(request.scope)
                 return ranges.fetch_suffixes(self.store, request)
@@ -225,6 +227,14 @@ class Replica:
             case messages.GetReport():
                 return self._create_report()
         raise TypeError(f"unknown request type {type(request).__name__}")
+
+    def _list_shard(self, request: messages.ListShard) -> messages.HeadPage:
+        scope = messages.SyncScope(self.incarnation, {request.shard: request.epoch})
+        self._check_scope(scope)
+        if self.shards[request.shard].role is not Role.VOTER:
+            raise UnavailableError(f"{self.name} has not caught up on shard={request.shard}")
+        listing = messages.ListHeads(scope, {request.shard: {}}, request.after_key)
+        return ranges.list_different_heads(self.store, listing)
 
     def _list_missing_sources(self) -> list[str]:
         states = [state for state in self.shards.values() if state.role is Role.CATCHING_UP]

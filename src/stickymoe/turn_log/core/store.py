@@ -55,6 +55,8 @@ class Store(Protocol):
     fences: FenceTable
     digests: RangeDigests
     damaged_keys: set[str]
+    tombstoned_keys: set[str]
+    """Gains each key whose last entry is written or read as a tombstone."""
 
     @property
     def is_full(self) -> bool:

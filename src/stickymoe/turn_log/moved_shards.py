@@ -1,0 +1,126 @@
+"""Erases the shards that moved away, beginning with the dialogues that were deleted meanwhile.
+
+A former holder gets no purge, and its erasure takes time in proportion to the log. So it asks the
+shards' members for their recent purges.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterable
+from contextlib import suppress
+from itertools import islice
+
+from stickymoe.errors import RetryableError, UnavailableError
+from stickymoe.tasks import contain_failure
+from stickymoe.transport.rpc import Method
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
+from stickymoe.turn_log.core.records import EMPTY_HEAD, Record
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import get_shard
+from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, NodeEnvironment
+from stickymoe.turn_log.replica_worker import create_incarnation
+
+POLL_INTERVAL_S = 2.0
+MAX_RECENT_PURGES = 65_536
+MAX_KEYS_PER_PAGE = 2048
+
+
+class PurgeCursor(Record, frozen=True):
+    """A position in the sequence of the keys that one process has purged."""
+
+    incarnation: int = 0
+    index: int = 0
+
+
+class PurgePage(Record, frozen=True):
+    keys: list[str]
+    next_cursor: PurgeCursor
+
+
+LIST_PURGES = Method("turn_log.list_purges", PurgeCursor, PurgePage, is_bulk=True)
+
+
+class RecentPurges:
+    def __init__(self, transport: Transport) -> None:
+        self._incarnation = create_incarnation()
+        self._keys = deque[str](maxlen=MAX_RECENT_PURGES)
+        self._end_index = 0
+        transport.register(LIST_PURGES, self._list_purges)
+
+    def add_keys(self, keys: set[str]) -> None:
+        self._keys.extend(keys)
+        self._end_index += len(keys)
+
+    async def _list_purges(self, _peer: str, cursor: PurgeCursor) -> PurgePage:
+        first_index = self._end_index - len(self._keys)
+        offset = (
+            max(cursor.index - first_index, 0) if cursor.incarnation == self._incarnation else 0
+        )
+        keys = list(islice(self._keys, offset, offset + MAX_KEYS_PER_PAGE))
+        return PurgePage(keys, PurgeCursor(self._incarnation, first_index + offset + len(keys)))
+
+
+class MovedShardEraser:
+    def __init__(self, environment: NodeEnvironment, transport: Transport) -> None:
+        self.has_moved_shards = False
+        self._environment = environment
+        self._transport = transport
+
+    async def erase_periodically(self) -> None:
+        while True:
+            async with contain_failure("erase moved shards"):
+                with suppress(UnavailableError):
+                    await self._erase_moved_shards()
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _erase_moved_shards(self) -> None:
+        """Return early if the map changes, since the shards may then have other members."""
+        environment = self._environment
+        map_version = environment.shard_map.version
+        members = await environment.run_on_replica(_list_members_of_moved_shards)
+        self.has_moved_shards = bool(members)
+        tasks = [environment.tasks.spawn_task(self._follow_purges(node)) for node in members]
+        try:
+            while self.has_moved_shards and environment.shard_map.version == map_version:
+                self.has_moved_shards = await environment.run_on_replica(Replica.erase_moved_shards)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _follow_purges(self, node: str) -> None:
+        cursor = PurgeCursor()
+        while True:
+            with suppress(RetryableError):
+                page = await self._transport.call(node, LIST_PURGES, cursor, CALL_TIMEOUT_S)
+                await self._erase_keys(page.keys)
+                cursor = page.next_cursor
+                if len(page.keys) == MAX_KEYS_PER_PAGE:
+                    continue
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _erase_keys(self, keys: list[str]) -> None:
+        run_on_replica = self._environment.run_on_replica
+        moved_shards = await run_on_replica(_list_moved_shards) if keys else set()
+        keys = [key for key in keys if get_shard(key) in moved_shards]
+        for offset in range(0, len(keys), PAGE_ERASE_COUNT):
+            await run_on_replica(_erase_moved_keys, keys[offset : offset + PAGE_ERASE_COUNT])
+
+
+def _list_moved_shards(replica: Replica) -> set[int]:
+    return replica.store.digests.shards.keys() - replica.shards.keys()
+
+
+def _list_members_of_moved_shards(replica: Replica) -> set[str]:
+    shards = replica.store.shard_map.shards
+    return {
+        node
+        for shard in shards.keys() & _list_moved_shards(replica)
+        for node in shards[shard].members
+    }
+
+
+def _erase_moved_keys(replica: Replica, keys: Iterable[str]) -> None:
+    for key in keys:
+        if get_shard(key) not in replica.shards and replica.store.get_head(key) != EMPTY_HEAD:
+            replica.store.put_head(key, EMPTY_HEAD)

@@ -1,0 +1,55 @@
+"""Deleted text leaves the disks that the deleting proposer did not reach."""
+
+import time
+from unittest.mock import AsyncMock
+
+import pytest
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log import moved_shards, tombstone_sweeper
+from stickymoe.turn_log.core.proposer import Proposer
+from stickymoe.turn_log.core.replica import Replica
+from tests.support.waiting import wait_until
+from tests.turn_log.test_rebalance import rebalance_until_complete
+
+KEY = "tenant/dialogue"
+
+
+@pytest.fixture(autouse=True)
+def shorten_intervals(monkeypatch):
+    monkeypatch.setattr(tombstone_sweeper, "SWEEP_INTERVAL_S", 0.1)
+    monkeypatch.setattr(moved_shards, "POLL_INTERVAL_S", 0.1)
+
+
+@pytest.mark.parametrize("restarts_cluster", [False, True])
+async def test_replicas_complete_an_interrupted_deletion(cluster, monkeypatch, restarts_cluster):
+    view = await cluster.nodes[0].append_payloads(KEY, [b"confidential"])
+    with monkeypatch.context() as patch:
+        patch.setattr(Proposer, "_try_purge", AsyncMock(side_effect=UnavailableError("crash")))
+        with pytest.raises(UnavailableError, match="crash"):
+            await view.delete()
+        if restarts_cluster:
+            await cluster.stop()
+            await cluster.start()
+        assert any(b"confidential" in node.read_disk_bytes() for node in cluster.nodes)
+
+    await wait_until(lambda: all(b"confidential" not in n.read_disk_bytes() for n in cluster.nodes))
+
+
+async def test_deletion_overtakes_the_erasure_at_a_former_holder(cluster, monkeypatch):
+    former_holder, client, _ = cluster.get_replicas(KEY)
+    await client.append_payloads(KEY, [b"confidential"])
+    await former_holder.wait_until_stored(KEY, [b"confidential"])
+
+    def erase_nothing(_replica):
+        time.sleep(0.01)
+        return True
+
+    monkeypatch.setattr(Replica, "erase_moved_shards", erase_nothing)
+    await rebalance_until_complete(client, lost_sites=[former_holder.site])
+    assert b"confidential" in former_holder.read_disk_bytes()
+    await wait_until(lambda: former_holder.log.get_statistics().has_residue)
+
+    await client.log.open_dialogue(KEY).delete()
+
+    await wait_until(lambda: b"confidential" not in former_holder.read_disk_bytes())
