@@ -29,6 +29,7 @@ from stickymoe.turn_log.core.shard_map import (
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.log_file import LogFile
+from stickymoe.turn_log.log_identity import read_authority_id
 from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
 from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
@@ -199,7 +200,9 @@ class TurnLog:
 
         self._transport = transport
         self._membership = membership
-        self._log_file = LogFile(config.data_dir, fingerprint, create_initial_map)
+        self._log_file = LogFile(
+            config.data_dir, fingerprint, create_initial_map, read_authority_id(config.ca_file)
+        )
         self._worker = ReplicaWorker(config.name, self._log_file)
         self._environment = NodeEnvironment(config.name, transport, self._worker)
         self._proposers = ProposerPool(self._environment)
