@@ -1,3 +1,5 @@
+import tracemalloc
+
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -26,3 +28,14 @@ def test_streamed_text_ends_before_the_first_stop_string_for_any_chunking(chunks
     text = "".join(map(decoder.decode, chunks)) + decoder.flush()
     token_ids = [token_id for chunk in chunks for token_id in chunk]
     assert (text, decoder.stop_token_count) == decode_without_streaming(token_ids, stop_strings)
+
+
+def test_memory_is_linear_in_the_length_of_the_stop_strings():
+    stop_strings = [chr(0x1F600 + index) * 256 for index in range(16)]
+    tracemalloc.start()
+    try:
+        StopDecoder(IncrementalDecoder(TOKEN_BYTES), stop_strings).decode([0, 1])
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 100 * sum(map(len, stop_strings))

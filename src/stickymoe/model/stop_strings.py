@@ -16,7 +16,6 @@ class StopDecoder:
         self.stop_token_count: int | None = None
         self._decoder = decoder
         self._stop_strings = stop_strings
-        self._prefixes = {stop[:length] for stop in stop_strings for length in range(len(stop))}
         self._withheld_text = ""
         self._token_count = 0
 
@@ -38,6 +37,9 @@ class StopDecoder:
         if match_indices := [text.index(stop) for stop in self._stop_strings if stop in text]:
             self.stop_token_count = self._token_count
             return text[: min(match_indices)]
-        split_index = next(i for i in range(len(text) + 1) if text[i:] in self._prefixes)
+        split_index = next(i for i in range(len(text) + 1) if self._is_stop_prefix(text[i:]))
         self._withheld_text = text[split_index:]
         return text[:split_index]
+
+    def _is_stop_prefix(self, text: str) -> bool:
+        return any(stop.startswith(text) for stop in self._stop_strings)
