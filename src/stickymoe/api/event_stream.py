@@ -20,6 +20,14 @@ def encode_event(name: bytes, data: object) -> bytes:
     return b"event: %b\ndata: %b\n\n" % (name, msgspec.json.encode(data))
 
 
+def escape_line_separators(events: bytes) -> bytes:
+    """Escape the characters that JSON allows in a string, but at which `str.splitlines` splits."""
+    if events.isascii():
+        return events
+    events = events.replace(b"\xe2\x80\xa8", rb"\u2028").replace(b"\xe2\x80\xa9", rb"\u2029")
+    return events.replace(b"\xc2\x85", rb"\u0085")
+
+
 class EventStream:
     """A response whose headers are sent with the first write, so earlier errors keep their status.
 
@@ -58,7 +66,7 @@ class EventStream:
         elif not (
             transport.is_closing() or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
         ):
-            event = self.take_pending_events() or KEEP_ALIVE_COMMENT
+            event = escape_line_separators(self.take_pending_events()) or KEEP_ALIVE_COMMENT
             transport.write(b"%x\r\n%b\r\n" % (len(event), event))
 
     def take_pending_events(self) -> bytes:
@@ -70,8 +78,9 @@ class EventStream:
     async def finish(self, final_event: bytes) -> web.StreamResponse:
         """Send any pending text and `final_event`, and end the response."""
         await (self._open_task or self._send_headers())
+        events = escape_line_separators(self.take_pending_events() + final_event)
         with contextlib.suppress(ConnectionError):
-            await self._response.write_eof(self.take_pending_events() + final_event)
+            await self._response.write_eof(events)
         return self._response
 
     async def _open_response(self) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 from aiohttp import web
@@ -22,42 +23,62 @@ from stickymoe.errors import (
 from stickymoe.schema import MAX_BODY_BYTES, ErrorDetail, ErrorEvent
 
 BODY_TIMEOUT_S = 60.0
+BODY_KEY = web.RequestKey("body", bytes)
 
 logger = logging.getLogger(__name__)
 
 
 def authenticate_tenant(request: web.Request, key_store: KeyStore) -> Tenant:
-    tenant = key_store.find_tenant(_get_bearer_key(request))
+    tenant = key_store.find_tenant(_get_bearer_key(request.headers))
     if tenant is None:
         raise UnauthorizedError("the bearer key does not belong to a tenant")
     return tenant
 
 
 def authenticate_admin(request: web.Request, key_store: KeyStore) -> None:
-    if not key_store.is_admin_key(_get_bearer_key(request)):
+    if not key_store.is_admin_key(_get_bearer_key(request.headers)):
         raise UnauthorizedError("the bearer key is not an admin key")
 
 
-def _get_bearer_key(request: web.Request) -> str:
-    scheme, _, key = request.headers.get("Authorization", "").partition(" ")
+def has_valid_key(headers: Mapping[str, str], key_store: KeyStore) -> bool:
+    try:
+        key = _get_bearer_key(headers)
+    except UnauthorizedError:
+        return False
+    return key_store.find_tenant(key) is not None or key_store.is_admin_key(key)
+
+
+def _get_bearer_key(headers: Mapping[str, str]) -> str:
+    scheme, _, key = headers.get("Authorization", "").partition(" ")
     if scheme.lower() != "bearer":
         raise UnauthorizedError("the header `Authorization: Bearer KEY` is missing")
     return key.strip()
 
 
-async def read_body(request: web.Request) -> bytes:
-    too_large_message = f"the request body exceeds {MAX_BODY_BYTES} bytes"
-    if (request.content_length or 0) > MAX_BODY_BYTES:
-        raise RequestTooLargeError(too_large_message)
+async def read_body(request: web.Request, on_size: Callable[[int], None] | None = None) -> bytes:
+    """The first call reads the body, and passes `on_size` its declared and each received size."""
+    if BODY_KEY in request:
+        return request[BODY_KEY]
+
+    def check_size(byte_count: int) -> None:
+        if byte_count > MAX_BODY_BYTES:
+            raise RequestTooLargeError(f"the request body exceeds {MAX_BODY_BYTES} bytes")
+        if on_size is not None:
+            on_size(byte_count)
+
+    check_size(request.content_length or 0)
+    body = bytearray()
     try:
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await request.read()
-    except web.HTTPRequestEntityTooLarge:
-        raise RequestTooLargeError(too_large_message) from None
+            while chunk := await request.content.readany():
+                body += chunk
+                check_size(len(body))
     except web.RequestPayloadError as error:
         raise InvalidRequestError(f"the request body cannot be decoded: {error}") from None
     except TimeoutError:
         raise InvalidRequestError(f"the body is incomplete after {BODY_TIMEOUT_S:g} s") from None
+    request[BODY_KEY] = bytes(body)
+    return request[BODY_KEY]
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
@@ -77,24 +98,36 @@ def to_error_event(error: ServiceError) -> ErrorEvent:
     return ErrorEvent(ErrorDetail(error.code, error.message))
 
 
+async def check_expectation(
+    handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], request: web.BaseRequest
+) -> web.StreamResponse:
+    """Wraps the application, because aiohttp handles `Expect` before any middleware."""
+    expectation = request.headers.get("Expect", "")
+    if expectation.lower() in ("", "100-continue"):
+        return await handler(request)
+    response = create_error_response(InvalidRequestError(f"unknown Expect={expectation[:200]!a}"))
+    response.set_status(web.HTTPExpectationFailed.status_code)
+    return response
+
+
 @web.middleware
 async def convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
     except web.HTTPNotFound:
-        return _create_error_response(NotFoundError(f"unknown path {request.raw_path[:200]!a}"))
+        return create_error_response(NotFoundError(f"unknown path {request.raw_path[:200]!a}"))
     except web.HTTPMethodNotAllowed as error:
-        response = _create_error_response(
+        response = create_error_response(
             InvalidRequestError(f"method={error.method} is not allowed")
         )
         response.set_status(error.status)
         response.headers["Allow"] = error.headers["Allow"]
         return response
     except Exception as error:
-        return _create_error_response(to_service_error(error))
+        return create_error_response(to_service_error(error))
 
 
-def _create_error_response(error: ServiceError) -> web.Response:
+def create_error_response(error: ServiceError) -> web.Response:
     response = create_json_response(to_error_event(error), error.status)
     if isinstance(error, RetryableError):
         response.headers["Retry-After"] = str(max(1, math.ceil(error.retry_after_s)))

@@ -4,20 +4,21 @@ import asyncio
 import socket
 import ssl
 from collections.abc import Iterable
+from functools import partial
 from typing import Protocol
 
 from aiohttp import web
 
 from stickymoe.api.admin_routes import AdminRoutes
 from stickymoe.api.dialogue_routes import DialogueRoutes
+from stickymoe.api.http_connection import HttpConnection, UnauthenticatedBudget
 from stickymoe.api.openai.routes import OpenAiRoutes
-from stickymoe.api.protocol import convert_errors, create_json_response
+from stickymoe.api.protocol import check_expectation, convert_errors, create_json_response
 from stickymoe.api.request_limiter import create_request_limiter
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.schema import MAX_BODY_BYTES
 from stickymoe.transport.transport import Transport
 
 SHUTDOWN_TIMEOUT_S = 20.0
@@ -46,6 +47,8 @@ class HttpServer:
         self._config = config = transport.config
         self._dialogues = dialogues
         self._node = node
+        self._key_store = key_store
+        self._servers: list[asyncio.Server] = []
         routes = [
             *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
             *OpenAiRoutes(dialogues, key_store, config.topology.model).list_routes(),
@@ -54,13 +57,11 @@ class HttpServer:
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
         middlewares = [convert_errors, create_request_limiter(key_store)]
-        application = web.Application(middlewares=middlewares, client_max_size=MAX_BODY_BYTES)
+        application = web.Application(middlewares=middlewares)
         application.add_routes([web.get("/health", self._get_health), *routes])
         self._runner = web.AppRunner(
             application,
-            access_log=None,
             handler_cancellation=True,
-            keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
             # aiohttp waits this long twice: before and after it fails a request's body reader.
             shutdown_timeout=(SHUTDOWN_TIMEOUT_S + 1) / 2,
         )
@@ -68,12 +69,28 @@ class HttpServer:
     async def start(self) -> None:
         listener = _create_listener(self._config.address.host, self._config.address.http_port)
         await self._runner.setup()
-        await web.SockSite(
-            self._runner, listener, ssl_context=self._ssl_context, backlog=LISTEN_BACKLOG
-        ).start()
+        server, loop = self._runner.server, asyncio.get_running_loop()
+        assert server is not None
+        server.request_handler = partial(check_expectation, server.request_handler)
+        create_connection = partial(
+            HttpConnection,
+            server,
+            self._key_store,
+            UnauthenticatedBudget(),
+            loop=loop,
+            access_log=None,
+            keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
+        )
+        self._servers = [
+            await loop.create_server(
+                create_connection, sock=listener, ssl=self._ssl_context, backlog=LISTEN_BACKLOG
+            )
+        ]
 
     async def close(self) -> None:
         """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
+        for server in self._servers:
+            server.close()
         await asyncio.gather(
             self._dialogues.home.finish_running_turns(SHUTDOWN_TIMEOUT_S), self._runner.cleanup()
         )

@@ -90,7 +90,7 @@ class OpenAiRoutes:
         )
         encoder = ResponseEncoder(self._model_name, tag, position)
         if request.query.get("stream") == "true":
-            body = (
+            body = event_stream.escape_line_separators(
                 encoder.encode_start()
                 + encoder.encode_text(event.reply)
                 + encoder.encode_end(event)
