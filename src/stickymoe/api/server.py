@@ -19,6 +19,7 @@ from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.transport.resolver import create_listeners
 from stickymoe.transport.transport import Transport
 
 SHUTDOWN_TIMEOUT_S = 20.0
@@ -67,7 +68,7 @@ class HttpServer:
         )
 
     async def start(self) -> None:
-        listener = _create_listener(self._config.address.host, self._config.address.http_port)
+        listeners = _create_listeners(self._config.address.host, self._config.address.http_port)
         await self._runner.setup()
         server, loop = self._runner.server, asyncio.get_running_loop()
         assert server is not None
@@ -85,6 +86,7 @@ class HttpServer:
             await loop.create_server(
                 create_connection, sock=listener, ssl=self._ssl_context, backlog=LISTEN_BACKLOG
             )
+            for listener in listeners
         ]
 
     async def close(self) -> None:
@@ -102,15 +104,14 @@ class HttpServer:
         return create_json_response({"status": "ok"})
 
 
-def _create_listener(host: str, port: int) -> socket.socket:
+def _create_listeners(host: str, port: int) -> list[socket.socket]:
     try:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        listener = socket.create_server((host, port), family=family)
+        listeners = create_listeners(host, port)
     except OSError as error:
-        raise UsageError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-    # Accepted connections inherit the option.
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MS)
-    return listener
+        raise UsageError(f"cannot listen on {host}:{port}: {error}") from error
+    for listener in listeners:  # Accepted connections inherit the option.
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MS)
+    return listeners
 
 
 def _create_ssl_context(https: HttpsConfig) -> ssl.SSLContext:

@@ -4,7 +4,6 @@ import contextlib
 import errno
 import math
 import random
-import socket
 from collections.abc import Iterable
 
 from stickymoe.cluster.addresses import assign_addresses, remove_hosts
@@ -14,6 +13,7 @@ from stickymoe.errors import UsageError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.groups import partition_sites
+from stickymoe.transport.resolver import create_listeners
 
 MIB = 1 << 20
 BASE_PORT_CANDIDATES = range(9_000, 12_000, 50)
@@ -28,18 +28,18 @@ def check_capacity(topology: Topology, model: ModelConfig) -> None:
 def check_ports(addresses: Iterable[NodeAddress]) -> None:
     """Raise UsageError unless this machine can listen on every port of `addresses`."""
     for address in addresses:
-        family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
         for port in (address.http_port, address.peer_port, address.expert_port):
-            with socket.socket(family) as listener:
-                listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                try:
-                    listener.bind((address.host, port))
-                except OSError as error:
-                    is_in_use = error.errno == errno.EADDRINUSE
-                    raise UsageError(
-                        f"node {address.name} cannot listen on {address.host} port {port}: "
-                        f"{error.strerror}{'; choose another --base-port' if is_in_use else ''}"
-                    ) from None
+            try:
+                for listener in create_listeners(address.host, port):
+                    listener.close()
+            except OSError as error:
+                is_in_use = error.errno == errno.EADDRINUSE
+                reason = (
+                    "Address already in use; choose another --base-port" if is_in_use else error
+                )
+                raise UsageError(
+                    f"node {address.name} cannot listen on {address.host} port {port}: {reason}"
+                ) from None
 
 
 def find_free_base_port(topology: Topology) -> int:

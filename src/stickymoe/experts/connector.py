@@ -1,15 +1,17 @@
 """Accepts, dials and redials expert connections, and attaches each one to a `Channel`."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 import sys
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 from OpenSSL import SSL
 
-from stickymoe.config.node_config import NodeConfig
+from stickymoe.config.node_config import NodeAddress, NodeConfig
 from stickymoe.experts.allocation import CHANNEL_COUNT, OUTBOUND_CHANNEL_COUNT
 from stickymoe.experts.channel import ByteQueue, Channel, get_session_address
 from stickymoe.experts.handshake import Handshaker
@@ -18,6 +20,7 @@ from stickymoe.experts.state import PEER_SLOT_COUNT, Exchange
 from stickymoe.native.atomic import create_lock
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.link_emulator import LinkState
+from stickymoe.transport.resolver import create_listeners, get_address_family
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
@@ -70,10 +73,8 @@ class Connector:
 
     def start(self) -> None:
         address = self._config.address
-        family = socket.getaddrinfo(address.host, None, type=socket.SOCK_STREAM)[0][0]
-        listener = socket.create_server((address.host, address.expert_port), family=family)
-        listener.setblocking(False)
-        self._tasks.spawn_essential_task(self._accept_connections(listener))
+        for listener in create_listeners(address.host, address.expert_port):
+            self._tasks.spawn_essential_task(self._accept_connections(listener))
         self._tasks.spawn_essential_task(self._maintain_channels())
 
     async def close(self) -> None:
@@ -127,17 +128,27 @@ class Connector:
             await asyncio.sleep(delay_s)
 
     async def _dial_channel(self, node_name: str, channel_index: int) -> None:
-        loop = asyncio.get_running_loop()
         node = self._config.get_node(node_name)
-        addresses = await loop.getaddrinfo(node.host, node.expert_port, type=socket.SOCK_STREAM)
-        with socket.socket(addresses[0][0]) as tcp_socket:
-            tcp_socket.setblocking(False)
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-                await loop.sock_connect(tcp_socket, addresses[0][4])
-                session, peer_name = await self._handshaker.perform_handshake(tcp_socket, False)
-            if peer_name != node_name:
-                raise ConnectionError(f"expected a certificate for {node_name}, got {peer_name}")
+        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+            tcp_socket, session = await self._transport.resolver.connect_to_host(
+                node.host, partial(self._open_session, node)
+            )
+        with tcp_socket:
             await self._attach_session(session, node_name, channel_index)
+
+    async def _open_session(
+        self, node: NodeAddress, ip_address: str
+    ) -> tuple[socket.socket, SSL.Connection]:
+        with contextlib.ExitStack() as stack:
+            tcp_socket = stack.enter_context(socket.socket(get_address_family(ip_address)))
+            tcp_socket.setblocking(False)
+            loop = asyncio.get_running_loop()
+            await loop.sock_connect(tcp_socket, (ip_address, node.expert_port))
+            session, peer_name = await self._handshaker.perform_handshake(tcp_socket, False)
+            if peer_name != node.name:
+                raise ConnectionError(f"expected a certificate for {node.name}, got {peer_name}")
+            stack.pop_all()
+        return tcp_socket, session
 
     async def _attach_session(self, session: SSL.Connection, node_name: str, index: int) -> None:
         """Let the workers use `session` until it fails. On return they no longer touch it."""

@@ -5,6 +5,7 @@ import itertools
 import ssl
 import time
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, cast
 
 import msgspec
@@ -19,6 +20,7 @@ from stickymoe.transport.connection import (
     ConnectionContext,
 )
 from stickymoe.transport.peer import Peer
+from stickymoe.transport.resolver import Resolver
 from stickymoe.transport.rpc import ItemCallback, Method, PeerUnavailableError, RequestT, ResponseT
 from stickymoe.transport.tls import get_peer_name
 
@@ -37,7 +39,13 @@ class _PendingCall:
 class OutgoingConnection(Connection):
     """Connects in the background. Messages sent meanwhile are queued."""
 
-    def __init__(self, context: ConnectionContext, peer: Peer, tls_context: ssl.SSLContext) -> None:
+    def __init__(
+        self,
+        context: ConnectionContext,
+        peer: Peer,
+        tls_context: ssl.SSLContext,
+        resolver: Resolver,
+    ) -> None:
         super().__init__(context)
         self.peer = peer
         self._calls: dict[int, _PendingCall] = {}
@@ -48,7 +56,7 @@ class OutgoingConnection(Connection):
         self._has_received_item = False
         # The TCP and TLS handshakes take two round trips before the first frame's one-way delay.
         self._last_delivery_ns = time.monotonic_ns() + peer.link.state.rtt_ns * 5 // 2
-        self._connect_task = context.tasks.spawn_task(self._open_connection(tls_context))
+        self._connect_task = context.tasks.spawn_task(self._open_connection(tls_context, resolver))
         context.connections.add(self)
 
     async def call(
@@ -113,10 +121,11 @@ class OutgoingConnection(Connection):
         else:
             self._attach_stream(transport)
 
-    async def _open_connection(self, tls_context: ssl.SSLContext) -> None:
+    async def _open_connection(self, tls_context: ssl.SSLContext, resolver: Resolver) -> None:
         host, port = self.peer.address.host, self.peer.address.peer_port
+        connect = partial(self._loop.create_connection, lambda: self, port=port, ssl=tls_context)
         try:
-            await self._loop.create_connection(lambda: self, host, port, ssl=tls_context)
+            await resolver.connect_to_host(host, connect)
         except ssl.SSLCertVerificationError as error:
             self._reject_peer(frames.ProtocolError(str(error)))
         except OSError as error:

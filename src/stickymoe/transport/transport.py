@@ -13,6 +13,7 @@ from stickymoe.transport.incoming import Handlers, IncomingConnection
 from stickymoe.transport.link_emulator import LinkState, schedule_frame
 from stickymoe.transport.outgoing import CLOCK_REFRESH_INTERVAL_NS, OutgoingConnection
 from stickymoe.transport.peer import Peer
+from stickymoe.transport.resolver import Resolver, list_local_addresses
 from stickymoe.transport.rpc import (
     ItemCallback,
     Method,
@@ -34,6 +35,7 @@ class Transport:
 
     def __init__(self, node_config: NodeConfig, fingerprint: str) -> None:
         self.config = node_config
+        self.resolver = Resolver(node.host for node in node_config.nodes)
         self._fingerprint = fingerprint
         self._client_tls_context = create_tls_context(node_config, is_server=False)
         self._handlers = Handlers()
@@ -52,7 +54,7 @@ class Transport:
         try:
             self._server = await asyncio.get_running_loop().create_server(
                 lambda: IncomingConnection(self._context, self._handlers, self._get_active_peer),
-                address.host,
+                list_local_addresses(address.host),
                 address.peer_port,
                 backlog=_LISTEN_BACKLOG,
                 ssl=create_tls_context(self.config, is_server=True),
@@ -64,6 +66,7 @@ class Transport:
             raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
         self._is_running = True
         self._context.tasks.spawn_essential_task(self._check_timeouts())
+        self._context.tasks.spawn_task(self.resolver.prefetch_addresses())
 
     async def close(self) -> None:
         """Fail pending calls, cancel running handlers and close every connection."""
@@ -189,7 +192,9 @@ class Transport:
         connection = self._outgoing.get((node, is_bulk))
         if connection is None or connection.is_closed:
             peer = self._get_active_peer(node)
-            connection = OutgoingConnection(self._context, peer, self._client_tls_context)
+            connection = OutgoingConnection(
+                self._context, peer, self._client_tls_context, self.resolver
+            )
             self._outgoing[node, is_bulk] = connection
         return connection
 
