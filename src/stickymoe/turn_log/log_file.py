@@ -109,6 +109,7 @@ class LogFile:
             installed = cleanup.enter_context(closing(SqliteStore(self.path)))
             installed.load_metadata(self._fingerprint)
             installed.digests, installed.fences = copy.digests, copy.fences
+            installed.key_hashes = copy.key_hashes
             cleanup.pop_all()
         return installed
 

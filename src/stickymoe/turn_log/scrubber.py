@@ -18,7 +18,6 @@ from stickymoe.errors import UnavailableError
 from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import GetReport
-from stickymoe.turn_log.core.records import EMPTY_HEAD
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -37,6 +36,7 @@ START_TIMEOUT_S = 2.0
 REPAIR_INTERVAL_S = 1.0
 # Fewer remaining buckets are copied in one step, so that a copy ends despite concurrent writes.
 BUCKETS_PER_COMMIT = 16
+KEYS_PER_COMMIT = 256
 
 # Yields after each unit of work. A value other than 0 requests a pause of that many seconds.
 Steps = Generator[float, None, None]
@@ -202,29 +202,51 @@ def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
 
     Steps double in size while writes outpace the copy, until one covers all remaining buckets.
     """
-    buckets_per_commit, previous_count = BUCKETS_PER_COMMIT, math.inf
-    source.erased_buckets.clear()
+    try:
+        for pause_s in _copy_different_buckets(source, copy):
+            while source.uncopied_erasures:  # A deletion cannot wait for the next pass.
+                _copy_key(source, copy, source.uncopied_erasures.pop())
+            copy.commit()
+            yield pause_s
+    finally:
+        source.uncopied_keys.clear()
+        source.uncopied_erasures.clear()
+
+
+def _copy_different_buckets(source: SqliteStore, copy: SqliteStore) -> Steps:
+    scale, previous_count = 1, math.inf
     while buckets := source.digests.find_different_buckets(copy.digests):
-        if len(buckets) >= max(buckets_per_commit, previous_count / 2):
-            buckets_per_commit *= 2
-        previous_count = len(buckets)
+        remaining_count = sum(len(source.uncopied_keys.get(bucket, ())) or 1 for bucket in buckets)
+        if remaining_count >= max(scale * BUCKETS_PER_COMMIT, previous_count / 2):
+            scale *= 2
+        previous_count = step_key_count = 0
         for bucket_count, bucket in enumerate(buckets, 1):
-            _copy_bucket(source, copy, bucket)
-            if bucket_count % buckets_per_commit == 0:
-                while source.erased_buckets:  # A deletion cannot wait for the next pass.
-                    _copy_bucket(source, copy, source.erased_buckets.pop())
-                copy.commit()
+            for key in _take_uncopied_keys(source, copy, bucket):
+                _copy_key(source, copy, key)
+                previous_count += 1
+                step_key_count += 1
+                if step_key_count == scale * KEYS_PER_COMMIT:
+                    step_key_count = 0
+                    yield 0
+            if bucket_count % (scale * BUCKETS_PER_COMMIT) == 0:
+                step_key_count = 0
                 yield 0
         if source.damaged_keys:
-            copy.commit()
             yield REPAIR_INTERVAL_S
 
 
-def _copy_bucket(source: SqliteStore, copy: SqliteStore, bucket: int) -> None:
-    heads = source.read_bucket(bucket)
-    for key in {key for key, _ in heads.items() ^ copy.read_bucket(bucket).items()}:
-        try:
-            entries = source.get_entries(key, 0)
-        except DamagedEntriesError:
-            continue
-        copy.put_head(key, heads.get(key, EMPTY_HEAD), entries)
+def _take_uncopied_keys(source: SqliteStore, copy: SqliteStore, bucket: int) -> set[str]:
+    """`source` then records the changes to `bucket`, so that later passes need not read it."""
+    keys = source.uncopied_keys.get(bucket) or {
+        key for key, _ in source.read_bucket(bucket).items() ^ copy.read_bucket(bucket).items()
+    }
+    source.uncopied_keys[bucket] = set()
+    return keys
+
+
+def _copy_key(source: SqliteStore, copy: SqliteStore, key: str) -> None:
+    try:
+        entries = source.get_entries(key, 0)
+    except DamagedEntriesError:
+        return
+    copy.put_head(key, source.get_head(key), entries)

@@ -33,6 +33,7 @@ from stickymoe.turn_log.core.shard_map import (
 )
 from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
+from stickymoe.turn_log.key_hashes import KeyHashes
 from stickymoe.turn_log.log_identity import check_cluster_row, check_identity, encode_cluster_row
 from stickymoe.turn_log.sqlite_database import CorruptLogError, SqliteDatabase, translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
@@ -67,9 +68,12 @@ class SqliteStore(SqliteDatabase):
         self.shard_map = UNKNOWN_SHARD_MAP
         self.fences: FenceTable = {}
         self.digests = RangeDigests()
+        self.key_hashes = KeyHashes()
         self.damaged_keys: set[str] = set()
         self.tombstoned_keys: set[str] = set()  # Seen with a last entry that is a tombstone.
-        self.erased_buckets: set[int] = set()  # For a copy in progress, which empties the set.
+        # A copy in progress adds the buckets whose changes it needs, and removes the copied keys.
+        self.uncopied_keys: dict[int, set[str]] = {}
+        self.uncopied_erasures: set[str] = set()
         self.on_purge: Callable[[str], None] = lambda key: None
 
     def load_metadata(self, fingerprint: str) -> None:
@@ -139,6 +143,7 @@ class SqliteStore(SqliteDatabase):
             if bucket != get_bucket(key):
                 raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
             self.digests.toggle_checksum(bucket, row[-1])
+            self.key_hashes.add_key(bucket, key)
 
     def get_head(self, key: str) -> Head:
         return self._find_head(key)[1]
@@ -164,7 +169,7 @@ class SqliteStore(SqliteDatabase):
         ).fetchone()
         if row:
             return row[0], decode_head(key, *row[1:])[1]
-        if self.digests.get_bucket_digest(bucket) and key in self.read_bucket(bucket):
+        if self.key_hashes.may_contain(bucket, key) and key in self.read_bucket(bucket):
             raise CorruptLogError(f"the index of bucket={bucket} hides a key")
         return None, EMPTY_HEAD
 
@@ -180,6 +185,14 @@ class SqliteStore(SqliteDatabase):
         return heads
 
     def list_heads(self, bucket: int, after_key: str, limit: int) -> list[tuple[str, Head]]:
+        """Only a bucket's last page reads all of it, to prove that no page has skipped a key."""
+        rows = self.connection.execute(
+            "SELECT key, head, checksum FROM heads WHERE bucket = ? AND key > ? "
+            "ORDER BY key LIMIT ?",
+            (bucket, after_key, limit),
+        ).fetchall()
+        if len(rows) == limit:
+            return list(starmap(decode_head, rows))
         return [item for item in self.read_bucket(bucket).items() if item[0] > after_key][:limit]
 
     def list_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
@@ -252,6 +265,12 @@ class SqliteStore(SqliteDatabase):
         bucket, checksum = get_bucket(key), compute_head_checksum(key, head)
         if head_id is not None:
             self._toggle_checksum(bucket, compute_head_checksum(key, old_head))
+        if (head_id is None) != (head == EMPTY_HEAD):
+            self._toggle_key(bucket, key, is_added=head_id is None)
+        if bucket in self.uncopied_keys:
+            self.uncopied_keys[bucket].add(key)
+            if old_head.length and not head.length:
+                self.uncopied_erasures.add(key)
         if head == EMPTY_HEAD:
             self.connection.execute("DELETE FROM heads WHERE id = ?", (head_id,))
         else:
@@ -264,8 +283,6 @@ class SqliteStore(SqliteDatabase):
             head_id = head_id or cursor.lastrowid
         if head_id is not None:
             start_index = head.length - len(last_entries)
-            if old_head.length and not head.length:
-                self.erased_buckets.add(bucket)
             with self._record_damage(key):
                 self._replace_entries(head_id, start_index, old_head, last_entries)
 
@@ -338,6 +355,11 @@ class SqliteStore(SqliteDatabase):
     def _toggle_checksum(self, bucket: int, checksum: int) -> None:
         self.digests.toggle_checksum(bucket, checksum)
         self._undo_actions.append(partial(self.digests.toggle_checksum, bucket, checksum))
+
+    def _toggle_key(self, bucket: int, key: str, is_added: bool) -> None:
+        add_key, remove_key = self.key_hashes.add_key, self.key_hashes.remove_key
+        (add_key if is_added else remove_key)(bucket, key)
+        self._undo_actions.append(partial(remove_key if is_added else add_key, bucket, key))
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:
         """Also writes a copy for a salvage: a replica that has lost its map erases its shards."""
