@@ -125,6 +125,40 @@ def test_full_store_deletes_after_a_restart_and_becomes_writable(directory, limi
     limits.fill_disk(directory)
 
 
+@pytest.mark.parametrize("head", [PURGED_HEAD, Head(promised=Ballot(2**60, 2**60))])
+def test_new_keys_leave_the_reserve_that_deletions_and_restarts_need(directory, limits, head):
+    limits.capacities[directory] = 4 * MIB
+    with open_store(directory) as store:
+        keys = write_until_refused(store)
+        limits.fill_disk(directory)
+        delete_dialogue(store, "never saved")
+        with pytest.raises(DiskFullError):
+            for index in range(20_000):
+                store.put_head(f"tenant/{index:036}", head)
+        store.commit()
+
+    with open_store(directory) as store:
+        store.commit_fences({shard: {"node": Generation(0, 1, shard)} for shard in range(1024)})
+        for key in keys:
+            delete_dialogue(store, key)
+        assert store.write_error is None
+        assert b"<text>" not in read_file_bytes(directory)
+    limits.fill_disk(directory)
+
+
+def test_crash_while_closing_keeps_the_blocks_of_the_wal(directory, limits):
+    with open_store(directory) as store:
+        write_payload(store, "key", b"<secret>")
+        store.commit()
+    next(directory.glob("*-wal")).rename(directory / "turn-log.reserve")
+    limits.fill_disk(directory)
+
+    with open_store(directory) as store:
+        delete_dialogue(store, "key")
+        limits.fill_disk(directory)
+        assert b"<secret>" not in read_file_bytes(directory)
+
+
 @pytest.mark.parametrize("entry_count", [1, MAX_ENTRY_COUNT - 1])
 def test_largest_dialogue_is_deleted_without_free_space(directory, limits, entry_count):
     entries, payload = [], b"x" * (MAX_DIALOGUE_BYTES // entry_count)

@@ -6,6 +6,7 @@ extended before the write that needs the pages, so a checkpoint never needs free
 See journal/turn-log-full-disk.md.
 """
 
+import enum
 import errno
 import math
 import os
@@ -24,12 +25,20 @@ MIN_WAL_BYTES = 1 << 20
 MAX_WAL_BYTES = 128 << 20
 
 _RESERVE_FRACTION_OF_LOG = 1 / 16
-_ESSENTIAL_FRACTION_OF_RESERVE = 1 / 4
 _MAX_CHECKPOINT_BYTES = 4 << 20
 _ROW_BYTES = 32 << 10
 _PAGE_SPLIT_BYTES = 24 << 10  # The most that b-tree splits add to one write.
 _GROWTH_STEP_BYTES = 64 << 10
 _NO_SPACE_CODES = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+
+class ReserveFloor(float, enum.Enum):
+    """The fraction of the reserve that a kind of write must leave."""
+
+    PAYLOAD = 5 / 16
+    NEW_KEY = 4 / 16
+    """A promise or a tombstone for a key that is not stored. No deletion frees its row again."""
+    ESSENTIAL = 0
 
 
 class DiskReserve:
@@ -51,16 +60,16 @@ class DiskReserve:
         (free_count,) = self._connection.execute("PRAGMA freelist_count").fetchone()
         return int(page_count - free_count) * PAGE_BYTES
 
-    def provide_space(self, byte_count: int, is_essential: bool) -> None:
-        """Prepare a write. Raises DiskFullError unless it fits or `is_essential`."""
+    def provide_space(self, byte_count: int, floor: ReserveFloor) -> None:
+        """Prepare a write. Raises DiskFullError unless it fits above `floor` or is essential."""
         byte_count += _PAGE_SPLIT_BYTES
         if self._try_allocate(byte_count):
             return
         self.is_full = True
         missing_bytes = self.count_used_bytes() + byte_count - self._get_file_bytes()
         row_count = self._count_rows() - math.ceil(missing_bytes / _ROW_BYTES)
-        if not is_essential and (
-            row_count < self._get_target_row_count() * _ESSENTIAL_FRACTION_OF_RESERVE
+        if floor is not ReserveFloor.ESSENTIAL and (
+            row_count < self._get_target_row_count() * floor
             or 2 * byte_count > self._wal.get_size()
         ):
             raise DiskFullError(f"the turn log's disk has no space for {byte_count} bytes")

@@ -11,8 +11,8 @@ import msgspec
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError
-from stickymoe.turn_log.disk_reserve import PAGE_BYTES, DiskReserve
-from stickymoe.turn_log.wal_file import WalFile
+from stickymoe.turn_log.disk_reserve import PAGE_BYTES, DiskReserve, ReserveFloor
+from stickymoe.turn_log.wal_file import WalFile, restore_renamed_wal
 
 # Exclusive locking, if set before any read, needs no -shm file. So a log opens on a full disk.
 # DiskReserve raises wal_autocheckpoint once it has allocated the WAL.
@@ -62,6 +62,7 @@ class SqliteDatabase:
     """Writes accumulate in one transaction until `commit`. Call `roll_back` after an error."""
 
     def __init__(self, path: Path) -> None:
+        restore_renamed_wal(path)
         self.connection = sqlite3.connect(path)
         self.write_error: str | None = None
         # Damaged rows that no deletion can purge. The file stores this flag as its user_version.
@@ -119,7 +120,9 @@ class SqliteDatabase:
         return needs_rows
 
     @contextmanager
-    def _write_rows(self, byte_count: int = 0, is_essential: bool = True) -> Iterator[None]:
+    def _write_rows(
+        self, byte_count: int = 0, floor: ReserveFloor = ReserveFloor.ESSENTIAL
+    ) -> Iterator[None]:
         """Join or begin the transaction, with space for `byte_count` more bytes.
 
         After a failed fsync, also one of the previous process, the page cache can hold frames that
@@ -130,7 +133,7 @@ class SqliteDatabase:
                 if self._wal_has_erased_entries:
                     self.reset_wal()
                 self.connection.execute("BEGIN")
-            self.reserve.provide_space(byte_count, is_essential)
+            self.reserve.provide_space(byte_count, floor)
             self._uncommitted_bytes += byte_count + PAGE_BYTES
             yield
 

@@ -32,7 +32,7 @@ from stickymoe.turn_log.core.shard_map import (
     get_bucket,
 )
 from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
-from stickymoe.turn_log.disk_reserve import PAGE_BYTES
+from stickymoe.turn_log.disk_reserve import PAGE_BYTES, ReserveFloor
 from stickymoe.turn_log.key_hashes import KeyHashes
 from stickymoe.turn_log.log_identity import check_cluster_row, check_identity, encode_cluster_row
 from stickymoe.turn_log.sqlite_database import CorruptLogError, SqliteDatabase, translate_errors
@@ -247,18 +247,24 @@ class SqliteStore(SqliteDatabase):
         if last_entries and not last_entries[-1].payload:
             self.tombstoned_keys.add(key)
         byte_count = sum(map(_estimate_stored_bytes, last_entries))
-        has_payload = any(entry.payload for entry in last_entries)
-        is_essential = not has_payload or key.startswith(SHARD_MAP_KEY)
         can_commit, orphaned_id = head != EMPTY_HEAD, None
         if can_commit and self._uncommitted_bytes > self.reserve.checkpoint_bytes:
             self.commit()  # A larger transaction could exceed the allocated WAL.
-        with self._write_rows(byte_count, is_essential):
+        with self._write_rows(byte_count, self._select_floor(key, last_entries)):
             if key in self.damaged_keys and len(last_entries) == head.length:
                 orphaned_id, old_head = self._find_head(key)
                 self._orphan_entries(key)
             self._replace_head(key, head, last_entries)
         if can_commit and orphaned_id is not None:
             self._erase_orphaned_entries(orphaned_id, old_head.length, last_entries)
+
+    def _select_floor(self, key: str, entries: Sequence[Entry]) -> ReserveFloor:
+        if key.startswith(SHARD_MAP_KEY):
+            return ReserveFloor.ESSENTIAL
+        if any(entry.payload for entry in entries):
+            return ReserveFloor.PAYLOAD
+        is_stored = self.key_hashes.may_contain(get_bucket(key), key)
+        return ReserveFloor.ESSENTIAL if is_stored else ReserveFloor.NEW_KEY
 
     def _replace_head(self, key: str, head: Head, last_entries: Sequence[Entry]) -> None:
         head_id, old_head = self._find_head(key)

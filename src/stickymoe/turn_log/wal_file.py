@@ -11,6 +11,18 @@ from pathlib import Path
 
 _CHUNK_BYTES = 64 << 10
 _HEADER_BYTES = 32
+_RENAMED_SUFFIX = ".reserve"
+
+
+def restore_renamed_wal(database_path: Path) -> None:
+    """Finish a `prevent_deletion` that a crash interrupted. The file has only zeros."""
+    renamed_path, path = database_path.with_suffix(_RENAMED_SUFFIX), Path(f"{database_path}-wal")
+    if not renamed_path.exists():
+        return
+    if path.exists() and path.stat().st_size:
+        renamed_path.unlink()
+    else:
+        renamed_path.replace(path)
 
 
 class WalFile:
@@ -51,7 +63,7 @@ class WalFile:
     @contextmanager
     def prevent_deletion(self) -> Iterator[None]:
         """Rename the erased file while the connection closes."""
-        renamed_path = self.path.replace(self.path.with_suffix(".reserve"))
+        renamed_path = self.path.replace(self.path.with_suffix(_RENAMED_SUFFIX))
         yield
         renamed_path.replace(self.path)
 
