@@ -16,6 +16,7 @@ from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME
 from stickymoe.turn_log.sqlite_store import SqliteStore
+from tests.support.bit_flips import flip_bit
 from tests.support.log_stores import SHARD_MAP, create_log_file, dump_logs, write_payload
 
 KEYS = [f"tenant/é-{index:03}" for index in range(200)] + ["long/" + "k" * 2000]
@@ -92,6 +93,30 @@ def test_file_without_schema_rows_is_not_taken_for_a_new_one(log_file, expected)
     overwrite_bytes(log_file.path, 100, bytes([TABLE_LEAF_TYPE, 0, 0, 0, 0, 4, 0, 0]))
 
     assert read_logs(log_file) == expected
+
+
+@pytest.mark.parametrize(
+    ("offset", "bit"),
+    [(18, 0), (20, 3), (36, 7), (55, 0)],
+    ids=["write version", "reserved bytes", "free page count", "auto-vacuum"],
+)
+def test_flipped_header_bit_is_salvaged_without_a_large_allocation(
+    log_file, expected, monkeypatch, caplog, offset, bit
+):
+    max_bytes, allocate = 2 * log_file.path.stat().st_size, os.posix_fallocate
+
+    def allocate_within_limit(descriptor, start, byte_count):
+        assert start + byte_count <= max_bytes
+        allocate(descriptor, start, byte_count)
+
+    monkeypatch.setattr(os, "posix_fallocate", allocate_within_limit)
+    flip_bit(log_file.path, 8 * offset + bit)
+
+    with closing(log_file.open_store()) as store:
+        assert "turn log is corrupt" in caplog.text
+        write_payload(store, "new", b"payload")
+        store.commit()
+        assert dump_logs(store, KEYS) == expected
 
 
 def test_turns_before_a_damaged_one_are_kept(log_file):

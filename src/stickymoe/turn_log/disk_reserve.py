@@ -55,9 +55,14 @@ class DiskReserve:
         self._max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(path).total // 4)
         self._file = path.open("r+b", buffering=0)
 
+    def fileno(self) -> int:
+        return self._file.fileno()
+
     def count_used_bytes(self) -> int:
         (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
         (free_count,) = self._connection.execute("PRAGMA freelist_count").fetchone()
+        if not 0 <= free_count < page_count:
+            raise sqlite3.DatabaseError(f"free_count={free_count} with page_count={page_count}")
         return int(page_count - free_count) * PAGE_BYTES
 
     def provide_space(self, byte_count: int, floor: ReserveFloor) -> None:

@@ -22,7 +22,7 @@ from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
-from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_database import CorruptLogError, has_intact_header, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
 logger = logging.getLogger(__name__)
@@ -174,6 +174,7 @@ class Scrubber:
 def verify_store(store: SqliteStore) -> Steps:
     """Read every record, which fills `store.damaged_keys` or raises CorruptLogError."""
     _verify_replaceable_row(store, lambda: store.read_fences() == store.fences)
+    _verify_replaceable_row(store, lambda: has_intact_header(store.reserve.fileno()))
     for table in ("metadata", "metadata_copy"):
         _verify_replaceable_row(store, partial(store.has_intact_metadata, table))
     for key in store.iterate_keys():

@@ -27,14 +27,19 @@ PRAGMA secure_delete = ON;
 PRAGMA cell_size_check = ON;
 PRAGMA temp_store = MEMORY;
 """
-_DISK_ERROR_CODES = (
-    sqlite3.SQLITE_FULL,
-    sqlite3.SQLITE_IOERR,
-    sqlite3.SQLITE_CANTOPEN,
-    sqlite3.SQLITE_READONLY,
-    sqlite3.SQLITE_PERM,
-    sqlite3.SQLITE_BUSY,
+# A damaged schema or index gives the last four. Decoding errors have no code.
+_CORRUPTION_CODES = (
+    sqlite3.SQLITE_OK,
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CONSTRAINT,
+    sqlite3.SQLITE_MISMATCH,
+    sqlite3.SQLITE_TOOBIG,
 )
+# By offset: the page size, the WAL format's versions and the reserved bytes, and no auto-vacuum.
+# SQLite accepts other values, and then refuses writes or overwrites rows.
+_HEADER_CONSTANTS = {16: PAGE_BYTES.to_bytes(2) + bytes([2, 2, 0]), 52: bytes(4), 64: bytes(4)}
 
 
 class CorruptLogError(Exception):
@@ -52,10 +57,18 @@ def translate_errors() -> Iterator[None]:
         raise UnavailableError(f"turn log storage failed: {error}") from error
     except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error, UnicodeDecodeError) as error:
         name = getattr(error, "sqlite_errorname", type(error).__name__)
-        code = getattr(error, "sqlite_errorcode", 0)
-        if code & 0xFF in _DISK_ERROR_CODES and code != sqlite3.SQLITE_IOERR_SHORT_READ:
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_OK)
+        if code & 0xFF not in _CORRUPTION_CODES and code != sqlite3.SQLITE_IOERR_SHORT_READ:
             raise UnavailableError(f"turn log storage failed: {error} ({name})") from error
         raise CorruptLogError(name) from error
+
+
+def has_intact_header(descriptor: int) -> bool:
+    """An empty file is a new database."""
+    return all(
+        os.pread(descriptor, len(expected), offset) in (expected, b"")
+        for offset, expected in _HEADER_CONSTANTS.items()
+    )
 
 
 class SqliteDatabase:
@@ -63,6 +76,9 @@ class SqliteDatabase:
 
     def __init__(self, path: Path) -> None:
         restore_renamed_wal(path)
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            if not has_intact_header(file.fileno()):
+                raise CorruptLogError("the file header is damaged")
         self.connection = sqlite3.connect(path)
         self.write_error: str | None = None
         # Damaged rows that no deletion can purge. The file stores this flag as its user_version.
