@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from stickymoe.dialogues.messages import TurnOrigin
-from stickymoe.errors import ContextLengthExceededError
+from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.registry import Model
 from stickymoe.schema import (
@@ -55,12 +55,24 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
         )
 
 
-encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(TurnRecord).decode
 
 
+def encode_record(record: TurnRecord) -> bytes:
+    """Raises InvalidRequestError for a record that `decode_record` would refuse."""
+    payload = msgspec.msgpack.encode(record)
+    try:
+        decode_record(payload)  # msgspec checks constraints only when it decodes.
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"the turn cannot be saved: {error}") from None
+    return payload
+
+
 def count_context_tokens(payloads: Sequence[bytes]) -> int:
-    """Return the context length at the end of the last saved reply."""
+    """Return the length of the KV cache after the last saved reply was sampled.
+
+    `build_history` can exceed it, and the context limit: a stopped reply is tokenized again.
+    """
     if not payloads:
         return 0
     usage = decode_record(payloads[-1]).usage
