@@ -5,18 +5,19 @@ import dataclasses
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord, SavedPrefix
 from stickymoe.dialogues.records import collect_user_keys, decode_record
-from stickymoe.dialogues.request_claims import Position, is_legacy_id
+from stickymoe.dialogues.request_claims import Position, get_request_tag, is_legacy_id
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.errors import NotFoundError
 from stickymoe.schema import Exchange, Turn, TurnInput
 
 PARAGRAPH_SEPARATOR = "\n\n"
+MISSING_TURN = "the turn does not exist"
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,8 @@ class PreviousTurn:
 
     position: Position
     replaced_length: int | None = None
+    request_tag: str | UnsetType = UNSET
+    """Unset instead of empty, which keeps the digests in the claims of earlier releases valid."""
 
 
 @dataclass(frozen=True)
@@ -64,22 +67,24 @@ class BranchBuilder:
     async def import_turns(
         self, turn_input: TurnInput, sent: History, previous: PreviousTurn
     ) -> TurnPlan:
-        """Import the turns through `previous`, and their end users. Raises NotFoundError."""
+        """Import the turns through `previous`. Raises NotFoundError.
+
+        The branch inherits their end users only if the request names none.
+        """
         position = previous.position
         payloads = await self._dialogues.read_payloads(sent.tenant, position.dialogue_id)
-        user_keys = set(sent.user_keys)
-        saved_keys = collect_user_keys(payloads[: position.index + 1])
-        is_same_user = not user_keys or bool(user_keys & saved_keys)
-        next_message = turn_input.message if is_same_user else None
-        prefix = await self._decode_prefix(position, payloads, next_message)
-        if not prefix.exchanges:
-            raise NotFoundError("the turn does not exist")
+        if position.index >= len(payloads):
+            raise NotFoundError(MISSING_TURN)
+        origin = decode_record(payloads[position.index]).origin
+        if get_request_tag(origin.request_id) != (previous.request_tag or ""):
+            raise NotFoundError(MISSING_TURN)
+        # Any conversation with the response's id may have sent the next turn.
+        prefix = await self._decode_prefix(position, payloads, next_message=None)
         system = decode_record(payloads[0]).turn_input.system
         if previous.replaced_length is not None:
             remainder = (system or "")[previous.replaced_length :]
             system = join_paragraphs(sent.system, remainder or None)
-        if is_same_user:
-            user_keys |= saved_keys
+        user_keys = sent.user_keys or collect_user_keys(payloads[: position.index + 1])
         turn_input = replace(turn_input, system=system, history=prefix.exchanges + sent.exchanges)
         return TurnPlan(turn_input, tuple(sorted(user_keys)), prefix)
 

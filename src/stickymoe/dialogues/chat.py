@@ -16,7 +16,13 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
-from stickymoe.dialogues.branches import BranchBuilder, PreviousTurn, TurnPlan, remove_context
+from stickymoe.dialogues.branches import (
+    MISSING_TURN,
+    BranchBuilder,
+    PreviousTurn,
+    TurnPlan,
+    remove_context,
+)
 from stickymoe.dialogues.history_index import History, HistoryIndex
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
@@ -26,13 +32,26 @@ from stickymoe.dialogues.request_claims import (
     ClaimLog,
     Position,
     create_request_id,
+    get_request_tag,
     may_extend_dialogue,
 )
 from stickymoe.dialogues.service import DialogueService
-from stickymoe.errors import NotFoundError, TurnConflictError, TurnOutOfOrderError
+from stickymoe.errors import (
+    BusyError,
+    ContextLengthExceededError,
+    InvalidRequestError,
+    NotFoundError,
+    RequestTooLargeError,
+    ServiceError,
+    TurnConflictError,
+    TurnOutOfOrderError,
+    UnavailableError,
+)
 from stickymoe.schema import DEFAULT_MAX_TOKENS, CompleteEvent, Exchange, TurnInput
 
 FRESH_SEED = -1
+# An attempt that ends with one of these errors has saved nothing.
+REFUSALS = (BusyError, ContextLengthExceededError, InvalidRequestError, RequestTooLargeError)
 
 
 class ReplyStream(Protocol):
@@ -44,7 +63,7 @@ class ReplyStream(Protocol):
 
 @dataclass
 class ChatCall:
-    """One request. `position` is final once `stream` has started or the turn is saved."""
+    """One request. `position` and `request_tag` are final once it streams or is saved."""
 
     tenant: Tenant
     turn_input: TurnInput
@@ -53,6 +72,7 @@ class ChatCall:
     idempotency_key: bytes
     stream: ReplyStream | None = None
     position: Position = field(init=False)
+    request_tag: str = field(init=False, default="")
     branch: TurnPlan | None = field(init=False, default=None)
 
     @property
@@ -72,8 +92,9 @@ class _Context:
 
     previous: PreviousTurn | None
     last_turn: Position | None
+    last_request_tag: str
     build_branch: Callable[[], Awaitable[TurnPlan]]
-    saved_history: Awaitable[History] | None = None
+    sink: TextSink
 
 
 class ChatService:
@@ -84,101 +105,191 @@ class ChatService:
 
     async def continue_history(self, call: ChatCall) -> CompleteEvent:
         """Run a turn whose `system` and `history` are its whole context."""
-        claim_log = self._index.open_claim_log(call.tenant, call.idempotency_key)
-        record, _ = await asyncio.gather(
-            self._index.read_record(call.build_history(call.turn_input)), claim_log.prepare_ballot()
-        )
-        last_turn = record.first_turn if record.is_exclusive else None
-        build_branch = partial(self._branches.import_history, call.turn_input, record)
-        return await self._run_and_record(call, claim_log, _Context(None, last_turn, build_branch))
+        return await self._run_within_limits(call, None)
 
     async def continue_turn(self, call: ChatCall, previous: PreviousTurn) -> CompleteEvent:
         """Run a turn whose `history`, if any, follows `previous`. Raises NotFoundError."""
+        return await self._run_within_limits(call, previous)
+
+    async def _run_within_limits(
+        self, call: ChatCall, previous: PreviousTurn | None
+    ) -> CompleteEvent:
         claim_log = self._index.open_claim_log(call.tenant, call.idempotency_key)
-        await claim_log.prepare_ballot()
-        sent = call.build_history(call.turn_input)
-        build_branch = partial(self._branches.import_turns, call.turn_input, sent, previous)
-        if previous.replaced_length is not None or sent.exchanges:
-            return await self._run_and_record(
-                call, claim_log, _Context(previous, None, build_branch)
+
+        async def run(sink: TextSink) -> CompleteEvent:
+            context, claim = await asyncio.gather(
+                self._read_context(call, previous, sink), claim_log.read_claim()
             )
-        saved_history = asyncio.create_task(self._read_history(call, previous.position))
-        context = _Context(previous, previous.position, build_branch, saved_history)
-        try:
+            if claim and (event := await self._replay_claim(call, claim_log, claim, context)):
+                return event
             return await self._run_and_record(call, claim_log, context)
-        finally:
-            saved_history.cancel()
-            await asyncio.gather(saved_history, return_exceptions=True)
+
+        async def replay(sink: TextSink) -> CompleteEvent | None:
+            if (claim := await claim_log.read_claim()) is None:
+                return None
+            context = await self._read_context(call, previous, sink)
+            return await self._replay_claim(call, claim_log, claim, context)
+
+        return await self._dialogues.run_within_limits(call.tenant, run, replay, call.get_sink())
+
+    async def _read_context(
+        self, call: ChatCall, previous: PreviousTurn | None, sink: TextSink
+    ) -> _Context:
+        sent = call.build_history(call.turn_input)
+        if previous is None:
+            record = await self._index.read_record(sent)
+            last_turn = record.first_turn if record.is_exclusive else None
+            build_branch = partial(self._branches.import_history, call.turn_input, record)
+            return _Context(None, last_turn, record.request_tag, build_branch, sink)
+        must_branch = previous.replaced_length is not None or sent.exchanges
+        last_turn = None if must_branch else previous.position
+        build_branch = partial(self._branches.import_turns, call.turn_input, sent, previous)
+        return _Context(previous, last_turn, previous.request_tag or "", build_branch, sink)
 
     async def _run_and_record(
         self, call: ChatCall, claim_log: ClaimLog, context: _Context
     ) -> CompleteEvent:
-        event = await self._run_request(call, claim_log, context)
-        plan = call.branch or call
-        if call.branch is None and context.saved_history is not None:
-            history = await context.saved_history
+        if context.previous is None or context.last_turn is None:
+            event = await self._run_request(call, claim_log, context)
+            history = None if context.previous else call.build_history(call.turn_input)
         else:
-            history = call.build_history(plan.turn_input)
+            reading = asyncio.create_task(self._try_read_history(call, context.last_turn))
+            try:
+                event = await self._run_request(call, claim_log, context)
+                is_extension = call.position == context.last_turn.get_successor()
+                history = await reading if is_extension else None
+            finally:
+                reading.cancel()
+        if (plan := call.branch) is not None:
+            system, exchanges = plan.turn_input.system, plan.turn_input.history or ()
+            history = History(call.tenant, plan.user_keys, system, exchanges)
+        if history is None:
+            await self._record_saved_turn(call)
+            return event
         exchanges = (*history.exchanges, Exchange(call.turn_input.message, event.reply))
-        history = History(call.tenant, plan.user_keys, history.system, exchanges)
-        await self._index.add_turn(history, call.position, self._branches.read_prefix)
+        history = History(call.tenant, history.user_keys, history.system, exchanges)
+        await self._record_history(call, history)
         return event
 
-    async def _read_history(self, call: ChatCall, last_turn: Position) -> History:
-        payloads = await self._dialogues.read_leading_payloads(
+    async def _try_read_history(self, call: ChatCall, last_turn: Position) -> History | None:
+        """Returns None if the read fails, or if `last_turn` is still running."""
+        try:
+            payloads = await self._read_payloads_through(call, last_turn)
+        except ServiceError:
+            return None
+        return History(call.tenant, call.user_keys, *decode_context(payloads))
+
+    async def _read_payloads_through(self, call: ChatCall, last_turn: Position) -> list[bytes]:
+        return await self._dialogues.read_leading_payloads(
             call.tenant, last_turn.dialogue_id, last_turn.index + 1
         )
-        return History(call.tenant, call.user_keys, *decode_context(payloads))
+
+    async def _record_saved_turn(self, call: ChatCall) -> None:
+        payloads = await self._read_payloads_through(call, call.position)
+        user_keys = decode_record(payloads[-1]).origin.user_keys
+        history = History(call.tenant, user_keys, *decode_context(payloads))
+        await self._index.refresh_logs(history)
+        await self._record_history(call, history)
+
+    async def _record_history(self, call: ChatCall, history: History) -> None:
+        read_prefix = self._branches.read_prefix
+        await self._index.add_turn(history, call.position, read_prefix, call.request_tag)
+
+    async def _replay_claim(
+        self, call: ChatCall, claim_log: ClaimLog, claim: Claim, context: _Context
+    ) -> CompleteEvent | None:
+        """Return the turn that an earlier attempt saved. Raises for a different request's claim."""
+        if claim.is_released:
+            return None
+        if not claim.request_id:
+            return await self._replay_legacy_claim(call, claim_log, claim, context)
+        _check_digest(call, claim, _create_claim(call, context).request_digest)
+        try:
+            event = await self._replay_position(call, claim, context)
+        except NotFoundError:
+            return None
+        await self._record_saved_turn(call)
+        return event
+
+    async def _replay_position(
+        self, call: ChatCall, claim: Claim, context: _Context
+    ) -> CompleteEvent:
+        call.position = position = claim.get_turn_position()
+        call.request_tag = get_request_tag(claim.request_id)
+        event = await self._dialogues.get_complete_event(
+            call.tenant, position.dialogue_id, position.index, claim.request_id.__eq__
+        )
+        context.sink(event.reply, event.usage.completion_tokens)
+        return event
 
     async def _run_request(
         self, call: ChatCall, claim_log: ClaimLog, context: _Context
     ) -> CompleteEvent:
         proposal = _create_claim(call, context)
-        claim = await claim_log.propose_claim(proposal)
-        if not claim.request_id and claim.request_digest == _compute_input_digest(call, context):
-            if (event := await self._replay_legacy_turn(call, context)) is not None:
-                return event
-            claim = await claim_log.update_claim(proposal)
-        if claim.request_digest != proposal.request_digest:
-            text = reprlib.repr(call.idempotency_key.decode(errors="replace"))
-            raise TurnConflictError(f"Idempotency-Key={text} was used for a different request")
-        claim = await claim_log.pin_position(claim)
-        while claim.position is not None:
-            if (event := await self._try_extend(call, claim, claim.position)) is not None:
-                return event
-            claim = await claim_log.update_claim(replace(claim, position=None))
-        if claim_log.is_retry:
-            call.branch = await self._read_saved_branch(call, claim)
-        call.branch = call.branch or await context.build_branch()
-        return await self._put_turn(call, claim, Position(claim.request_id, 0), call.branch)
+        if (legacy_claim := claim_log.get_claim()) and not legacy_claim.request_id:
+            await claim_log.update_claim(proposal)  # Its turn was never saved.
+        claim = await claim_log.acquire_claim(proposal)
+        _check_digest(call, claim, proposal.request_digest)
+        try:
+            while claim.position is not None:
+                if (event := await self._try_extend(call, claim, context)) is not None:
+                    return event
+                claim = await claim_log.update_claim(replace(claim, position=None))
+            return await self._run_branch(call, claim, context)
+        except REFUSALS:
+            await claim_log.release_claim(proposal.attempt_id)
+            raise
 
     async def _try_extend(
-        self, call: ChatCall, claim: Claim, position: Position
+        self, call: ChatCall, claim: Claim, context: _Context
     ) -> CompleteEvent | None:
-        """Run, join or replay the turn at `position`. Returns None if it cannot be saved there."""
+        """Run, join or replay the turn. Returns None if it can never be saved at its position."""
         turn = TurnPlan(remove_context(call.turn_input), call.user_keys)
         try:
-            return await self._put_turn(call, claim, position, turn)
+            return await self._put_turn(call, claim, context, turn)
         except (NotFoundError, TurnConflictError, TurnOutOfOrderError) as error:
+            if isinstance(error, TurnOutOfOrderError) and context.previous is not None:
+                # An unreachable home may still save that turn, and then this request after it.
+                raise NotFoundError(MISSING_TURN) from None
             # A branch would save the deleted text again.
             is_turn_deleted = isinstance(error, NotFoundError) and (
-                claim.is_pinned or error.message == DELETED_DURING_TURN
+                error.message == DELETED_DURING_TURN
+                or (context.previous is None and await self._may_have_started(call, claim))
             )
             if is_turn_deleted or (call.stream is not None and call.stream.is_started):
                 raise
             return None
 
-    async def _read_saved_branch(self, call: ChatCall, claim: Claim) -> TurnPlan | None:
-        """The dialogue that an earlier attempt imported may have been deleted since."""
-        if not (payloads := await self._dialogues.read_payloads(call.tenant, claim.request_id)):
-            return None
-        record = decode_record(payloads[0])
-        return TurnPlan(record.turn_input, record.origin.user_keys)
+    async def _may_have_started(self, call: ChatCall, claim: Claim) -> bool:
+        """Return whether an earlier attempt may have run at `call.position` before its deletion."""
+        history, message = call.build_history(call.turn_input), call.turn_input.message
+        return claim.is_pinned and await self._index.may_have_started(
+            history, message, call.position.dialogue_id, call.request_tag
+        )
+
+    async def _run_branch(self, call: ChatCall, claim: Claim, context: _Context) -> CompleteEvent:
+        try:
+            call.branch = await context.build_branch()
+        except NotFoundError:
+            assert context.previous is not None
+            parent_id = context.previous.position.dialogue_id
+            if not (claim.is_pinned and await self._dialogues.is_deleted(call.tenant, parent_id)):
+                raise
+            # Another attempt may have imported the dialogue before its deletion.
+            turn = TurnPlan(call.turn_input, call.user_keys)
+            return await self._put_turn(call, claim, context, turn, may_start=False)
+        return await self._put_turn(call, claim, context, call.branch)
 
     async def _put_turn(
-        self, call: ChatCall, claim: Claim, position: Position, turn: TurnPlan
+        self,
+        call: ChatCall,
+        claim: Claim,
+        context: _Context,
+        turn: TurnPlan,
+        may_start: bool = True,
     ) -> CompleteEvent:
-        call.position = position
+        call.position = position = claim.get_turn_position()
+        call.request_tag = get_request_tag(claim.request_id)
         seed = claim.derive_seed() if call.needs_fresh_seed else call.turn_input.seed
         parent_id = turn.prefix.dialogue_id
         turn_call = TurnCall(
@@ -192,8 +303,32 @@ class ChatService:
             may_wait=claim.is_pinned or claim.position is None,
             # A streamed retry with the same key can join an unstreamed turn.
             needs_stream_entry=call.stream is not None or bool(call.idempotency_key),
+            previous_request_tag=context.last_request_tag if position.index else None,
+            may_start=may_start,
         )
-        return await self._dialogues.run_turn(call.tenant, turn_call, call.get_sink())
+        text_parts: list[str] = []
+
+        def write_text(text: str, token_count: int) -> None:
+            text_parts.append(text)
+            context.sink(text, token_count)
+
+        event = await self._dialogues.route_turn(turn_call, write_text)
+        # Two attempts import different token ids if the parent is deleted between them.
+        if "".join(text_parts) != event.reply:
+            raise UnavailableError("another attempt of this request saved a different reply")
+        return event
+
+    async def _replay_legacy_claim(
+        self, call: ChatCall, claim_log: ClaimLog, claim: Claim, context: _Context
+    ) -> CompleteEvent | None:
+        _check_digest(call, claim, _compute_input_digest(call, context))
+        if claim.position is not None:
+            return await self._replay_position(call, claim, context)
+        event = await self._replay_legacy_turn(call, context)
+        if event is not None and context.previous is not None:
+            # The id of a legacy branch cannot be derived after its parent's deletion.
+            await claim_log.try_update_claim(replace(claim, position=call.position))
+        return event
 
     async def _replay_legacy_turn(self, call: ChatCall, context: _Context) -> CompleteEvent | None:
         """A legacy claim's turn has a hash of its request as its id, or follows its history."""
@@ -213,7 +348,7 @@ class ChatService:
             key = build_dialogue_key(call.tenant.name, call.position.dialogue_id)
             turn_call = TurnCall(key, call.position.index, turn_input, is_streamed=False)
             with contextlib.suppress(TurnConflictError):
-                if event := await self._dialogues.replay_turn(turn_call, call.get_sink()):
+                if event := await self._dialogues.replay_turn(turn_call, context.sink):
                     return event
         call.branch = None
         return None
@@ -226,7 +361,14 @@ def _create_claim(call: ChatCall, context: _Context) -> Claim:
     if call.idempotency_key:
         input_digest = _compute_input_digest(call, context)
         request_digest = compute_digest(input_digest, call.user_keys, call.needs_fresh_seed)
-    return Claim(request_digest, create_request_id(call.user_keys), position)
+    request_id = create_request_id(call.user_keys)
+    return Claim(request_digest, request_id, position, attempt_id=request_id)
+
+
+def _check_digest(call: ChatCall, claim: Claim, request_digest: str) -> None:
+    if claim.request_digest != request_digest:
+        text = reprlib.repr(call.idempotency_key.decode(errors="replace"))
+        raise TurnConflictError(f"Idempotency-Key={text} was used for a different request")
 
 
 def _compute_input_digest(call: ChatCall, context: _Context) -> str:

@@ -80,6 +80,8 @@ class HistoryRecord:
     """The first saved turns that ended the history. They may have been deleted."""
     shared_entry: SharedEntry | None = None
     is_exclusive: bool = False
+    request_tag: str = ""
+    """Identifies the request of `first_turn`, if the history is exclusive."""
 
     @property
     def first_turn(self) -> Position | None:
@@ -106,9 +108,19 @@ class _HistoryLogs:
         entries: dict[type, Any] = {
             type(entry): entry for entry in map(_decode_entry, self.view.payloads)
         }
-        turns = tuple(filter(None, (entries.get(Position), self.prompt_log.find_turn(self.key))))
-        is_exclusive = not (entries or self.prompt_log.has_unknown_reply())
-        return HistoryRecord(self.history, turns, entries.get(SharedEntry), is_exclusive)
+        request_tags = self.prompt_log.find_turns(self.key)
+        first_reply = next(iter(request_tags), None)
+        turns = tuple(filter(None, (entries.get(Position), first_reply)))
+        # A second reply's `SharedEntry` is missing if its request ended between the two writes.
+        is_repeated = bool(entries) or len(request_tags) > 1
+        if (
+            first_reply is None
+            or is_repeated
+            or self.prompt_log.has_unknown_reply(first_reply.dialogue_id)
+        ):
+            return HistoryRecord(self.history, turns, entries.get(SharedEntry))
+        request_tag = request_tags[first_reply]
+        return HistoryRecord(self.history, turns, is_exclusive=True, request_tag=request_tag)
 
 
 PrefixReader = Callable[[Tenant, Position], Awaitable[SavedPrefix]]
@@ -140,13 +152,30 @@ class HistoryIndex:
             self._retain_view(logs.key, logs.view)
         return logs.decode_record()
 
+    async def may_have_started(
+        self, history: History, message: str, dialogue_id: str, request_tag: str
+    ) -> bool:
+        """Return False if the keyed request for `message` has saved no turn in `dialogue_id`."""
+        key = build_prompt_key(
+            history.tenant.name, history.user_keys, history.system, history.exchanges, message
+        )
+        prompt_log = self._prompt_logs.open_log(key)
+        await prompt_log.read_entries()
+        return prompt_log.may_have_stream(dialogue_id, request_tag)
+
+    async def refresh_logs(self, history: History) -> None:
+        """Afterwards, `add_turn` for a recorded turn needs neither a ballot nor disk space."""
+        logs = self._open_logs(history)
+        await asyncio.gather(logs.view.read(), logs.prompt_log.read_entries())
+
     async def add_turn(
-        self, history: History, position: Position, read_prefix: PrefixReader
+        self, history: History, position: Position, read_prefix: PrefixReader, request_tag: str = ""
     ) -> HistoryRecord:
         """Record that the conversation of `position` has received `history`."""
         logs = self._open_logs(history)
         self._latest_dialogue_ids.put(logs.key, position.dialogue_id)
-        await logs.prompt_log.add_reply(logs.key, position)
+        if position not in logs.prompt_log.find_turns(logs.key):
+            await logs.prompt_log.add_reply(logs.key, position, request_tag)
         while (record := logs.decode_record()).shared_entry is None and record.turns != (position,):
             index, prefix = len(logs.view.payloads), SavedPrefix()
             entry: Position | SharedEntry = position

@@ -25,6 +25,7 @@ from stickymoe.dialogues.messages import (
     Redirect,
     TextSink,
     TurnCall,
+    TurnOrigin,
     TurnOutcome,
 )
 from stickymoe.dialogues.prompt_log import PromptLogs
@@ -36,6 +37,7 @@ from stickymoe.dialogues.records import (
     decode_record,
     encode_record,
 )
+from stickymoe.dialogues.request_claims import get_request_tag
 from stickymoe.dialogues.running_turn import RunningTurn
 from stickymoe.dialogues.standby import StandbyCaches
 from stickymoe.dialogues.user_index import UserIndex
@@ -136,13 +138,13 @@ class Home:
             is_next_index = call.index == len(view.payloads) and not view.is_deleted
             if turn is not None and self._can_join(turn, call):
                 return await turn.join(sink)
-            if turn is not None and (is_next_index or call.index - turn.call.index in (0, 1)):
+            if turn is not None and (is_next_index or _depends_on_turn(call, turn)):
                 _check_may_wait(call, turn)
                 await turn.wait_for_outcome()
                 view = self.open_view(call.key)
             elif self._is_stopping or self._declines_branch(call):
                 return Redirect(None)
-            elif is_next_index and self._is_presumed_home(call, view):
+            elif is_next_index and call.may_start and self._is_presumed_home(call, view):
                 return await self._start_turn(call, view, prompt_ids, sink)
             elif (outcome := await self._confirm_history(call, view)) is not None:
                 return outcome
@@ -228,11 +230,11 @@ class Home:
         return encode_turn_prompt(*arguments)
 
     def _can_join(self, turn: RunningTurn, call: TurnCall) -> bool:
+        if call.index != turn.call.index or turn.outcome.done():
+            return False
         prompt_tokens = len(turn.request.prompt_token_ids)
-        return (
-            call.index == turn.call.index
-            and not turn.outcome.done()
-            and call.origin.may_repeat(turn.call.origin)
+        return call.origin.is_same_request(turn.call.origin) or (
+            call.origin.may_repeat(turn.call.origin)
             and self.codec.is_duplicate(call.turn_input, turn.resolved_input, prompt_tokens)
         )
 
@@ -257,6 +259,10 @@ class Home:
         if not is_hinted_home and self._balancer.can_follow_hint(view.home, call.excluded_nodes):
             self.release(call.key)
             return Redirect(view.home)
+        if not call.may_start:
+            if call.key not in self._running:  # The tombstone stops an attempt that is in transit.
+                await view.delete_if_length(0)
+            return self._find_saved_turn(call, view)
         if call.index > len(view.payloads):
             raise TurnOutOfOrderError(
                 f"index={call.index} is out of order: the next index is {len(view.payloads)}"
@@ -293,12 +299,19 @@ class Home:
         if view.is_deleted:
             self.release(call.key)
             raise NotFoundError(DELETED_BEFORE_TURN)
-        if call.index >= len(view.payloads):
+        payloads = view.payloads
+        has_predecessor = call.previous_request_tag is not None and call.index <= len(payloads)
+        if has_predecessor and not _may_follow(
+            call, decode_record(payloads[call.index - 1]).origin
+        ):
+            raise TurnConflictError(f"index={call.index - 1} holds a different request")
+        if call.index >= len(payloads):
             return None
-        record = decode_record(view.payloads[call.index])
-        prompt_tokens = record.usage.prompt_tokens
-        is_duplicate = self.codec.is_duplicate(call.turn_input, record.turn_input, prompt_tokens)
-        if not (is_duplicate and call.origin.may_repeat(record.origin)):
+        record = decode_record(payloads[call.index])
+        is_duplicate = call.origin.may_repeat(record.origin) and self.codec.is_duplicate(
+            call.turn_input, record.turn_input, record.usage.prompt_tokens, record.context_limit
+        )
+        if not (is_duplicate or call.origin.is_same_request(record.origin)):
             raise TurnConflictError(f"index={call.index} holds a different request")
         return record.to_complete_event(call.index, view.saved_on)
 
@@ -386,6 +399,10 @@ class Home:
         reply_ids = result.output_token_ids
         if turn.has_stop_match:  # A stop string may begin inside a token.
             reply_ids = self.codec.tokenizer.encode_text(reply).tolist()
+        cached_count = result.num_cached_tokens
+        if turn.call.origin.request_id and turn.call.index:
+            # The cache may continue with the cancelled turn of another conversation.
+            cached_count = min(cached_count, len(context_ids) - len(prompt_ids))
         return TurnRecord(
             turn_input=turn.resolved_input,
             packed_prompt_ids=self.codec.pack_token_ids(prompt_ids),
@@ -393,18 +410,27 @@ class Home:
             reply=reply,
             finish_reason=result.finish_reason,
             state_digest=result.state_digest,
-            usage=Usage(len(context_ids), result.num_cached_tokens, len(result.output_token_ids)),
+            usage=Usage(len(context_ids), cached_count, len(result.output_token_ids)),
             chat_format=self.codec.model.chat_format,
             home_node=self._address.name,
             home_site=self._address.site,
             expert_sites=result.expert_sites,
             origin=turn.call.origin,
+            context_limit=self.codec.context_limit,
             finished_at_s=await self._clock.create_timestamp(),
         )
 
 
+def _may_follow(call: TurnCall, previous: TurnOrigin) -> bool:
+    return call.previous_request_tag in (None, get_request_tag(previous.request_id))
+
+
+def _depends_on_turn(call: TurnCall, turn: RunningTurn) -> bool:
+    is_successor = call.index == turn.call.index + 1 and _may_follow(call, turn.call.origin)
+    return is_successor or call.index == turn.call.index
+
+
 def _check_may_wait(call: TurnCall, turn: RunningTurn) -> None:
-    """An excluded node may have proposed `call`, and only the outcome of `turn` can settle that."""
     is_index_taken = call.index == turn.call.index and not turn.outcome.done()
-    if is_index_taken and not (call.may_wait or call.excluded_nodes):
+    if is_index_taken and not call.may_wait:
         raise TurnConflictError(f"index={call.index} is running a different request")

@@ -35,6 +35,10 @@ class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
         """Return whether this sender may join or replay an equal turn of `original`."""
         return self.user_keys == original.user_keys and self.request_id in ("", original.request_id)
 
+    def is_same_request(self, original: "TurnOrigin") -> bool:
+        """Attempts of one request import different histories if a deletion separates them."""
+        return bool(self.request_id) and self.request_id == original.request_id
+
 
 class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """Asks a node to serve a turn as the home of the dialogue `key`."""
@@ -58,6 +62,10 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """If False, another request that is running at `index` is a conflict at once."""
     needs_stream_entry: bool = False
     """Whether the turn's `PromptLog` must name the dialogue before any reply text is sent."""
+    previous_request_tag: str | None = None
+    """If set, the turn is a conflict unless this is the `get_request_tag` of turn `index - 1`."""
+    may_start: bool = True
+    """If False, this turn 0 is joined or replayed. Failing that, its id gets a tombstone."""
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})

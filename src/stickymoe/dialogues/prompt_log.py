@@ -1,7 +1,7 @@
-"""The log of one prompt: the dialogues that began to stream a reply to it, and the saved replies.
+"""The log of one prompt: the requests that began to stream a reply to it, and the saved replies.
 
 A client can resend a reply as soon as it has the text, even if the turn is never saved. So a stream
-is recorded before its first token, and may hold any reply until its dialogue has saved one.
+is recorded before its first token, and may hold any reply until its request has saved one.
 """
 
 from collections.abc import Sequence
@@ -12,7 +12,7 @@ from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.records import decode_context
-from stickymoe.dialogues.request_claims import Position
+from stickymoe.dialogues.request_claims import Position, get_request_tag
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -24,12 +24,15 @@ LOG_CACHE_CAPACITY = 1024
 
 class _StreamEntry(msgspec.Struct, frozen=True, array_like=True, tag=1):
     dialogue_id: str
+    request_tag: str = ""
+    """Empty for a request of an earlier release."""
 
 
 class _ReplyEntry(msgspec.Struct, frozen=True, array_like=True, tag=2):
     dialogue_id: str
     index: int
     history_key: str
+    request_tag: str = ""
 
 
 _decode_entry = msgspec.msgpack.Decoder(_StreamEntry | _ReplyEntry).decode
@@ -60,24 +63,34 @@ class PromptLog:
         if not self.is_full:
             await self._view.read()
 
-    def find_turn(self, history_key: str) -> Position | None:
-        """Return the first saved turn whose reply completes the prompt to `history_key`."""
-        for entry in self._list_entries():
-            if isinstance(entry, _ReplyEntry) and entry.history_key == history_key:
-                return Position(entry.dialogue_id, entry.index)
-        return None
+    def find_turns(self, history_key: str) -> dict[Position, str]:
+        """Return the request tag of each saved turn that completes the prompt to `history_key`."""
+        return {
+            Position(entry.dialogue_id, entry.index): entry.request_tag
+            for entry in self._list_entries()
+            if isinstance(entry, _ReplyEntry) and entry.history_key == history_key
+        }
 
-    def has_unknown_reply(self) -> bool:
-        """Return whether some conversation may have received a reply that is not listed."""
+    def has_unknown_reply(self, owner_id: str) -> bool:
+        """Return whether a dialogue other than `owner_id` may have streamed an unlisted reply."""
         entries = self._list_entries()
-        saved_ids = {entry.dialogue_id for entry in entries if isinstance(entry, _ReplyEntry)}
-        return self.is_full or any(entry.dialogue_id not in saved_ids for entry in entries)
+        saved_tags = {entry.request_tag for entry in entries if isinstance(entry, _ReplyEntry)}
+        return self.is_full or any(
+            not entry.request_tag or entry.request_tag not in saved_tags
+            for entry in entries
+            if isinstance(entry, _StreamEntry) and entry.dialogue_id != owner_id
+        )
 
-    async def add_stream(self, dialogue_id: str) -> None:
-        await self._add_entry(_StreamEntry(dialogue_id))
+    def may_have_stream(self, dialogue_id: str, request_tag: str) -> bool:
+        return self.is_full or _StreamEntry(dialogue_id, request_tag) in self._list_entries()
 
-    async def add_reply(self, history_key: str, position: Position) -> None:
-        await self._add_entry(_ReplyEntry(position.dialogue_id, position.index, history_key))
+    async def add_stream(self, dialogue_id: str, request_tag: str) -> None:
+        await self._add_entry(_StreamEntry(dialogue_id, request_tag))
+
+    async def add_reply(self, history_key: str, position: Position, request_tag: str) -> None:
+        await self._add_entry(
+            _ReplyEntry(position.dialogue_id, position.index, history_key, request_tag)
+        )
 
     async def _add_entry(self, entry: _StreamEntry | _ReplyEntry) -> None:
         while not (self.is_full or entry in self._list_entries()):
@@ -109,4 +122,4 @@ class PromptLogs:
         key = build_prompt_key(
             tenant_name, call.origin.user_keys, system, history, turn_input.message
         )
-        await self.open_log(key).add_stream(dialogue_id)
+        await self.open_log(key).add_stream(dialogue_id, get_request_tag(call.origin.request_id))

@@ -41,6 +41,8 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     """Unix time by the home's `ClusterClock`. A turn without it never expires."""
     chat_format: ChatFormat = ChatFormat()
     origin: TurnOrigin = TurnOrigin()
+    context_limit: int | None = None
+    """The limit under which `max_tokens` was resolved. Earlier releases did not save it."""
 
     def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
         return CompleteEvent(
@@ -97,7 +99,7 @@ class HistoryCodec:
     def __init__(self, model: Model, context_limit: int) -> None:
         self.model = model
         self.tokenizer = model.tokenizer
-        self._context_limit = model.config.get_context_limit(context_limit)
+        self.context_limit = model.config.get_context_limit(context_limit)
         self._chat_format = model.chat_format
         self._token_dtype = np.min_scalar_type(model.config.vocab_size - 1).newbyteorder("<")
         self._packed_suffix_ids = self.pack_token_ids(self.tokenizer.reply_suffix_token_ids)
@@ -115,18 +117,27 @@ class HistoryCodec:
 
     def apply_defaults(self, turn_input: TurnInput, prompt_tokens: int) -> TurnInput:
         """Resolve `max_tokens`. Raises ContextLengthExceededError."""
-        max_tokens = resolve_max_tokens(turn_input.max_tokens, prompt_tokens, self._context_limit)
+        max_tokens = resolve_max_tokens(turn_input.max_tokens, prompt_tokens, self.context_limit)
         return msgspec.structs.replace(turn_input, max_tokens=max_tokens)
 
-    def is_duplicate(self, turn_input: TurnInput, resolved: TurnInput, prompt_tokens: int) -> bool:
-        """Return whether `turn_input` equals `resolved` after defaults."""
+    def is_duplicate(
+        self,
+        turn_input: TurnInput,
+        resolved: TurnInput,
+        prompt_tokens: int,
+        context_limit: int | None = None,
+    ) -> bool:
+        """Return whether `turn_input` equals `resolved` after the defaults of `context_limit`."""
         max_tokens = turn_input.max_tokens or DEFAULT_MAX_TOKENS
         if msgspec.structs.replace(turn_input, max_tokens=max_tokens) == resolved:
             return True  # Also if the context limit was higher when `resolved` was saved.
         try:
-            return self.apply_defaults(turn_input, prompt_tokens) == resolved
+            max_tokens = resolve_max_tokens(
+                turn_input.max_tokens, prompt_tokens, context_limit or self.context_limit
+            )
         except ContextLengthExceededError:
             return False
+        return msgspec.structs.replace(turn_input, max_tokens=max_tokens) == resolved
 
     def decode_turn(self, index: int, payload: bytes) -> Turn:
         record = decode_record(payload)

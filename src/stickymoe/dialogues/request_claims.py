@@ -3,21 +3,34 @@
 A request is saved either at the next position of its conversation's dialogue, or as turn 0 of a
 dialogue whose id is the request's. The log of an idempotency key holds the states of that choice:
 
-    position ---> no position            only the first attempt tried it, and was refused
+    position ---> no position            only one attempt tried it, and was refused
         |              ^
-        +--> pinned ---+                 a retry may have proposed it, and another turn is saved
+        +--> pinned ---+                 a retry may have proposed it, and the slot is decided
+
+A retry pins the claim before it runs the request. An attempt that applied nothing releases its
+claim unless it is pinned, and the key is then free for any request.
 """
 
+import contextlib
+import re
 import secrets
 
 import msgspec
 from msgspec.structs import replace
 
+from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.record_keys import compute_digest
+from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.service import DialogueLog
 
 REQUEST_ID_PREFIX = "o"
+# Earlier releases continued with a hexadecimal digit, and put no request tag in a response's id.
+TAGGED_REQUEST_ID_PREFIX = "ot"
+REQUEST_ID_PATTERN = re.compile("o[0-9a-ft][0-9a-f]{30}")
+REQUEST_TAG_LENGTH = 12
 USER_TAG_LENGTH = 8
+# Bounds the log of a key whose request is refused repeatedly. The key then stays bound.
+MAX_RELEASABLE_ENTRY_COUNT = 128
 # A JSON parser that reads numbers as doubles keeps 52 bits exactly.
 SEED_HEX_DIGITS = 13
 
@@ -35,9 +48,15 @@ class Position(msgspec.Struct, frozen=True, array_like=True, tag=1):
 class Claim(msgspec.Struct, frozen=True, array_like=True, tag=1):
     request_digest: str
     request_id: str
-    """Empty in a legacy record, which holds only the digest."""
+    """Empty in a legacy record, which has no position either until its first replay."""
     position: Position | None = None
     is_pinned: bool = False
+    attempt_id: str = ""
+    """Identifies the only attempt that may use the claim without pinning it."""
+    is_released: bool = False
+
+    def get_turn_position(self) -> Position:
+        return self.position or Position(self.request_id, 0)
 
     def derive_seed(self) -> int:
         return int(compute_digest(self.request_id)[:SEED_HEX_DIGITS], 16)
@@ -45,7 +64,14 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 def create_request_id(user_keys: tuple[str, ...]) -> str:
     """Return a random dialogue id of 32 characters, which ends with a hash of `user_keys`."""
-    return _append_user_tag(REQUEST_ID_PREFIX + secrets.token_hex(12)[1:], user_keys)
+    return _append_user_tag(TAGGED_REQUEST_ID_PREFIX + secrets.token_hex(11), user_keys)
+
+
+def get_request_tag(request_id: str) -> str:
+    """Return the part of a response's id that distinguishes requests for the same position."""
+    if not request_id.startswith(TAGGED_REQUEST_ID_PREFIX):
+        return ""
+    return request_id.removeprefix(TAGGED_REQUEST_ID_PREFIX)[:REQUEST_TAG_LENGTH]
 
 
 def is_legacy_id(dialogue_id: str) -> bool:
@@ -68,32 +94,53 @@ class ClaimLog:
     """One attempt's view of its claim. `view` is None without an idempotency key."""
 
     def __init__(self, view: DialogueLog | None) -> None:
-        self.is_retry = False
         self._view = view
 
-    async def prepare_ballot(self) -> None:
-        """Run the first round trip of `propose_claim`, which does not depend on the claim."""
+    def get_claim(self) -> Claim | None:
+        """Return the latest state that this attempt has seen."""
+        payloads = [] if self._view is None else self._view.payloads
+        return _decode_claim(payloads[-1]) if payloads else None
+
+    async def read_claim(self) -> Claim | None:
+        """Needs neither a ballot nor disk space."""
         if self._view is not None:
-            await self._view.take_over()
+            await self._view.read()
+        return self.get_claim()
 
-    async def propose_claim(self, claim: Claim) -> Claim:
-        """Return `claim`, or else the latest state of an earlier attempt's."""
-        if self._view is None:
-            return claim
-        self.is_retry = not await self._view.append(0, msgspec.msgpack.encode(claim))
-        return _decode_claim(self._view.payloads[-1])
+    async def acquire_claim(self, proposal: Claim) -> Claim:
+        """Return a claim that the attempt of `proposal` may use, or a different request's."""
+        claim = self.get_claim()
+        while True:
+            is_same_request = claim is not None and claim.request_digest == proposal.request_digest
+            if claim is None or (claim.is_released and not is_same_request):
+                claim = proposal
+            elif claim.is_released:
+                claim = replace(claim, attempt_id=proposal.attempt_id, is_released=False)
+            elif not is_same_request or claim.is_pinned or claim.attempt_id == proposal.attempt_id:
+                return claim
+            else:
+                claim = replace(claim, is_pinned=True)
+            claim = await self.update_claim(claim)
 
-    async def pin_position(self, claim: Claim) -> Claim:
-        """Precedes a retry's use of `claim.position`."""
-        if not self.is_retry or claim.position is None or claim.is_pinned:
-            return claim
-        return await self.update_claim(replace(claim, is_pinned=True))
+    async def release_claim(self, attempt_id: str) -> None:
+        """Unbind the key, after the attempt `attempt_id` has applied nothing."""
+        claim = self.get_claim()
+        if self._view is None or claim is None or claim.is_pinned or claim.attempt_id != attempt_id:
+            return
+        if len(self._view.payloads) < MAX_RELEASABLE_ENTRY_COUNT:
+            await self.try_update_claim(replace(claim, is_released=True))
+
+    async def try_update_claim(self, claim: Claim) -> None:
+        """Has no effect after a concurrent update, and may have none without a quorum."""
+        assert self._view is not None
+        with contextlib.suppress(UnavailableError):
+            await self._view.append(len(self._view.payloads), msgspec.msgpack.encode(claim))
 
     async def update_claim(self, claim: Claim) -> Claim:
         """Return `claim`, or else the state that a concurrent attempt has written."""
         if self._view is None:
             return claim
-        await self._view.append(len(self._view.payloads), msgspec.msgpack.encode(claim))
+        await propose_entry(self._view, len(self._view.payloads), claim)
         return _decode_claim(self._view.payloads[-1])
 
 

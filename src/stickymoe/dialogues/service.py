@@ -4,7 +4,8 @@ import asyncio
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.deletion import DialogueDeleter
@@ -43,24 +44,34 @@ class DialogueService:
         Cancelling the call counts as the client's disconnect.
         """
         call.turn_input.check_index(call.index)
-        with self.statistics.measure_turn(sink) as timed_sink:
-            return await self._run_within_limits(tenant, call, timed_sink)
+        run, replay = partial(self.route_turn, call), partial(self.replay_turn, call)
+        return await self.run_within_limits(tenant, run, replay, sink)
 
-    async def _run_within_limits(
-        self, tenant: Tenant, call: TurnCall, sink: TextSink
+    async def run_within_limits(
+        self,
+        tenant: Tenant,
+        run: Callable[[TextSink], Awaitable[CompleteEvent]],
+        replay: Callable[[TextSink], Awaitable[CompleteEvent | None]],
+        sink: TextSink | None,
     ) -> CompleteEvent:
+        """Count and measure one request. If it is over a limit, only `replay` is tried."""
         limiter = self._limiters[tenant.name]
-        try:
-            self._shedder.raise_if_shedding()
-            limiter.acquire_turn(tenant, time.monotonic())
-        except RetryableError:
-            if (saved := await self.replay_turn(call, sink)) is None:
-                raise
-            return saved
-        try:
-            return await self._router.run_turn(call, sink)
-        finally:
-            limiter.release_turn()
+        with self.statistics.measure_turn(sink) as timed_sink:
+            try:
+                self._shedder.raise_if_shedding()
+                limiter.acquire_turn(tenant, time.monotonic())
+            except RetryableError:
+                if (saved := await replay(timed_sink)) is None:
+                    raise
+                return saved
+            try:
+                return await run(timed_sink)
+            finally:
+                limiter.release_turn()
+
+    async def route_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
+        """Like `run_turn`, for a request that is already inside `run_within_limits`."""
+        return await self._router.run_turn(call, sink)
 
     async def replay_turn(self, call: TurnCall, sink: TextSink | None) -> CompleteEvent | None:
         """Like `run_turn`, but returns None unless the turn is saved."""
@@ -80,6 +91,11 @@ class DialogueService:
         view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
         await view.read()
         return view.payloads
+
+    async def is_deleted(self, tenant: Tenant, dialogue_id: str) -> bool:
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        return view.is_deleted
 
     async def read_leading_payloads(
         self, tenant: Tenant, dialogue_id: str, turn_count: int
@@ -101,14 +117,24 @@ class DialogueService:
         return len(self._home.codec.build_history(payloads))
 
     async def get_complete_event(
-        self, tenant: Tenant, dialogue_id: str, index: int
+        self,
+        tenant: Tenant,
+        dialogue_id: str,
+        index: int,
+        is_expected_request: Callable[[str], bool],
     ) -> CompleteEvent:
-        """Read the outcome of one saved turn linearizably. Raises NotFoundError."""
+        """Read the outcome of one saved turn linearizably.
+
+        Raises NotFoundError unless `is_expected_request` accepts the turn's request id.
+        """
         view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
         await view.read()
-        if index >= len(view.payloads):
-            raise NotFoundError(f"turn {index} of dialogue {dialogue_id!r} does not exist")
-        return decode_record(view.payloads[index]).to_complete_event(index, view.saved_on)
+        record = decode_record(view.payloads[index]) if index < len(view.payloads) else None
+        if record is None or not is_expected_request(record.origin.request_id):
+            raise NotFoundError(
+                f"the response is not saved as turn {index} of dialogue {dialogue_id!r}"
+            )
+        return record.to_complete_event(index, view.saved_on)
 
     async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
         # A client's disconnect must not separate the tombstone from the purge.

@@ -25,10 +25,12 @@ class ChatRequest(CommonRequest, kw_only=True):
 class ChatEncoder:
     """Implements `ReplyEncoder`."""
 
-    def __init__(self, model_name: str, request: ChatRequest, position: Position) -> None:
+    def __init__(
+        self, model_name: str, request: ChatRequest, position: Position, request_tag: str
+    ) -> None:
         self._includes_usage = request.stream_options and request.stream_options.include_usage
         self._chunk_fields: dict[str, object] = {
-            "id": f"chatcmpl-{position.dialogue_id}-{position.index}",
+            "id": f"chatcmpl-{position.dialogue_id}{request_tag}-{position.index}",
             "object": "chat.completion.chunk",
             "created": int(time.time()),
             "model": model_name,

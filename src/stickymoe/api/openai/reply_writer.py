@@ -37,7 +37,7 @@ class ReplyWriter:
         self,
         request: web.Request,
         call: ChatCall,
-        create_encoder: Callable[[Position], ReplyEncoder],
+        create_encoder: Callable[[Position, str], ReplyEncoder],
     ) -> None:
         self._request = request
         self._call = call
@@ -48,7 +48,8 @@ class ReplyWriter:
         if is_streamed:
             return await self._send_stream(run_turn)
         event = await run_turn(self._call)
-        response = create_json_response(self._create_encoder(self._call.position).build_body(event))
+        encoder = self._create_encoder(self._call.position, self._call.request_tag)
+        response = create_json_response(encoder.build_body(event))
         response.headers.update(self._build_headers())
         return response
 
@@ -78,5 +79,5 @@ class ReplyWriter:
     def _encode_text(self, text: str, _token_count: int) -> bytes:
         if self._encoder is not None:
             return self._encoder.encode_text(text)
-        self._encoder = self._create_encoder(self._call.position)
+        self._encoder = self._create_encoder(self._call.position, self._call.request_tag)
         return self._encoder.encode_start() + self._encoder.encode_text(text)

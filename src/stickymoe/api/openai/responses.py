@@ -18,7 +18,7 @@ from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import CompleteEvent, MaxTokens, TurnInput, Usage
 
 RESPONSE_ID_PATTERN = re.compile(
-    r"resp_([0-9a-z]{32})_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
+    r"resp_([0-9a-z]{32})([0-9a-f]{12})?_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
 )
 
 _encode_json = msgspec.json.Encoder().encode
@@ -35,12 +35,13 @@ class InstructionsTag(NamedTuple):
     digest: str = ""
 
 
-def parse_response_id(field_name: str, response_id: str) -> tuple[Position, InstructionsTag]:
+def parse_response_id(field_name: str, response_id: str) -> tuple[Position, str, InstructionsTag]:
+    """Return the position, the request tag and the instructions tag. Raises NotFoundError."""
     match = RESPONSE_ID_PATTERN.fullmatch(response_id)
     if match is None:
         raise NotFoundError(f"{field_name}={reprlib.repr(response_id)} does not exist")
-    dialogue_id, index, length, digest = match.groups("")
-    return Position(dialogue_id, int(index)), InstructionsTag(int(length or 0), digest)
+    dialogue_id, request_tag, index, length, digest = match.groups("")
+    return Position(dialogue_id, int(index)), request_tag, InstructionsTag(int(length or 0), digest)
 
 
 class ResponseRequest(CommonRequest, kw_only=True):
@@ -71,16 +72,21 @@ class ResponseRequest(CommonRequest, kw_only=True):
     def parse_previous_turn(self) -> PreviousTurn | None:
         if self.previous_response_id is None:
             return None
-        position, tag = parse_response_id("previous_response_id", self.previous_response_id)
+        position, request_tag, tag = parse_response_id(
+            "previous_response_id", self.previous_response_id
+        )
         is_unchanged = tag == self.compute_instructions_tag()
-        return PreviousTurn(position, None if is_unchanged else tag.length)
+        replaced_length = None if is_unchanged else tag.length
+        return PreviousTurn(position, replaced_length, request_tag or msgspec.UNSET)
 
 
 class ResponseEncoder:
     """Implements `ReplyEncoder`."""
 
-    def __init__(self, model_name: str, tag: InstructionsTag, position: Position) -> None:
-        turn_id = f"{position.dialogue_id}_{position.index}"
+    def __init__(
+        self, model_name: str, tag: InstructionsTag, position: Position, request_tag: str
+    ) -> None:
+        turn_id = f"{position.dialogue_id}{request_tag}_{position.index}"
         self._sequence_numbers = itertools.count()
         self._response: dict[str, object] = {
             "id": f"resp_{turn_id}" + (f"_{tag.length}_{tag.digest}" if tag.digest else ""),

@@ -15,6 +15,7 @@ from stickymoe.api.protocol import authenticate_tenant, create_json_response, re
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.dialogues.request_claims import get_request_tag
 from stickymoe.dialogues.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import CompleteEvent
@@ -79,16 +80,19 @@ class OpenAiRoutes:
 
     async def _get_response(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
-        position, tag = parse_response_id("id", request.match_info["id"])
+        position, request_tag, tag = parse_response_id("id", request.match_info["id"])
         if (starting_after := request.query.get("starting_after")) is not None:
             # A replay divides the text into other events than the original stream did.
             raise InvalidRequestError(
                 f"starting_after={reprlib.repr(starting_after)} is not supported"
             )
         event = await self._dialogue_service.get_complete_event(
-            tenant, position.dialogue_id, position.index
+            tenant,
+            position.dialogue_id,
+            position.index,
+            lambda request_id: get_request_tag(request_id) == request_tag,
         )
-        encoder = ResponseEncoder(self._model_name, tag, position)
+        encoder = ResponseEncoder(self._model_name, tag, position, request_tag)
         if request.query.get("stream") == "true":
             body = event_stream.escape_line_separators(
                 encoder.encode_start()
