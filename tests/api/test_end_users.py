@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 
+import openai
 import pytest
 from yarl import URL
 
@@ -167,13 +168,41 @@ async def start_indexed_turn(node):
     return turn
 
 
-async def test_erasure_ends_a_running_first_turn(cluster):
-    turn = await start_indexed_turn(cluster.nodes[0])
-    assert await list_ids(cluster.nodes[1].client, "ann") == []
+async def test_first_turn_that_overlaps_an_erasure_is_saved_and_listed(cluster):
+    turn, client = await start_indexed_turn(cluster.nodes[0]), cluster.nodes[1].client
+    assert await list_ids(client, "ann") == []
+    await client.erase_dialogues("ann")
+    cluster.configure_engines(token_limit=math.inf)
+    await turn
+    assert await list_ids(client, "ann") == ["d"]
+    await client.erase_dialogues("ann")
+    with pytest.raises(NotFoundError):
+        await client.get_dialogue("d")
+
+
+async def test_erasure_ends_a_running_branch(cluster):
+    node, sender = cluster.nodes[0], TurnSender("chat", is_streamed=False)
+    cluster.configure_engines(token_limit=3)
+    turn = asyncio.create_task(sender.send(node, build_messages("a", "b", "c"), user="ann"))
+    root = node.log.open_dialogue(*build_user_keys("alice", ["ann"]))
+    while not root.payloads:
+        await root.read()
     await cluster.nodes[1].client.erase_dialogues("ann")
     cluster.configure_engines(token_limit=math.inf)
-    with pytest.raises(NotFoundError):
+    with pytest.raises(openai.NotFoundError):
         await turn
+
+
+async def test_erasure_keeps_the_first_turn_of_the_next_user_of_an_id(cluster):
+    node = cluster.nodes[0]
+    (await start_indexed_turn(node)).task.cancel()
+    await cluster.wait_until_idle()
+    turn = node.put_turn("d", 0, user="ben")
+    await turn.wait_for_tokens(3)
+    await cluster.nodes[1].client.erase_dialogues("ann")
+    node.engine.token_limit = math.inf
+    await turn
+    assert await list_ids(node.client, "ben") == ["d"]
 
 
 async def test_erasure_keeps_a_dialogue_in_which_the_users_turn_was_never_saved(cluster):

@@ -17,6 +17,7 @@ from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.record_keys import build_dialogue_key
 from stickymoe.dialogues.records import collect_user_keys
+from stickymoe.dialogues.request_claims import REQUEST_ID_PATTERN
 from stickymoe.dialogues.user_index import PATH_DIGITS, Bucket, build_user_keys, get_bucket_order
 from stickymoe.errors import InvalidRequestError
 from stickymoe.schema import DialoguePage, DialogueSummary
@@ -100,12 +101,13 @@ class EndUserService:
         await asyncio.gather(*map(mark_erased, buckets))
 
     async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
-        """Returns False if the user's turn was never saved, and the id has others' turns."""
+        """Returns False if the user's turn is not saved, and others may use the id."""
         key = build_dialogue_key(tenant.name, dialogue_id)
         view = self._home.open_view(key)
         await view.read()
-        if not view.payloads:
-            await view.delete_if_length(0)  # The first turn may be running.
+        if not view.payloads and REQUEST_ID_PATTERN.fullmatch(dialogue_id):
+            # A running branch may hold a copy of erased turns. Its id belongs to its request alone.
+            await view.delete_if_length(0)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
             return False
         await self._deleter.delete(key)
