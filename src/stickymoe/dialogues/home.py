@@ -28,6 +28,7 @@ from stickymoe.dialogues.messages import (
     TurnOrigin,
     TurnOutcome,
 )
+from stickymoe.dialogues.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.prompt_log import PromptLogs
 from stickymoe.dialogues.records import (
     HistoryCodec,
@@ -52,7 +53,6 @@ from stickymoe.errors import (
 )
 from stickymoe.lru import LruCache
 from stickymoe.model.arrays import Int32Array
-from stickymoe.model.prompt import encode_turn_prompt
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import CompleteEvent, Usage
 from stickymoe.tasks import TaskSet
@@ -61,7 +61,6 @@ from stickymoe.turn_log.service import DialogueLog, TurnLog
 # About 1,000 dialogues of the standard workload. An evicted view costs one more quorum read.
 VIEW_CACHE_BYTES_PER_CORE = 24 << 20
 VIEW_OVERHEAD_BYTES = 4096
-MAX_INLINE_TOKENIZE_CHARACTERS = 4096
 # At shutdown, lets the last outcomes reach their entry nodes before the transport closes.
 RELAY_DELIVERY_TIME_S = 0.1
 # Lets another node finish a takeover, and a retry return, before the log is read.
@@ -88,6 +87,7 @@ class Home:
         tasks: TaskSet,
     ) -> None:
         self.codec = codec
+        self._encoder = PromptEncoder(codec.model, codec.context_limit)
         self.user_index = UserIndex(turn_log)
         self._prompt_logs = PromptLogs(turn_log)
         self.prompt_token_count = self.cached_token_count = 0
@@ -128,7 +128,8 @@ class Home:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
         try:
             prompt_ids = await self._encode_prompt(call)
-        except InvalidRequestError:  # The turn may have been valid when it was saved.
+        except (InvalidRequestError, ContextLengthExceededError):
+            # The turn may have been valid when it was saved.
             if (saved := await self.read_saved_turn(call)) is None:
                 raise
             return saved
@@ -221,13 +222,10 @@ class Home:
         return bool(payloads) and decode_record(payloads[-1]).home_node == self._address.name
 
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
-        model, turn_input = self.codec.model, call.turn_input
-        character_count = len(turn_input.message) + len(turn_input.system or "")
         # At the OpenAI endpoints, the token ids in a history come from saved turns only.
-        arguments = model, turn_input, call.index == 0, bool(call.origin.request_id)
-        if turn_input.history or character_count > MAX_INLINE_TOKENIZE_CHARACTERS:
-            return await asyncio.to_thread(encode_turn_prompt, *arguments)
-        return encode_turn_prompt(*arguments)
+        return await self._encoder.encode_prompt(
+            call.turn_input, call.index == 0, has_sampled_ids=bool(call.origin.request_id)
+        )
 
     def _can_join(self, turn: RunningTurn, call: TurnCall) -> bool:
         if call.index != turn.call.index or turn.outcome.done():
