@@ -61,6 +61,10 @@ class BranchBuilder:
             messages = [*(exchange.message for exchange in history.exchanges), turn_input.message]
             next_message = messages[len(record.history.exchanges)] if record.is_exclusive else None
             prefix = await self.read_prefix(history.tenant, record.first_turn, next_message)
+        elif history.exchanges:
+            prefix = await self._read_prefix_of_stripped_reply(history)
+        if not all(map(_has_equal_text, prefix.exchanges, history.exchanges)):
+            prefix = SavedPrefix()  # Another turn has filled the slot of one that was lost.
         exchanges = prefix.exchanges + history.exchanges[len(prefix.exchanges) :]
         return TurnPlan(replace(turn_input, history=exchanges), history.user_keys, prefix)
 
@@ -111,6 +115,20 @@ class BranchBuilder:
         )
         return record if legacy_record.first_turn is None else legacy_record
 
+    async def _read_prefix_of_stripped_reply(self, history: History) -> SavedPrefix:
+        """Return what precedes the last reply, if that is a saved one without outer whitespace.
+
+        Only its receiver has that reply, so `cached_tokens` confirms no guess of its message.
+        """
+        reply = history.exchanges[-1].reply.strip()
+        for position in self._index.list_alternative_turns(history) if reply else ():
+            payloads = await self._dialogues.read_payloads(history.tenant, position.dialogue_id)
+            record = decode_record(payloads[position.index]) if payloads[position.index :] else None
+            if record is not None and record.reply.strip() == reply:
+                exchanges = (await self._decode_prefix(position, payloads, None)).exchanges
+                return SavedPrefix(exchanges[:-1], position.dialogue_id, record.usage.prompt_tokens)
+        return SavedPrefix()
+
     async def _decode_prefix(
         self, last_turn: Position, payloads: Sequence[bytes], next_message: str | None
     ) -> SavedPrefix:
@@ -137,6 +155,10 @@ def join_paragraphs(*texts: str | None) -> str | None:
     """Join the texts that are not None, or return None if all are."""
     present_texts = [text for text in texts if text is not None]
     return PARAGRAPH_SEPARATOR.join(present_texts) if present_texts else None
+
+
+def _has_equal_text(first: Exchange, second: Exchange) -> bool:
+    return (first.message, first.reply) == (second.message, second.reply)
 
 
 def _list_exchanges(turns: Iterable[Turn]) -> tuple[Exchange, ...]:

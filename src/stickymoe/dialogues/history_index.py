@@ -152,6 +152,10 @@ class HistoryIndex:
             self._retain_view(logs.key, logs.view)
         return logs.decode_record()
 
+    def list_alternative_turns(self, history: History) -> list[Position]:
+        """Return turns that replied to the last message of `history`, as of `read_record`."""
+        return self._prompt_logs.open_log(history.build_prompt_key()).list_distinct_replies()
+
     async def may_have_started(
         self, history: History, message: str, dialogue_id: str, request_tag: str
     ) -> bool:

@@ -71,6 +71,15 @@ class PromptLog:
             if isinstance(entry, _ReplyEntry) and entry.history_key == history_key
         }
 
+    def list_distinct_replies(self) -> list[Position]:
+        """Return the last saved turn with each reply text."""
+        positions = {
+            entry.history_key: Position(entry.dialogue_id, entry.index)
+            for entry in self._list_entries()
+            if isinstance(entry, _ReplyEntry)
+        }
+        return list(positions.values())
+
     def has_unknown_reply(self, owner_id: str) -> bool:
         """Return whether a dialogue other than `owner_id` may have streamed an unlisted reply."""
         entries = self._list_entries()

@@ -1,0 +1,47 @@
+"""What a branch reuses of a saved history that differs from the sent one."""
+
+from stickymoe.dialogues.service import DialogueService
+from tests.support.openai_clients import build_messages, get_transcript
+
+
+def find_generation(cluster, reply):
+    requests = (request for node in cluster.nodes for request in node.engine.requests)
+    return next(request for request in requests if request.cache_key.endswith(reply.dialogue_id))
+
+
+async def test_client_that_strips_every_reply_keeps_its_cache(cluster, streaming_sender):
+    node, texts, previous_token_count = cluster.nodes[0], [], 0
+    cluster.configure_engines(forced_reply=b"reply ")
+    for message in "abc":
+        reply = await streaming_sender.send(node, build_messages(*texts, message))
+        assert find_generation(cluster, reply).parent_token_count == previous_token_count
+        texts, previous_token_count = [*texts, message, "reply"], reply.prompt_tokens
+    guess = await streaming_sender.send(node, build_messages(*texts[:-1], "invented", "next"))
+    assert find_generation(cluster, guess).parent_token_count == 0
+
+
+async def test_token_ids_outlast_consecutive_stripped_replies(cluster, streaming_sender):
+    node, texts = cluster.nodes[0], []
+    for reply_ids in (b"\xff", b"one ", b"two ", b"three ", b"four"):
+        cluster.configure_engines(forced_reply=reply_ids)
+        reply = await streaming_sender.send(node, build_messages(*texts, "next"))
+        texts += ["next", reply.text.strip()]
+    (turn,) = (await node.client.get_dialogue(reply.dialogue_id)).turns
+    assert turn.history[0].reply_token_ids == [0xFF]
+
+
+async def test_branch_imports_no_turn_that_replaced_a_lost_one(
+    cluster, streaming_sender, monkeypatch
+):
+    node, read_payloads = cluster.nodes[0], DialogueService.read_payloads
+    lost, other = [await streaming_sender.send(node, build_messages(text)) for text in "ab"]
+    await node.client.delete_dialogue(lost.dialogue_id)
+    texts = ["a", lost.text, "next"]
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            DialogueService,
+            "read_payloads",
+            lambda service, tenant, _id: read_payloads(service, tenant, other.dialogue_id),
+        )
+        branch = await streaming_sender.send(node, build_messages(*texts))
+    assert await get_transcript(node, branch.dialogue_id) == [*texts, branch.text]
