@@ -292,6 +292,130 @@ async def test_deleted_dialogue_is_not_shown_as_empty(cluster, page):
     await expect(page.get_by_role("button", name="Send")).to_be_enabled()
 
 
+async def reject_key_at_next_turn(page, message):
+    """The node sees an unknown key, as it does after a revocation."""
+
+    async def replace_key(route):
+        await route.continue_(headers=route.request.headers | {"authorization": "Bearer revoked"})
+
+    await page.route("**/turns/*", replace_key, times=1)
+    await send_message(page, message)
+    await expect(page.locator("#key-error")).to_contain_text("does not belong to a tenant")
+
+
+@pytest.mark.parametrize("is_same_tenant", [False, True])
+@pytest.mark.parametrize("is_reloaded", [False, True])
+async def test_a_rejected_keys_text_is_shown_only_to_its_tenant(
+    cluster, page, is_same_tenant, is_reloaded
+):
+    async def read_as_other_tenant(route):
+        assert "private" not in await page.locator("main").text_content()
+        await route.continue_(url=f"{route.request.url}-of-other-tenant")
+
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, "private turn")
+    await expect(page.locator(".usage")).to_be_visible()
+    await reject_key_at_next_turn(page, "private draft")
+    assert await page.locator("#message").input_value() == ""
+    if is_reloaded:
+        await page.reload()
+    await sign_in(page, "API key", "mistyped")
+    await expect(page.locator("#key-error")).to_contain_text("does not belong to a tenant")
+    if not is_same_tenant:
+        await page.route("**/v1/dialogues/*", read_as_other_tenant)
+    await sign_in(page, "API key", cluster.api_key)
+    await expect(page.get_by_role("button", name="Send")).to_be_enabled()
+    assert await page.locator(".message").all_text_contents() == ["private turn"] * is_same_tenant
+    assert await page.get_by_label("Message").input_value() == "private draft" * is_same_tenant
+    assert ("private" in await page.evaluate("JSON.stringify(sessionStorage)")) == is_same_tenant
+
+
+async def test_a_wrong_key_is_rejected_before_the_first_turn(page):
+    await sign_in(page, "API key", "wrong")
+    await expect(page.locator("#key-error")).to_contain_text("does not belong to a tenant")
+
+
+async def test_a_repeated_click_or_key_neither_cancels_nor_sends(cluster, page):
+    requests = []
+    await sign_in(page, "API key", cluster.api_key)
+    await page.route("**/turns/*", lambda route: requests.append(route.request))
+    await page.get_by_label("Message").fill("draft")
+    send_button, stop_button = page.locator("#send"), page.locator("#stop")
+    await send_button.dblclick(delay=50)
+    assert await stop_button.is_visible()
+    await stop_button.dblclick(delay=50)
+    assert await send_button.is_visible()
+    await send_button.click()
+    await stop_button.press("Enter")
+    await expect(send_button).to_be_visible()
+    await page.keyboard.press("Enter")
+    assert await page.get_by_label("Message").input_value() == "draft"
+
+
+async def test_a_cut_off_reply_is_marked_and_leaves_the_focus_alone(cluster, page):
+    async def move_focus(route):
+        await page.get_by_label("Max tokens").focus()
+        await route.continue_(post_data=route.request.post_data_json | {"ignore_eos": True})
+
+    await sign_in(page, "API key", cluster.api_key)
+    await page.route("**/turns/*", move_focus)
+    await send_message(page, "hello", max_tokens=2)
+    await expect(page.locator(".usage")).to_be_visible()
+    assert await page.evaluate("document.activeElement.id") == "max-tokens"
+    assert await page.get_by_text("Cut off at the token limit").is_visible()
+    await page.reload()
+    await expect(page.get_by_text("Cut off at the token limit")).to_be_visible()
+
+
+async def test_right_to_left_text_ends_on_the_left(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, "שלום!", max_tokens=1)
+    first_x, last_x = await page.locator(".message").evaluate(
+        """(element) => [0, 4].map((index) => {
+          const range = new Range();
+          range.setStart(element.firstChild, index);
+          range.setEnd(element.firstChild, index + 1);
+          return range.getBoundingClientRect().x;
+        })"""
+    )
+    assert last_x < first_x
+
+
+async def test_a_silent_node_is_reported_and_the_turn_is_retried(cluster, page):
+    routes = []
+    await page.clock.install()
+    await sign_in(page, "API key", cluster.api_key)
+    await page.route("**/v1/dialogues/**", lambda route: routes.append(route))
+    await send_message(page, "hello", max_tokens=20_000)
+    await wait_until(lambda: routes)
+    await page.clock.fast_forward(30_000)
+    await expect(page.locator(".details")).to_contain_text("Retrying: the node sent nothing")
+    await wait_until(lambda: len(routes) == 2)
+    await routes[1].continue_(post_data=routes[1].request.post_data_json | {"ignore_eos": True})
+    await expect(page.locator(".reply")).not_to_be_empty()
+    assert await page.locator(".details").text_content() == "Not saved yet"
+    await page.reload()
+    await wait_until(lambda: len(routes) == 3)
+    await page.clock.fast_forward(30_000)
+    await expect(page.locator("#chat-error")).to_contain_text("the node sent nothing")
+
+
+async def test_cluster_view_updates_a_cell_and_reports_a_silent_node(cluster, page):
+    async def set_replica_count(route):
+        body = await (await route.fetch(timeout=TIMEOUT_MS)).json()
+        body["replica_counts"][0][0] = 77
+        await route.fulfill(json=body)
+
+    await page.get_by_role("link", name="Cluster").click()
+    await sign_in(page, "Admin key", cluster.admin_key)
+    await expect(page.locator("#nodes .badge")).to_have_count(3)
+    await page.locator("#heat-map").hover(position={"x": 8, "y": 8})
+    await page.route("**/admin/cluster", set_replica_count)
+    await expect(page.locator("#heat-detail")).to_contain_text("replicas: 77")
+    await page.route("**/admin/cluster", lambda route: None)
+    await expect(page.locator("#cluster-error")).to_contain_text("the node has not answered")
+
+
 async def test_cluster_view_needs_the_admin_key_and_follows_a_site_loss(cluster, page):
     await page.get_by_role("link", name="Cluster").click()
     await sign_in(page, "Admin key", cluster.api_key)

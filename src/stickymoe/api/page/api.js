@@ -1,5 +1,7 @@
 // Requests to the node that served the page.
 
+const SILENCE_TIMEOUT_S = 30;
+
 export class ApiError extends Error {
   constructor({ code, message }, retryAfterS) {
     super(message);
@@ -20,6 +22,39 @@ export async function sendRequest(method, path, key, signal, body) {
   throw new ApiError(await readErrorDetail(response), response.headers.get("Retry-After"));
 }
 
+/** Run `operation(signal, onData)`, and abort it after `SILENCE_TIMEOUT_S` without `onData()`. */
+export async function runWithSilenceTimeout(signal, operation) {
+  const controller = new AbortController();
+  const error = new Error(`the node sent nothing for ${SILENCE_TIMEOUT_S} s`);
+  let timerId;
+  const restartTimer = () => {
+    clearTimeout(timerId);
+    timerId = setTimeout(() => controller.abort(error), 1000 * SILENCE_TIMEOUT_S);
+  };
+  restartTimer();
+  try {
+    return await operation(AbortSignal.any([signal, controller.signal]), restartTimer);
+  } catch (cause) {
+    throw controller.signal.aborted ? error : cause;
+  } finally {
+    clearTimeout(timerId);
+  }
+}
+
+async function* readTextChunks(response, onData) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    onData();
+    yield chunk.value;
+  }
+}
+
+export async function readJson(response, onData) {
+  let text = "";
+  for await (const chunk of readTextChunks(response, onData)) text += chunk;
+  return JSON.parse(text);
+}
+
 /** An error response from a proxy has no `error` object, and usually no JSON. */
 async function readErrorDetail(response) {
   const body = await response.json().catch(() => null);
@@ -30,11 +65,10 @@ async function readErrorDetail(response) {
 }
 
 /** Pass each token's text to `onText`, and return the `complete` event. */
-export async function readTurnEvents(response, onText) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+export async function readTurnEvents(response, onText, onData) {
   let partialEvent = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const events = (partialEvent + chunk.value).split("\n\n");
+  for await (const chunk of readTextChunks(response, onData)) {
+    const events = (partialEvent + chunk).split("\n\n");
     partialEvent = events.pop();
     for (const event of events) {
       const [, name, data] = event.match(/^event: (\w+)\ndata: (.*)$/s) ?? [];

@@ -4,10 +4,19 @@
 // `turnCount` passes its index only by a `complete` or by a history load, which removes the message
 // from the input if it was saved. Until then, sending it again conflicts instead of repeating it.
 
-import { isRetryable, readTurnEvents, sendRequest, waitSeconds } from "./api.js";
+import {
+  isRetryable, readJson, readTurnEvents, runWithSilenceTimeout, sendRequest, waitSeconds,
+} from "./api.js";
 import { getElement } from "./dom.js";
-import { confirmMessage, removeSavedMessage, restoreMessage, takeMessage } from "./draft.js";
-import { appendTurn, createDetails, showSavedTurns, updateAndScroll } from "./transcript.js";
+import {
+  confirmMessage, discardWithheldDraft, releaseDraft, removeSavedMessage, restoreMessage,
+  takeMessage, withholdDraft,
+} from "./draft.js";
+import {
+  appendTurn, createDetails, showFinishReason, showSavedTurns, updateAndScroll,
+} from "./transcript.js";
+
+const UNSAVED_STATUS = "Not saved yet";
 
 let session = null;
 let dialogue = JSON.parse(sessionStorage.getItem("dialogue"));
@@ -15,23 +24,44 @@ let isHistoryLoaded = false;
 let requestController = new AbortController();
 
 const getDialoguePath = () => `v1/dialogues/${dialogue.id}`;
+const focusInput = () => getElement("message").focus({ preventScroll: true });
 
 export function openChat(newSession) {
   const hasSameKey = session?.key === newSession.key;
   session = newSession;
   if (hasSameKey && isHistoryLoaded) return; // A turn continues while the other view is shown.
+  if (!dialogue) checkKey(); // A new dialogue sends no other request until its first turn.
   runExclusively(dialogue ? loadHistory : startDialogue);
 }
 
-/** Abort the previous operation, and run `operation(signal)` with Stop in place of Send. */
+async function checkKey() {
+  const { key } = session;
+  try {
+    await sendRequest("GET", "v1/models", key);
+  } catch (error) {
+    if (error.code === "unauthorized" && key === session.key) rejectKey(error);
+  }
+}
+
+/** The next key may be another tenant's, so it gets the text only if it can read the dialogue. */
+function rejectKey(error) {
+  isHistoryLoaded = false;
+  showSavedTurns([]);
+  withholdDraft();
+  updateDialogue({ wasKeyRejected: true });
+  session.rejectKey(error);
+}
+
+/** Abort the previous operation, and run `operation(signal)` with Stop shown and Send hidden. */
 async function runExclusively(operation) {
   requestController.abort();
   const controller = (requestController = new AbortController());
   getElement("chat-error").textContent = getElement("chat-notice").textContent = "";
+  focusInput();
   try {
     await operation(controller.signal);
   } catch (error) {
-    if (error.code === "unauthorized") session.rejectKey(error);
+    if (error.code === "unauthorized") rejectKey(error);
     else if (!controller.signal.aborted) getElement("chat-error").textContent = error.message;
   }
   if (controller === requestController) showState({ isBusy: false });
@@ -45,7 +75,6 @@ function showState({ isBusy }) {
   getElement("send").disabled = isBusy || !isHistoryLoaded;
   getElement("send").hidden = isBusy;
   getElement("stop").hidden = !isBusy;
-  getElement("message").focus({ preventScroll: true });
 }
 
 function updateDialogue(fields) {
@@ -55,7 +84,9 @@ function updateDialogue(fields) {
 
 function startDialogue() {
   const [randomId] = crypto.getRandomValues(new BigUint64Array(1));
-  updateDialogue({ id: `page-${randomId.toString(16)}`, turnCount: 0, hasUnconfirmedTurn: false });
+  const id = `page-${randomId.toString(16)}`;
+  updateDialogue({ id, turnCount: 0, unconfirmedSeeds: [], wasKeyRejected: false });
+  discardWithheldDraft();
   isHistoryLoaded = true;
   showSavedTurns([]);
 }
@@ -64,41 +95,47 @@ async function loadHistory(signal) {
   isHistoryLoaded = false;
   showState({ isBusy: true });
   const turns = await fetchTurns(signal);
-  if (dialogue.hasUnconfirmedTurn && turns.length > dialogue.turnCount) {
-    removeSavedMessage(turns[dialogue.turnCount].message);
-    updateDialogue({ hasUnconfirmedTurn: false });
+  if (dialogue.wasKeyRejected) {
+    if (turns.length === 0) return startDialogue();
+    releaseDraft();
   }
-  updateDialogue({ turnCount: turns.length });
+  // Each request has a random seed, which tells this tab's turn from another's with equal text.
+  const nextTurn = turns[dialogue.turnCount];
+  if (dialogue.unconfirmedSeeds?.includes(nextTurn?.seed)) removeSavedMessage(nextTurn.message);
+  updateDialogue({ turnCount: turns.length, wasKeyRejected: false });
   isHistoryLoaded = true;
   showSavedTurns(turns);
 }
 
 async function fetchTurns(signal) {
   try {
-    const response = await sendRequest("GET", getDialoguePath(), session.key, signal);
-    return (await response.json()).turns;
+    return await runWithSilenceTimeout(signal, async (requestSignal, onData) => {
+      const response = await sendRequest("GET", getDialoguePath(), session.key, requestSignal);
+      return (await readJson(response, onData)).turns;
+    });
   } catch (error) {
     if (error.code !== "not_found") throw error;
     if (dialogue.turnCount === 0) return []; // A dialogue exists only once turn 0 is saved.
-    throw new Error("This dialogue was deleted, has expired, or belongs to another key.");
+    if (dialogue.wasKeyRejected) return [];
+    throw new Error("This dialogue was deleted or has expired.");
   }
 }
 
 async function sendMessage(signal) {
   showState({ isBusy: true });
-  updateDialogue({ hasUnconfirmedTurn: true });
   const request = {
     message: takeMessage(),
     max_tokens: getElement("max-tokens").valueAsNumber || undefined,
     seed: crypto.getRandomValues(new Uint32Array(1))[0],
   };
-  const turn = appendTurn(request.message, "", "Not saved yet");
+  updateDialogue({ unconfirmedSeeds: [...(dialogue.unconfirmedSeeds ?? []), request.seed] });
+  const turn = appendTurn(request.message, "", UNSAVED_STATUS);
   turn.root.ariaBusy = "true";
   try {
     await runTurnWithRetries(request, turn, signal);
     turn.root.ariaBusy = "false";
     confirmMessage();
-    updateDialogue({ turnCount: dialogue.turnCount + 1, hasUnconfirmedTurn: false });
+    updateDialogue({ turnCount: dialogue.turnCount + 1, unconfirmedSeeds: [] });
   } catch (error) {
     turn.root.remove();
     restoreMessage();
@@ -120,10 +157,14 @@ async function runTurnWithRetries(request, turn, signal) {
   };
   for (;;) {
     try {
-      const response = await sendRequest("PUT", path, session.key, signal, request);
-      turn.reply.replaceChildren(); // A retry streams the reply from its start.
-      const event = await readTurnEvents(response, appendText);
+      const event = await runWithSilenceTimeout(signal, async (requestSignal, onData) => {
+        const response = await sendRequest("PUT", path, session.key, requestSignal, request);
+        turn.reply.replaceChildren(); // A retry streams the reply from its start.
+        turn.details.textContent = UNSAVED_STATUS;
+        return readTurnEvents(response, appendText, onData);
+      });
       signal.throwIfAborted(); // Buffered events can arrive after `dialogue` has been replaced.
+      showFinishReason(turn, event.finish_reason);
       return updateAndScroll(() => turn.details.replaceChildren(...createDetails(event, ttftS)));
     } catch (error) {
       if (signal.aborted || !isRetryable(error)) throw error;
@@ -140,8 +181,11 @@ getElement("message-form").addEventListener("submit", (event) => {
 getElement("message").addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
   event.preventDefault();
-  getElement("message-form").requestSubmit();
+  if (!event.repeat) getElement("message-form").requestSubmit();
 });
-getElement("stop").addEventListener("click", () => requestController.abort());
+getElement("stop").addEventListener("click", (event) => {
+  requestController.abort();
+  if (event.detail) focusInput(); // After a keyboard click, a second Enter would send the draft.
+});
 getElement("new-dialogue").addEventListener("click", () => runExclusively(startDialogue));
 getElement("load-history").addEventListener("click", () => runExclusively(loadHistory));

@@ -8,6 +8,8 @@ import { showHeatMap } from "./heat_map.js";
 
 const POLL_INTERVAL_S = 2;
 const POLL_TIMEOUT_MS = 10_000;
+// The node waits 1.5 s for its peers.
+const LATE_RESPONSE_MS = 3000;
 const RATE_WINDOW_S = 10;
 const MIB = 2 ** 20;
 
@@ -15,6 +17,7 @@ export async function openCluster({ key, rejectKey, signal }) {
   let samples = [];
   for (; !signal.aborted; await waitSeconds(POLL_INTERVAL_S, signal)) {
     if (document.hidden) continue;
+    const timerId = setTimeout(showStaleness, LATE_RESPONSE_MS, "the node has not answered");
     try {
       const latest = await fetchSample(key, signal);
       samples = [...samples.filter((sample) => isComparable(sample, latest)), latest];
@@ -22,9 +25,15 @@ export async function openCluster({ key, rejectKey, signal }) {
     } catch (error) {
       if (signal.aborted) return;
       if (error.code === "unauthorized") return rejectKey(error);
-      getElement("cluster-error").textContent = `This view is out of date: ${error.message}`;
+      showStaleness(error.message);
+    } finally {
+      clearTimeout(timerId);
     }
   }
+}
+
+function showStaleness(reason) {
+  getElement("cluster-error").textContent = `This view is out of date: ${reason}`;
 }
 
 async function fetchSample(key, signal) {

@@ -4,6 +4,7 @@
 import { getElement } from "./dom.js";
 
 const SEPARATOR = "\n\n";
+const WITHHELD_DRAFT_ITEM = "withheld_draft";
 
 const input = getElement("message");
 const maxTokensInput = getElement("max-tokens");
@@ -21,6 +22,21 @@ export const confirmMessage = () => setDraft("", input.value);
 export const restoreMessage = () => setDraft("", getUnsavedText());
 export const clearDraft = () => setDraft("", "");
 
+/** Move the text out of the input until `releaseDraft` or `discardWithheldDraft`. */
+export function withholdDraft() {
+  releaseDraft();
+  storeDraft(WITHHELD_DRAFT_ITEM);
+  clearDraft();
+}
+
+export function releaseDraft() {
+  const texts = [sessionStorage.getItem(WITHHELD_DRAFT_ITEM), getUnsavedText()];
+  discardWithheldDraft();
+  setDraft("", texts.filter(Boolean).join(SEPARATOR));
+}
+
+export const discardWithheldDraft = () => sessionStorage.removeItem(WITHHELD_DRAFT_ITEM);
+
 /** Remove a restored `message` whose turn was saved after all, unless it has been edited. */
 export function removeSavedMessage(message) {
   const prefix = message + SEPARATOR;
@@ -33,16 +49,16 @@ function setDraft(newSentMessage, inputText) {
   storeDraft();
 }
 
-function storeDraft() {
+function storeDraft(itemName = "draft") {
   try {
-    sessionStorage.setItem("draft", getUnsavedText());
+    sessionStorage.setItem(itemName, getUnsavedText());
   } catch {
-    sessionStorage.removeItem("draft"); // It exceeds the quota, so only `beforeunload` guards it.
+    sessionStorage.removeItem(itemName); // It exceeds the quota, so only `beforeunload` guards it.
   }
 }
 
 input.value = sessionStorage.getItem("draft") ?? "";
-input.addEventListener("input", storeDraft);
+input.addEventListener("input", () => storeDraft());
 maxTokensInput.value = sessionStorage.getItem("max_tokens") ?? "";
 maxTokensInput.addEventListener("input", () => {
   sessionStorage.setItem("max_tokens", maxTokensInput.value);

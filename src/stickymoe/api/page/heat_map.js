@@ -4,6 +4,7 @@ import { formatCount, formatPercent, getElement, sumValues } from "./dom.js";
 
 const canvas = getElement("heat-map");
 let values = null;
+let pointerPosition = null;
 
 /** The square root keeps rarely called experts distinguishable beside the hottest ones. */
 function getColor(fraction) {
@@ -23,6 +24,7 @@ export function showHeatMap(earlier, latest) {
   getElement("heat-caption").textContent = `${formatCount(sumValues(calls.flat()))} calls ${period}`;
   values = { calls, replicas: latest.replica_counts };
   drawHeatMap();
+  if (pointerPosition) describeCell(pointerPosition);
 }
 
 function drawHeatMap() {
@@ -41,6 +43,7 @@ function drawHeatMap() {
 }
 
 function describeCell({ offsetX, offsetY }) {
+  pointerPosition = { offsetX, offsetY };
   const layer = Math.floor((offsetY / canvas.clientHeight) * canvas.height);
   const expert = Math.floor((offsetX / canvas.clientWidth) * canvas.width);
   const callCount = values?.calls[layer]?.[expert];

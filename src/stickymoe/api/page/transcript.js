@@ -4,7 +4,15 @@ import { createElement, formatCount, formatDuration, getElement } from "./dom.js
 
 export function showSavedTurns(turns) {
   getElement("turns").replaceChildren();
-  for (const turn of turns) appendTurn(turn.message, turn.reply, "Loaded from the turn log");
+  for (const { message, reply, finish_reason } of turns) {
+    showFinishReason(appendTurn(message, reply, "Loaded from the turn log"), finish_reason);
+  }
+}
+
+export function showFinishReason(turn, finishReason) {
+  if (finishReason !== "length") return;
+  const notice = createElement("p", "finish-reason warning", "Cut off at the token limit.");
+  updateAndScroll(() => turn.reply.after(notice));
 }
 
 export function appendTurn(message, replyText, status) {
