@@ -6,6 +6,7 @@ because every operation of the API is idempotent.
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
@@ -148,9 +149,10 @@ class NodeClient:
 
 
 class ClusterClient:
-    """Retries each operation, moving to the next URL after a failure and honouring Retry-After.
+    """Retries each operation, moving to another URL after a failure and honouring Retry-After.
 
-    No attempt starts later than `retry_timeout_s` after the first; the last error is then raised.
+    No attempt starts later than `retry_timeout_s` after the first failure, or after the end of the
+    attempt that streamed the most tokens; the last error is then raised.
     """
 
     def __init__(
@@ -177,8 +179,19 @@ class ClusterClient:
         on_retry: RetryCallback | None = None,
     ) -> CompleteEvent:
         """Run one turn. After each call of `on_retry`, tokens restart from the reply's start."""
+        token_counts: list[int] = []
+
+        def count_tokens(event: TokenEvent) -> None:
+            token_counts[-1] += event.token_count
+            if on_token is not None:
+                on_token(event)
+
+        async def run_attempt(node: NodeClient) -> CompleteEvent:
+            token_counts.append(0)
+            return await node.put_turn(dialogue_id, index, request, count_tokens)
+
         return await self._call_with_retries(
-            lambda node: node.put_turn(dialogue_id, index, request, on_token), on_retry
+            run_attempt, on_retry, lambda: token_counts[-1], has_keep_alives=request.stream
         )
 
     async def get_dialogue(self, dialogue_id: str) -> Dialogue:
@@ -188,10 +201,15 @@ class ClusterClient:
         await self._call_with_retries(lambda node: node.delete_dialogue(dialogue_id))
 
     async def _call_with_retries(
-        self, operation: Callable[[NodeClient], Awaitable[T]], on_retry: RetryCallback | None = None
+        self,
+        operation: Callable[[NodeClient], Awaitable[T]],
+        on_retry: RetryCallback | None = None,
+        get_token_count: Callable[[], int] = int,
+        has_keep_alives: bool = False,
     ) -> T:
-        deadline = time.monotonic() + self._retry_timeout_s
+        deadline, max_token_count = math.inf, -1
         silence_timeout_s = self._silence_timeout_s
+        silent_indices: set[int] = set()
         url_index = self._url_index
         while True:
             node = NodeClient(self._session, self._urls[url_index], self._key, silence_timeout_s)
@@ -201,15 +219,34 @@ class ClusterClient:
                 delay_s = (
                     error.retry_after_s if isinstance(error, RetryableError) else RECONNECT_DELAY_S
                 )
+                if (token_count := get_token_count()) > max_token_count:
+                    max_token_count = token_count
+                    deadline = time.monotonic() + self._retry_timeout_s
                 if time.monotonic() + delay_s > deadline:
                     raise
                 if isinstance(error, SilenceTimeoutError):
-                    # A disconnect cancels the turn, so a fixed timeout could starve a long prefill.
-                    silence_timeout_s *= 2
+                    silent_indices.add(url_index)
+                    url_index = _find_farthest_index(url_index, silent_indices, len(self._urls))
+                    if url_index in silent_indices or not has_keep_alives:
+                        # A disconnect cancels the work, so a fixed timeout could starve it.
+                        silence_timeout_s *= 2
+                else:
+                    url_index = (url_index + 1) % len(self._urls)
                 if on_retry is not None:
                     on_retry(error)
-            url_index = self._url_index = (url_index + 1) % len(self._urls)
+            self._url_index = url_index
             await asyncio.sleep(delay_s * random.uniform(1.0, 1.25))
+
+
+def _find_farthest_index(current_index: int, silent_indices: set[int], url_count: int) -> int:
+    """Cluster files list a site's nodes consecutively, so a silent URL's neighbours come last."""
+
+    def compute_distance(index: int) -> int:
+        offsets = [abs(index - silent_index) for silent_index in silent_indices]
+        return min(min(offsets), url_count - max(offsets))
+
+    indices = [(current_index + step) % url_count for step in range(1, url_count + 1)]
+    return max(indices, key=compute_distance)
 
 
 def _get_dialogue_path(dialogue_id: str) -> str:

@@ -142,6 +142,39 @@ async def test_silence_timeout_grows_until_a_slow_turn_completes(start_server, s
     assert await client.put_turn("d", 0, REQUEST) == COMPLETE
 
 
+@pytest.mark.parametrize(("silent_count", "expected_retry_count"), [(4, 1), (7, 2)])
+async def test_a_silent_site_is_skipped_without_longer_timeouts(
+    session, monkeypatch, silent_count, expected_retry_count
+):
+    timeouts_s = []
+
+    async def put_turn(node, *_):
+        timeouts_s.append(node._timeout.sock_read)
+        if node.url == "silent":
+            raise SilenceTimeoutError
+        return COMPLETE
+
+    monkeypatch.setattr(NodeClient, "put_turn", put_turn)
+    urls = ["silent"] * silent_count + ["working"] * (10 - silent_count)
+    assert await ClusterClient(session, urls, "k").put_turn("d", 0, REQUEST) == COMPLETE
+    assert timeouts_s == [30] * (expected_retry_count + 1)
+
+
+async def test_the_retry_timeout_restarts_only_when_a_stream_gets_further(start_server, session):
+    attempt_count = 0
+
+    async def handle_request(request):
+        nonlocal attempt_count
+        attempt_count += 1
+        tokens = TOKEN_STREAM * min(attempt_count, 2)
+        return await create_stream_handler(tokens, delay_s=1)(request)
+
+    client = ClusterClient(session, [await start_server(handle_request)], "k", retry_timeout_s=1)
+    with pytest.raises(ConnectionFailedError):
+        await client.put_turn("d", 0, REQUEST)
+    assert attempt_count == 3
+
+
 async def test_final_error_is_not_retried(start_server, session):
     url = await start_server(create_error_handler(409, "turn_conflict"))
     with pytest.raises(TurnConflictError):
