@@ -78,6 +78,20 @@ def test_download_with_a_flipped_bit_is_replaced(hub):
     assert hub.downloaded_names == [(REPOSITORY, REVISION, path.name) for path in paths]
 
 
+def test_a_partly_cached_snapshot_is_completed_at_its_revision(hub, monkeypatch, tmp_path):
+    fingerprint = load_model(REPOSITORY).fingerprint
+    path = hub.snapshot_directory / "tokenizer.json"
+    removed_path = path.rename(tmp_path / path.name)
+
+    def download_snapshot(name, allow_patterns, revision=None, local_files_only=False):
+        if not (local_files_only or path.exists()) and revision == REVISION:
+            removed_path.rename(path)
+        return hub.snapshot_directory
+
+    monkeypatch.setattr(checkpoint_files, "snapshot_download", download_snapshot)
+    assert load_model(REPOSITORY).fingerprint == fingerprint
+
+
 def test_damaged_download_is_named_when_it_cannot_be_replaced(hub):
     for directory in hub.snapshot_directory, hub.source_directory:
         flip_bit(directory / "tokenizer.json", 0)

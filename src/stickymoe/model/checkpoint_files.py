@@ -49,9 +49,11 @@ def fetch_files(model_name: str, patterns: list[str]) -> Path:
             return directory
         download = partial(snapshot_download, model_name, allow_patterns=patterns)
         try:
-            directory = Path(download(local_files_only=True))
+            revision = Path(download(local_files_only=True)).name
         except OSError:
-            directory = Path(download())
+            revision = None
+        # A snapshot without a cached file listing is returned above even if it is incomplete.
+        directory = Path(download(revision=revision))
     except Exception as error:  # The errors of the hub and its HTTP client have no common base.
         raise UsageError(
             f"model {model_name!r} is not synthetic-small, synthetic-large or a directory, and "
