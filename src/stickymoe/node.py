@@ -21,6 +21,7 @@ from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.engine.engine import Engine
+from stickymoe.engine.integrity.failure_registry import FailureRegistry
 from stickymoe.engine.integrity.monitor import IntegrityMonitor
 from stickymoe.engine.warmup import prepare_engine
 from stickymoe.errors import UsageError
@@ -71,6 +72,8 @@ class Node:
         )
         self._engine = Engine(config, packed_model, transport, self._kv_cache, self._get_forecast)
         self._integrity = IntegrityMonitor(config, self._engine, spill_directory)
+        self._failures = FailureRegistry(transport, peer_fingerprint, membership, self._engine)
+        self._integrity.on_wrong_results = self._failures.report_failure
         self._placement = PlacementService(
             config, model.config, transport, membership, self._engine.dispatcher
         )
@@ -220,6 +223,7 @@ class Node:
         stack.push_async_callback(self._turn_log.close)  # Serves peers until the transport closes.
         for service in (
             self._integrity,
+            self._failures,
             self._kv_cache,
             self._transport,
             self._membership,

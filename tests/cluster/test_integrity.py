@@ -177,6 +177,19 @@ async def test_weight_damaged_in_memory_ends_the_node_and_its_spilled_kv(node):
     await assert_cluster_continues_and_node_recovers(node)
 
 
+async def test_other_homes_discard_their_kv_although_the_faulty_node_stays_down(node):
+    cluster = node.cluster
+    with node.model_file.open("r+b"):
+        await node.restart_process()
+        while (home := await complete_verified_turn(cluster, "edge-2")) == SITE:
+            pass
+        flip_bit(node.model_file, 8 * MODEL.config.num_experts * MODEL.config.expert_bytes)
+    await node.wait_for_exit()
+    async with asyncio.timeout(30):
+        while (await cluster.get_status(home))["kv_cache"]["cache_count"]:
+            await asyncio.sleep(0.05)
+
+
 async def test_node_exits_before_its_mapped_weights_are_overwritten(node):
     await node.restart_process()
     request, events = replace(REQUEST, max_tokens=400), []

@@ -131,6 +131,11 @@ class Engine:
         if task := self._last_tasks.get(cache_key):
             task.add_done_callback(drop_state)  # Its sequence may not have started yet.
 
+    def start_cache_epoch(self, epoch: str) -> None:
+        """Discard all KV, and fail the turns and segments that are using any."""
+        self._kv_cache.start_epoch(epoch)
+        self._executor.abort_sequences()
+
     def get_load(self) -> EngineLoad:
         return self._admission.get_load()
 

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.engine.allocation import MAX_NUM_SEQS
-from stickymoe.engine.control import add_sequence, set_kv_stream_open
+from stickymoe.engine.control import abort_sequence, add_sequence, set_kv_stream_open
 from stickymoe.engine.draft_pool import DraftPool
 from stickymoe.engine.gap_counters import GapCounters
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
@@ -140,6 +140,10 @@ class Executor:
         )
         add_sequence(self.scheduler, sequence.state)
         return sequence
+
+    def abort_sequences(self) -> None:
+        for sequence in self._running.values():
+            abort_sequence(self.scheduler, sequence.state)
 
     @contextlib.contextmanager
     def open_kv_stream(

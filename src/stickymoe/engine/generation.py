@@ -42,6 +42,7 @@ class EngineGeneration:
         self._segment_client = segment_client
         self._list_sites = list_sites
         self._sequence: RunningSequence | None = None
+        self._epoch = kv_cache.epoch
         self._is_aborted = False
         self._stop_token_count: int | None = None
         kv_cache.mark_used(request.cache_key)
@@ -114,6 +115,8 @@ class EngineGeneration:
         sampled_count = sequence.length - prompt_length
         computed_count = sequence.length - 1 if sampled_count else sequence.kv_lengths[-1]
         self._kv_cache.release(lease, sequence.token_ids[:computed_count])
+        if self._kv_cache.epoch != self._epoch:
+            raise UnavailableError("a node failed its integrity check during the turn")
         output_count = sampled_count - (status == FINISHED_STOPPED)
         if self._stop_token_count is not None:
             status = FINISHED_STOPPED
@@ -146,7 +149,7 @@ class EngineGeneration:
         sequence = self._sequence = self._executor.start_sequence(
             self._request, lease.block_table, schedule, on_first_tokens
         )
-        if self._is_aborted:
+        if self._is_aborted or self._kv_cache.epoch != self._epoch:
             self._abort_sequence()
         return sequence
 

@@ -89,11 +89,14 @@ class KvCacheManager:
         self._load_tasks: dict[CacheLease, asyncio.Task[bool]] = {}
         self._counters: Counter[str] = Counter()
         self._is_closed = False
+        self.epoch = ""
+        """Identifies the known integrity failures. KV from another epoch may be wrong."""
 
     async def start(self) -> None:
         """Recover the caches that an earlier process spilled. Call it before the first lease."""
         loop = asyncio.get_running_loop()
-        for entry in await loop.run_in_executor(self._writer, self._store.recover_entries):
+        entries = await loop.run_in_executor(self._writer, self._store.recover_entries, self.epoch)
+        for entry in entries:
             self._index.add_recovered_entry(entry)
         self._index.free_disk_space(0, time.monotonic(), kept_file=None)
         self.prefaulter.extend_resident_range(0)
@@ -182,8 +185,14 @@ class KvCacheManager:
         self._index.drop(key)
         self._start_writes()
 
+    def start_epoch(self, epoch: str) -> None:
+        self.epoch = epoch
+        for key in list(self._index.entries):
+            self._index.drop(key)
+
     def get_entry(self, key: str) -> CacheEntry | None:
-        return self._index.entries.get(key)
+        lease = self._index.leases.get(key)
+        return None if lease and lease.is_dropped else self._index.entries.get(key)
 
     def add_remote_cache(
         self, key: str, token_ids: TokenIds, load: BlockLoader, ttl_s: float
@@ -313,7 +322,8 @@ class KvCacheManager:
         # Only now is it known which blocks stayed unchanged while they were written.
         if entry.file is file:
             saved_token_ids = entry.token_ids[: file.token_count]
-            await run(self._writer, store.write_manifest, file, entry.key, saved_token_ids)
+            arguments = file, entry.key, saved_token_ids, self.epoch
+            await run(self._writer, store.write_manifest, *arguments)
 
     def _reduce_disk_limit(self, error: OSError) -> None:
         """Lower the limit below the current use for a while, to leave space for the turn log."""

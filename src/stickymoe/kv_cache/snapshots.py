@@ -54,9 +54,12 @@ class SnapshotExchange:
 
     async def attach_cache(self, peer: str, key: str) -> bool:
         """Make the next lease of `key` load from `peer`. False: `peer` cannot serve its cache."""
+        lookup = CacheLookup(key, epoch=self._manager.epoch)
         try:
-            snapshot = await self._transport.call(peer, _OPEN, CacheLookup(key), _OPEN_TIMEOUT_S)
+            snapshot = await self._transport.call(peer, _OPEN, lookup, _OPEN_TIMEOUT_S)
         except ServiceError:
+            return False
+        if lookup.epoch != self._manager.epoch:
             return False
         token_ids = np.frombuffer(snapshot.token_ids, np.int32)
         # A retry of a turn that has already moved finds a longer cache here than at `peer`.

@@ -53,6 +53,7 @@ class _Manifest(msgspec.Struct):
     key: str
     token_ids: bytes
     checksums: bytes
+    epoch: str = ""
 
 
 class _Segment(NamedTuple):
@@ -118,11 +119,11 @@ class SpillStore:
                     checksums[start:, layers][: len(blocks)] = written.reshape(len(blocks), -1)
         return checksums
 
-    def write_manifest(self, file: SpillFile, key: str, token_ids: TokenIds) -> None:
+    def write_manifest(self, file: SpillFile, key: str, token_ids: TokenIds, epoch: str) -> None:
         """End both files after the blocks of `token_ids`, which makes the cache recoverable."""
         block_count = count_blocks(len(token_ids))
         checksums = file.checksums[:block_count].tobytes()
-        manifest = _Manifest(self._fingerprint, key, token_ids.tobytes(), checksums)
+        manifest = _Manifest(self._fingerprint, key, token_ids.tobytes(), checksums, epoch)
         encoded = msgspec.msgpack.encode(manifest)
         buffer = _allocate_trailer(len(encoded))
         buffer[: len(encoded)] = encoded
@@ -165,12 +166,12 @@ class SpillStore:
                 is_deleted = False
         return is_deleted
 
-    def recover_entries(self) -> list[CacheEntry]:
+    def recover_entries(self, epoch: str) -> list[CacheEntry]:
         """Return the caches that an earlier process left, oldest first. Delete unusable files."""
         entries = []
         for name in {path.stem for path in self._directory.glob("*.kv*")}:
             try:
-                entries.append(self._recover_entry(SpillFile(name)))
+                entries.append(self._recover_entry(SpillFile(name), epoch))
             except (OSError, ValueError) as error:
                 logger.info("spill file discarded", extra={"error": str(error)})
                 self.delete_file(SpillFile(name))
@@ -223,12 +224,14 @@ class SpillStore:
                     offset += self._get_offset(segment, 1)
             yield from part
 
-    def _recover_entry(self, file: SpillFile) -> CacheEntry:
+    def _recover_entry(self, file: SpillFile, epoch: str) -> CacheEntry:
         head_path, path = (self._get_path(file, segment) for segment in self._segments)
         status = path.stat()
         manifest = _read_manifest(path, status.st_size)
         if manifest.fingerprint != self._fingerprint:
             raise DamagedSpillError(f"{path} has the fingerprint {manifest.fingerprint}")
+        if manifest.epoch != epoch:
+            raise DamagedSpillError(f"{path} has the cache epoch {manifest.epoch!r}, not {epoch!r}")
         token_ids = np.frombuffer(manifest.token_ids, np.int32)
         shape = count_blocks(len(token_ids)), len(self._layers)
         checksums = np.frombuffer(manifest.checksums, np.uint64).reshape(shape)

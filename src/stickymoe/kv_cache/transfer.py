@@ -77,8 +77,10 @@ class CacheTransfer:
     async def fetch_cache(self, peer: str, key: str, is_standby: bool = False) -> bool:
         """Like `send_cache`, from `peer` to this node."""
         try:
-            request = CacheLookup(key)
+            request = CacheLookup(key, epoch=self._manager.epoch)
             description = await self._transport.call(peer, _DESCRIBE, request, _DESCRIBE_TIMEOUT_S)
+            if request.epoch != self._manager.epoch:
+                return False
             token_ids = np.frombuffer(description.token_ids, np.int32)
             if self._manager.has_local_copy(key, token_ids):
                 return True

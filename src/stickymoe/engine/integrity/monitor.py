@@ -12,6 +12,7 @@ import os
 import random
 import signal
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
@@ -44,6 +45,8 @@ class IntegrityMonitor:
         self._stack = contextlib.ExitStack()
         self._tasks = TaskSet()
         self.passed_counts = {"self_tests": 0, "weight_scrubs": 0}
+        self.on_wrong_results: Callable[[], None] = lambda: None
+        """Called before the exit, if peers may have received wrong results."""
 
     async def start(self) -> None:
         self._model.on_damage = lambda reason: self._exit_process(reason, self._spill_directory)
@@ -106,6 +109,8 @@ class IntegrityMonitor:
         self._engine.stop_workers()
         try:
             logger.critical("integrity check failed", extra={"reason": reason})
+            if suspect_paths and self.passed_counts["self_tests"]:
+                self.on_wrong_results()
             for path in suspect_paths:
                 _remove_files(path)
             print(f"error: integrity check failed: {reason}", file=sys.stderr, flush=True)
