@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 import random
 
 import pytest
@@ -11,6 +12,7 @@ from tests.support.engines import (
     create_request,
     start_engines,
 )
+from tests.support.kv_caches import evict_from_memory
 from tests.support.waiting import wait_until
 
 # Nine blocks of 256 tokens.
@@ -74,3 +76,21 @@ async def test_spilled_cache_is_reloaded_or_rebuilt(tmp_path, is_damaged):
         result = await node.generate(request)
     assert result.num_cached_tokens == (0 if is_damaged else 911)
     assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize("method_name", ["load", "_copy_blocks"])
+async def test_an_unexpected_exception_releases_the_lease(tmp_path, monkeypatch, method_name):
+    def raise_thread_error(*_arguments):
+        raise RuntimeError("can't start new thread")
+
+    request = create_request("spilled", 300)
+    async with start_engines(tmp_path, SMALL_MEMORY_TOPOLOGY) as (node, *_):
+        await node.generate(request)
+        await evict_from_memory(node.kv_cache)
+        if method_name == "_copy_blocks":
+            request = dataclasses.replace(request, cache_key="branch", parent_cache_key="spilled")
+        with monkeypatch.context() as patch, pytest.raises(RuntimeError):
+            patch.setattr(node.kv_cache, method_name, raise_thread_error)
+            await node.generate(request)
+        assert node.kv_cache.get_usage().lease_count == 0
+        assert_matches_reference(request, await node.generate(request))

@@ -228,6 +228,9 @@ async def test_a_full_disk_leaves_no_file_behind(
             raise OSError(errno.ENOSPC, "No space left on device")
         return pwritev(*arguments)
 
+    await run_turn(manager, "evicted-after-the-error", TOKEN_IDS[:200])
+    await wait_for_writes(manager)
+    manager.mark_used("evicted-after-the-error", idle_s=3600)
     monkeypatch.setattr(os, "pwritev", write_until_full)
     await run_turn(manager, "b", TOKEN_IDS[:500])
     await wait_for_writes(manager)

@@ -95,7 +95,8 @@ class EngineGeneration:
         finally:
             self._admission.release(self._reservation)
 
-    async def _generate_tokens(self, lease: CacheLease) -> GenerationResult:
+    async def _run_sequence(self, lease: CacheLease) -> RunningSequence:
+        """Return the finished sequence."""
         if not lease.num_cached_tokens and (parent_key := self._request.parent_cache_key):
             prompt_ids = self._request.get_parent_prompt()
             lease.num_cached_tokens = await copy_prefix(
@@ -109,8 +110,19 @@ class EngineGeneration:
             await sequence.status
             self._replan_prefill(lease)
             sequence = self._start_sequence(lease)
-        status = await sequence.status
+        await sequence.status
+        return sequence
 
+    async def _generate_tokens(self, lease: CacheLease) -> GenerationResult:
+        try:
+            sequence = await self._run_sequence(lease)
+        except Exception:
+            self._abort_sequence()
+            if self._sequence is not None:
+                await self._sequence.status
+            self._kv_cache.release(lease, lease.entry.token_ids)
+            raise
+        status = sequence.status.result()
         prompt_length = len(self._request.prompt_token_ids)
         sampled_count = sequence.length - prompt_length
         computed_count = sequence.length - 1 if sampled_count else sequence.kv_lengths[-1]
@@ -158,17 +170,19 @@ class EngineGeneration:
         plan = self._reservation.prefill
         if not plan.segments:
             return await self._load_cache(lease, sequence)
-        results = await asyncio.gather(
-            self._segment_client.compute_segments(sequence, plan),
-            self._load_cache(lease, sequence),
-        )
-        return all(results)
+        segments = asyncio.create_task(self._segment_client.compute_segments(sequence, plan))
+        try:
+            return all([await self._load_cache(lease, sequence), await segments])
+        finally:  # Its streams write to the leased blocks.
+            segments.cancel()
+            await asyncio.wait([segments])
 
     async def _load_cache(self, lease: CacheLease, sequence: RunningSequence) -> bool:
         """Open each layer to prefill as its cached KV arrives. Return False if it is damaged."""
-        kv_lengths, token_count = get_pointer(sequence.kv_lengths), lease.num_cached_tokens
+        token_count = lease.num_cached_tokens
 
         def on_progress(layer_count: int) -> None:
+            kv_lengths = get_pointer(sequence.kv_lengths)  # A stalled read outlives the turn.
             mark_layers_loaded(self._executor.scheduler, kv_lengths, layer_count, token_count)
 
         if lease.needs_load:

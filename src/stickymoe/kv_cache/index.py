@@ -6,11 +6,12 @@ caches are written to keep a reserve of reusable memory. The capacity is then ne
 both budgets. Only beyond it does the eviction policy discard a cache.
 """
 
+import heapq
 import itertools
 import math
 import random
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -35,6 +36,8 @@ _ABANDONED_AFTER_S = 1200
 _MAX_COUNTED_PAUSE_S = 60
 _MAX_DISCARDED_BLOCKS_DURING_WRITE = 16
 _STANDBY_EVICTION_FACTOR = 4
+# A ranking reads every entry on the event loop, so it selects this fraction of them as victims.
+_RANKED_VICTIM_FRACTION = 1 / 32
 
 
 @dataclass(slots=True)
@@ -81,6 +84,8 @@ class CacheIndex:
         self._dirty_entries: dict[str, CacheEntry] = {}
         self._write: SpillWrite | None = None
         self._last_activity_s = -math.inf
+        # The next victims' keys and `last_used_s` when they were ranked, in reverse order.
+        self._ranked_victims: list[tuple[str, float]] = []
 
     def acquire(
         self, key: str, prompt_token_ids: TokenIds, total_token_count: int, now_s: float
@@ -130,6 +135,16 @@ class CacheIndex:
             self.drop(entry.key)
         else:
             self._requeue_entry(entry)
+
+    def detach_blocks(self, lease: CacheLease) -> list[int]:
+        """Take the blocks of a failed load. They count as leased until `free_detached_blocks`."""
+        block_ids: list[int] = lease.block_table.tolist()
+        lease.block_table, lease.is_dropped = lease.block_table[:0], True
+        return block_ids
+
+    def free_detached_blocks(self, block_ids: list[int]) -> None:
+        self.leased_block_count -= len(block_ids)
+        self.allocator.free_blocks(block_ids)
 
     def drop(self, key: str) -> None:
         """Remove `key` from both tiers. Leased blocks are freed at their release."""
@@ -203,20 +218,38 @@ class CacheIndex:
 
     def free_disk_space(self, byte_count: int, now_s: float, kept_file: SpillFile | None) -> bool:
         """Delete files until `byte_count` more bytes fit. Return False if they cannot."""
-        abandoned_before_s = now_s - _ABANDONED_AFTER_S
+        redundant_copies = self._iterate_redundant_copies(kept_file)
         while self.disk_used_bytes + byte_count > self.disk_limit_bytes:
-            keys = self.entries.keys() - self.leases.keys() - self._dirty_entries.keys()
-            candidates = [self.entries[key] for key in keys]
-            abandoned = [entry for entry in candidates if entry.last_used_s < abandoned_before_s]
-            if not abandoned and (redundant := self._find_redundant_copy(kept_file)):
+            victim = self._find_disk_victim(now_s)
+            is_abandoned = victim is not None and _is_abandoned(victim, now_s)
+            if not is_abandoned and (redundant := next(redundant_copies, None)):
                 self._remove_file(redundant)
-            elif candidates:
-                victim = _select_victim(abandoned or candidates, now_s)
+            elif victim is not None:
                 self.discarded_token_count += len(victim.token_ids)
                 self.drop(victim.key)
             else:
                 return False
         return True
+
+    def _find_disk_victim(self, now_s: float) -> CacheEntry | None:
+        def is_candidate(entry: CacheEntry) -> bool:
+            return entry.key not in self.leases and entry.key not in self._dirty_entries
+
+        while self._ranked_victims:
+            key, last_used_s = self._ranked_victims[-1]
+            entry = self.entries.get(key)
+            if entry and entry.last_used_s == last_used_s and is_candidate(entry):
+                return entry
+            self._ranked_victims.pop()
+        if len(self.entries) == len(self.leases) + len(self._dirty_entries):
+            return None
+        victims = heapq.nlargest(
+            math.ceil(len(self.entries) * _RANKED_VICTIM_FRACTION),
+            filter(is_candidate, self.entries.values()),
+            key=lambda entry: (_is_abandoned(entry, now_s), _get_eviction_score(entry, now_s)),
+        )
+        self._ranked_victims = [(entry.key, entry.last_used_s) for entry in reversed(victims)]
+        return victims[0]
 
     def _add_entry(self, entry: CacheEntry) -> None:
         if entry.key not in self.entries:
@@ -230,13 +263,12 @@ class CacheIndex:
             for entry in self.entries.values():
                 entry.last_used_s = min(entry.last_used_s + pause_s, now_s)
 
-    def _find_redundant_copy(self, kept_file: SpillFile | None) -> CacheEntry | None:
-        """Return the most recently used entry whose file does not make its memory reusable."""
+    def _iterate_redundant_copies(self, kept_file: SpillFile | None) -> Iterator[CacheEntry]:
+        """Yield the entries whose files do not make their memory reusable, most recent first."""
         leased_entries = [lease.entry for lease in self.leases.values()]
         for entry in itertools.chain(leased_entries, reversed(self._dirty_entries.values())):
             if entry.file and entry.file is not kept_file and entry.is_resident:
-                return entry
-        return None
+                yield entry
 
     def _count_reusable_blocks(self) -> int:
         return self.allocator.free_count + _count_held_blocks(self._clean_entries)
@@ -252,12 +284,17 @@ class CacheIndex:
 
     def _allocate_blocks(self, block_count: int, now_s: float) -> list[int]:
         """Take blocks from the free list, then from the ends of clean and of dirty entries."""
+        dirty_victims = self._iterate_dirty_victims(now_s)
         while (missing_count := block_count - self.allocator.free_count) > 0:
             victim = next(iter(self._clean_entries.values()), None)
-            victim = victim or _select_victim(self._dirty_entries.values(), now_s)
+            victim = victim or next(dirty_victims)
             self._free_blocks(victim, max(0, len(victim.block_ids) - missing_count))
             self._requeue_entry(victim)
         return self.allocator.allocate_blocks(block_count)
+
+    def _iterate_dirty_victims(self, now_s: float) -> Iterator[CacheEntry]:
+        entries = self._dirty_entries.values()
+        yield from sorted(entries, key=lambda entry: -_get_eviction_score(entry, now_s))
 
     def _free_blocks(self, entry: CacheEntry, kept_count: int) -> None:
         self._limit_write(entry, kept_count * BLOCK_SIZE)
@@ -305,5 +342,9 @@ def _count_held_blocks(entries: dict[str, CacheEntry]) -> int:
     return sum(len(entry.block_ids) for entry in entries.values())
 
 
-def _select_victim(entries: Iterable[CacheEntry], now_s: float) -> CacheEntry:
-    return max(entries, key=lambda entry: (now_s - entry.last_used_s) * entry.eviction_weight)
+def _is_abandoned(entry: CacheEntry, now_s: float) -> bool:
+    return entry.last_used_s < now_s - _ABANDONED_AFTER_S
+
+
+def _get_eviction_score(entry: CacheEntry, now_s: float) -> float:
+    return (now_s - entry.last_used_s) * entry.eviction_weight

@@ -1,17 +1,20 @@
 """A node's KV cache: owns the block pool, and runs the disk I/O that `CacheIndex` plans."""
 
 import asyncio
+import contextlib
 import logging
 import math
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from stickymoe.errors import UnavailableError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kv_cache.block_mask import BlockMask
 from stickymoe.kv_cache.direct_io import map_anonymous_pages
@@ -26,9 +29,12 @@ from stickymoe.kv_cache.entry import (
 )
 from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex, SpillWrite
+from stickymoe.kv_cache.io_watchdog import IoWatchdog
 from stickymoe.kv_cache.prefault import Prefaulter
 from stickymoe.kv_cache.spill_store import SpillStore
 from stickymoe.model.config import ModelConfig
+from stickymoe.tasks import TaskSet
+from stickymoe.ticks import get_aligned_delay_s
 
 __all__ = ["CacheLease", "CacheUsage", "KvCacheManager"]
 
@@ -36,6 +42,7 @@ logger = logging.getLogger(__name__)
 
 DISK_RETRY_INTERVAL_S = 30.0
 DELETE_RETRY_INTERVAL_S = 10.0
+DISK_CHECK_INTERVAL_S = 2.0
 
 _READER_THREAD_COUNT = 4
 _CLOSE_TIMEOUT_S = 5.0
@@ -91,6 +98,17 @@ class KvCacheManager:
         self._is_closed = False
         self.epoch = ""
         """Identifies the known integrity failures. KV from another epoch may be wrong."""
+        self.is_log_disk_full: Callable[[], bool] = lambda: False
+        """While this is true, spill files are deleted to make space for the turn log."""
+        self._restore_timer: asyncio.TimerHandle | None = None
+        self._are_writes_paused = False
+        self._watchdog = IoWatchdog()
+        self._stalled_reads: dict[CacheLease, Future[None]] = {}
+        self._tasks = TaskSet()
+
+    @property
+    def is_disk_stalled(self) -> bool:
+        return self._watchdog.is_stalled
 
     async def start(self) -> None:
         """Recover the caches that an earlier process spilled. Call it before the first lease."""
@@ -101,6 +119,8 @@ class KvCacheManager:
         self._index.free_disk_space(0, time.monotonic(), kept_file=None)
         self.prefaulter.extend_resident_range(0)
         await self.prefaulter.wait_until_resident()
+        await self._start_reader_threads()
+        self._tasks.spawn_essential_task(self._free_space_for_log())
 
     async def close(self) -> None:
         """Write the recent caches, so that the next process finds them on disk."""
@@ -110,8 +130,11 @@ class KvCacheManager:
             await asyncio.wait([self._write_task], timeout=_CLOSE_TIMEOUT_S)
         self._is_closed = True
         await asyncio.gather(*filter(None, [self._write_task, *self._load_tasks.values()]))
+        with contextlib.suppress(OSError, RuntimeError):  # RuntimeError: it is already closed.
+            await self._watchdog.wait_for_io(self._writer.submit(int))  # Follows all deletions.
+        await self._tasks.cancel_tasks()
         for executor in (self._writer, self._readers, self.prefaulter.executor):
-            await asyncio.to_thread(executor.shutdown)
+            await asyncio.to_thread(executor.shutdown, wait=not self.is_disk_stalled)
 
     def subscribe_keys(
         self, on_added: Callable[[str], None], on_removed: Callable[[str], None]
@@ -167,6 +190,8 @@ class KvCacheManager:
 
         An I/O thread calls `on_progress(layer_count)`. Until then, the caller must not write to
         those layers either: the block of the first new position is loaded whole.
+
+        Raises UnavailableError if that thread is stalled. The caller must then release `lease`.
         """
         task = self._load_tasks[lease] = asyncio.create_task(self._load_blocks(lease, on_progress))
         return await asyncio.shield(task)
@@ -177,6 +202,9 @@ class KvCacheManager:
             # An I/O thread still writes to the blocks, and decides which tokens are valid.
             task.add_done_callback(lambda _task: self.release(lease, lease.entry.token_ids))
         else:
+            if read := self._stalled_reads.pop(lease, None):
+                block_ids = self._index.detach_blocks(lease)
+                self._tasks.spawn_task(self._free_blocks_after_read(read, block_ids))
             self._index.release(lease, np.array(computed_token_ids, np.int32), time.monotonic())
             self._start_writes()
 
@@ -234,7 +262,9 @@ class KvCacheManager:
         blocks = map_anonymous_pages(math.prod(shape)).reshape(shape)
         missing = range(len(resident_ids), len(block_indices))
         arguments = entry.file, block_indices[missing.start], blocks, missing, layers
-        await asyncio.wrap_future(self._readers.submit(self._store.read_blocks, *arguments))
+        self._watchdog.raise_if_stalled()
+        read = self._readers.submit(self._store.read_blocks, *arguments)
+        await self._watchdog.wait_for_io(read, blocks.size)
         blocks[:, : missing.start] = resident
         return blocks
 
@@ -255,6 +285,25 @@ class KvCacheManager:
             **self._counters,
         )
 
+    async def _start_reader_threads(self) -> None:
+        """If `submit` cannot start a thread, it raises, but its read may still run later."""
+        barrier = threading.Barrier(_READER_THREAD_COUNT)
+        try:
+            waits = [self._readers.submit(barrier.wait) for _ in range(_READER_THREAD_COUNT)]
+            await asyncio.gather(*map(asyncio.wrap_future, waits))
+        finally:
+            barrier.abort()
+
+    async def _free_space_for_log(self) -> None:
+        while True:
+            await asyncio.sleep(get_aligned_delay_s(DISK_CHECK_INTERVAL_S))
+            if self._index.disk_used_bytes and self.is_log_disk_full():
+                self._reduce_disk_limit()
+
+    async def _free_blocks_after_read(self, read: Future[None], block_ids: list[int]) -> None:
+        await asyncio.gather(asyncio.wrap_future(read), return_exceptions=True)
+        self._index.free_detached_blocks(block_ids)
+
     async def _load_blocks(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
         entry, file, first_block = lease.entry, lease.entry.file, len(lease.entry.block_ids)
         block_ids = lease.block_table[first_block : count_blocks(lease.num_cached_tokens)].tolist()
@@ -266,46 +315,60 @@ class KvCacheManager:
                 target = self.pool[layers.start : layers.stop]
                 self._store.read_blocks(file, first_block, target, block_ids, layers, on_progress)
 
-        is_intact = False
+        is_intact, read = False, None
         try:
             if entry.load_remote is not None:
                 await entry.load_remote(block_ids, on_progress)
             else:
-                await asyncio.wrap_future(self._readers.submit(read_layers))
+                self._watchdog.raise_if_stalled()
+                read = self._readers.submit(read_layers)
+                await self._watchdog.wait_for_io(read, len(block_ids) * self._stride_bytes)
             self._counters["loaded_bytes"] += len(block_ids) * self._stride_bytes
             is_intact = True
         except OSError as error:
             if not lease.is_dropped:
                 self._counters["failed_loads"] += 1
                 logger.warning("spilled cache is unusable", extra={"error": str(error)})
+            if read is not None and not read.done():
+                self._stalled_reads[lease] = read
+                raise UnavailableError(f"the home cannot load the cache: {error}") from None
         finally:
             del self._load_tasks[lease]
             self._index.finish_load(lease, is_intact)
         return is_intact
 
+    def _plan_write(self) -> SpillWrite | None:
+        can_write = not (self._is_closed or self._are_writes_paused or self.is_disk_stalled)
+        return self._index.start_write(time.monotonic()) if can_write else None
+
     def _start_writes(self) -> None:
-        can_start = self._write_task is None and not self._is_closed
-        if can_start and (write := self._index.start_write(time.monotonic())):
+        if self._write_task is None and (write := self._plan_write()):
             self._write_task = asyncio.create_task(self._run_writes(write))
 
     async def _run_writes(self, write: SpillWrite | None) -> None:
-        while write:
-            try:
-                await self._write_cache(write)
-            except OSError as error:
-                self._reduce_disk_limit(error)
-            write = None if self._is_closed else self._index.start_write(time.monotonic())
-        self._write_task = None
+        try:
+            while write:
+                try:
+                    await self._write_cache(write)
+                except Exception as error:
+                    self._counters["failed_writes"] += 1
+                    logger.warning("cannot spill a cache", extra={"error": str(error)})
+                    # If the lower limit has not helped, further attempts would delete every file.
+                    self._are_writes_paused = self._index.disk_limit_bytes < self._disk_bytes
+                    if not self._are_writes_paused:
+                        self._reduce_disk_limit()
+                write = self._plan_write()
+        finally:
+            self._write_task = None
 
     async def _write_cache(self, write: SpillWrite) -> None:
-        run = asyncio.get_running_loop().run_in_executor
+        byte_count = len(write.block_ids) * self._stride_bytes
         store, entry, file = self._store, write.entry, write.file
         if entry.file is not file:  # its deletion is already queued
             self._index.finish_write(write)
             return
         try:
-            file.checksums = await run(
-                self._writer,
+            operation = self._writer.submit(
                 store.write_blocks,
                 file,
                 write.first_block,
@@ -313,27 +376,31 @@ class KvCacheManager:
                 write.block_ids,
                 lambda: write.token_count,
             )
+            file.checksums = await self._watchdog.wait_for_io(operation, byte_count)
         except BaseException:
             write.token_count = 0
             raise
         finally:
             self._index.finish_write(write)
-        self._counters["written_bytes"] += len(write.block_ids) * self._stride_bytes
+        self._counters["written_bytes"] += byte_count
         # Only now is it known which blocks stayed unchanged while they were written.
         if entry.file is file:
             saved_token_ids = entry.token_ids[: file.token_count]
             arguments = file, entry.key, saved_token_ids, self.epoch
-            await run(self._writer, store.write_manifest, *arguments)
+            await self._watchdog.wait_for_io(self._writer.submit(store.write_manifest, *arguments))
 
-    def _reduce_disk_limit(self, error: OSError) -> None:
+    def _reduce_disk_limit(self) -> None:
         """Lower the limit below the current use for a while, to leave space for the turn log."""
-        self._counters["failed_writes"] += 1
-        logger.warning("cannot spill a cache", extra={"error": str(error)})
         self._index.disk_limit_bytes = self._index.disk_used_bytes * 9 // 10
-        asyncio.get_running_loop().call_later(DISK_RETRY_INTERVAL_S, self._restore_disk_limit)
+        self._index.free_disk_space(0, time.monotonic(), kept_file=None)
+        if self._restore_timer is not None:
+            self._restore_timer.cancel()
+        loop = asyncio.get_running_loop()
+        self._restore_timer = loop.call_later(DISK_RETRY_INTERVAL_S, self._restore_disk_limit)
 
     def _restore_disk_limit(self) -> None:
         self._index.disk_limit_bytes = self._disk_bytes
+        self._are_writes_paused = False
         self._start_writes()
 
     def _delete_file(self, file: SpillFile) -> None:
@@ -341,13 +408,14 @@ class KvCacheManager:
             self._store.delete_file(file)
             return
 
-        def retry_if_failed(deletion: asyncio.Future[bool]) -> None:
-            if not deletion.result():
-                loop.call_later(DELETE_RETRY_INTERVAL_S, self._delete_file, file)
+        async def retry_if_failed() -> None:
+            with contextlib.suppress(OSError):
+                if await self._watchdog.wait_for_io(deletion):
+                    return
+            asyncio.get_running_loop().call_later(DELETE_RETRY_INTERVAL_S, self._delete_file, file)
 
-        loop = asyncio.get_running_loop()
-        deletion = loop.run_in_executor(self._writer, self._store.delete_file, file)
-        deletion.add_done_callback(retry_if_failed)
+        deletion = self._writer.submit(self._store.delete_file, file)
+        self._tasks.spawn_task(retry_if_failed())
 
     def _drop_if_unused(self, entry: CacheEntry) -> None:
         if entry.version == 0 and self.get_entry(entry.key) is entry:

@@ -1,0 +1,121 @@
+"""A full or stalled disk costs caches, and neither turns nor the event loop's time."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import threading
+
+import pytest
+
+from stickymoe.errors import UnavailableError
+from stickymoe.kv_cache import io_watchdog
+from stickymoe.kv_cache import manager as manager_module
+from stickymoe.kv_cache.entry import CacheEntry, SpillFile
+from stickymoe.kv_cache.index import CacheIndex
+from tests.support.kv_caches import (
+    create_manager,
+    create_tokens,
+    evict_from_memory,
+    run_turn,
+    wait_for_writes,
+)
+from tests.support.transports import start_services
+from tests.support.waiting import wait_until
+
+TOKEN_IDS = create_tokens(500)
+CACHE_COUNT = 20
+
+
+@pytest.fixture
+async def manager(tmp_path):
+    """A manager whose caches "0" to "19" are on disk only."""
+    async with start_services([create_manager(tmp_path, 48, 1000)]) as (manager,):
+        for index in range(CACHE_COUNT):
+            await run_turn(manager, str(index), TOKEN_IDS)
+        await evict_from_memory(manager)
+        yield manager
+
+
+@contextlib.contextmanager
+def stall_system_call(monkeypatch, name):
+    gate, system_call = threading.Event(), getattr(os, name)
+    with monkeypatch.context() as patch:
+        patch.setattr(io_watchdog, "IO_TIMEOUT_S", 0.2)
+        patch.setattr(io_watchdog, "POLL_INTERVAL_S", 0.02)
+        patch.setattr(os, name, lambda *arguments: gate.wait() and system_call(*arguments))
+        try:
+            yield
+        finally:
+            gate.set()
+
+
+async def test_a_write_error_deletes_a_tenth_of_the_spill_files(manager, tmp_path, monkeypatch):
+    def raise_no_space(*_arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(os, "pwritev", raise_no_space)
+    await run_turn(manager, "new", TOKEN_IDS)
+    await wait_for_writes(manager)
+    assert len(list(tmp_path.glob("*.kv"))) == CACHE_COUNT * 9 // 10
+
+
+async def test_spill_files_are_deleted_until_the_log_has_space(manager, tmp_path, monkeypatch):
+    monkeypatch.setattr(manager_module, "DISK_CHECK_INTERVAL_S", 0.01)
+    manager.is_log_disk_full = lambda: manager.get_usage().cache_count > 16
+    await wait_until(lambda: len(list(tmp_path.glob("*.kv"))) == 16)
+
+
+async def test_a_stalled_read_frees_its_key_but_not_its_blocks(manager, monkeypatch):
+    with stall_system_call(monkeypatch, "preadv"):
+        lease = manager.acquire("0", TOKEN_IDS, len(TOKEN_IDS))
+        with pytest.raises(UnavailableError, match="blocked"):
+            await asyncio.wait_for(manager.load(lease, lambda _layer_count: None), 30)
+        manager.release(lease, TOKEN_IDS[:0])
+        assert manager.is_disk_stalled and manager.get_usage().leased_bytes > 0
+        assert [await run_turn(manager, key, TOKEN_IDS) for key in ("1", "0")] == [0, 0]
+    await wait_until(lambda: not (manager.is_disk_stalled or manager.get_usage().leased_bytes))
+    assert [await run_turn(manager, key, TOKEN_IDS) for key in "012"] == [499] * 3
+
+
+async def test_a_stalled_write_blocks_neither_leases_nor_the_shutdown(manager, monkeypatch):
+    token_ids = create_tokens(48 * 256)
+    with stall_system_call(monkeypatch, "pwritev"):
+        await run_turn(manager, "a", token_ids)
+        await wait_until(lambda: manager.acquire("b", token_ids, len(token_ids)))
+        assert manager.is_disk_stalled
+        await asyncio.wait_for(manager.close(), 30)
+
+
+async def test_spilling_resumes_after_an_unexpected_exception(manager, monkeypatch):
+    def raise_memory_error(*_arguments):
+        raise MemoryError
+
+    monkeypatch.setattr(manager_module, "DISK_RETRY_INTERVAL_S", 0.05)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwritev", raise_memory_error)
+        await run_turn(manager, "new", TOKEN_IDS)
+        await wait_until(lambda: manager.get_usage().failed_writes)
+    await wait_until(lambda: not manager.get_entry("new").is_dirty)
+
+
+def test_evictions_do_not_rank_every_cache_for_each_victim():
+    class CountedWeight:
+        use_count = 0
+
+        def __rmul__(self, idle_s):
+            self.use_count += 1
+            return idle_s
+
+    cache_count, weight = 6400, CountedWeight()
+    index = CacheIndex(1, cache_count, lambda _token_count: weight, int, lambda _file: None)
+    for number in range(cache_count):
+        file = SpillFile(str(number), 1, len(TOKEN_IDS))
+        index.add_recovered_entry(CacheEntry(file.name, TOKEN_IDS, [], file, number / 100))
+    for byte_count in range(100, 151):
+        assert index.free_disk_space(byte_count, 100, kept_file=None)
+    assert list(index.entries) == list(map(str, range(150, cache_count)))
+    assert weight.use_count <= cache_count
+    index.entries["150"].last_used_s = 100
+    assert index.free_disk_space(151, 100, kept_file=None)
+    assert "150" in index.entries and "151" not in index.entries
