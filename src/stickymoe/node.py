@@ -70,6 +70,7 @@ class Node:
             config.site.kv_disk_mib << 20,
             spill_directory,
         )
+        self._kv_cache.is_log_disk_full = lambda: self._turn_log.get_statistics().is_full
         self._engine = Engine(config, packed_model, transport, self._kv_cache, self._get_forecast)
         self._integrity = IntegrityMonitor(config, self._engine, spill_directory)
         self._failures = FailureRegistry(transport, peer_fingerprint, membership, self._engine)
@@ -177,6 +178,8 @@ class Node:
             return "fenced"
         if log.disk_state:
             return log.disk_state
+        if self._kv_cache.is_disk_stalled:
+            return "disk failed"
         if not self.is_ready():
             return "starting"
         if self._dialogues.shedder.is_shedding:

@@ -1,15 +1,20 @@
 """Handover, standby copies and drain between real nodes. Replies must equal the reference."""
 
 import asyncio
+import itertools
 
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import TIMEOUT_S, run_cluster
 from tests.support.commands import assert_equal_to_reference, run_command
 from tests.support.configs import create_nearest_home_topology, create_topology
+from tests.support.engines import MODEL
+from tests.support.waiting import wait_until
 
 NEXT_REQUEST = TurnRequest(message="and then?", max_tokens=16, ignore_eos=True)
-GOSSIP_DELAY_S = 2.0
+FIRST_REQUEST = TurnRequest(message="abc " * 300, max_tokens=8)
 
 
 async def wait_for_cache_usage(cluster, sites, predicate):
@@ -18,16 +23,44 @@ async def wait_for_cache_usage(cluster, sites, predicate):
             await asyncio.sleep(0.02)
 
 
+async def wait_for_spilled_tokens(cluster, sites, token_count):
+    """An interrupted copy is spilled too, so wait for every block."""
+    byte_count = count_blocks(token_count) * BLOCK_SIZE * MODEL.config.kv_bytes_per_token
+
+    def is_spilled(usage):
+        spilled_bytes = min(usage["written_bytes"], usage["disk_used_bytes"])
+        return spilled_bytes >= byte_count and not usage["lease_count"]
+
+    await wait_for_cache_usage(cluster, sites, is_spilled)
+
+
+async def create_dialogues_at_one_home(cluster):
+    """Save turn 0 of "a" and of a short dialogue. Return the former, and the id of the latter."""
+    async with cluster.connect() as client:
+        first = await client.put_turn("a", 0, FIRST_REQUEST)
+    async with asyncio.timeout(TIMEOUT_S), cluster.connect(first.home) as client:
+        for filler_id in (f"filler-{index}" for index in itertools.count()):
+            turn = await client.put_turn(filler_id, 0, TurnRequest(message="x", max_tokens=1))
+            if turn.home == first.home:
+                return first, filler_id
+
+
+async def start_filler_turn(client, dialogue_id, max_tokens):
+    """Return the task of turn 1, once it is streaming."""
+    request, events = TurnRequest(message="x", max_tokens=max_tokens, ignore_eos=True), []
+    task = asyncio.create_task(client.put_turn(dialogue_id, 1, request, events.append))
+    await wait_until(lambda: events, TIMEOUT_S)
+    return task
+
+
 async def test_a_home_without_kv_memory_hands_over_a_spilled_dialogue(tmp_path):
     topology = create_topology(3, {"kv_memory_mib": 8}, {"rtt_ms": 2}, max_context_tokens=9000)
-    filler_request = TurnRequest(message="x", max_tokens=8900, ignore_eos=True)
     with run_cluster(tmp_path, topology) as cluster:
-        async with cluster.connect("edge-1") as client:
-            first = await client.put_turn("a", 0, TurnRequest(message="abc " * 300, max_tokens=8))
-            await wait_for_cache_usage(cluster, ["edge-1"], lambda usage: usage["written_bytes"])
-            filler = asyncio.create_task(client.put_turn("filler", 0, filler_request))
-            await wait_for_cache_usage(cluster, ["edge-1"], lambda usage: usage["lease_count"])
-            assert (await cluster.get_status("edge-1"))["load"]["memory_pressure"] > 0.9
+        first, filler_id = await create_dialogues_at_one_home(cluster)
+        async with cluster.connect(first.home) as client:
+            await wait_for_spilled_tokens(cluster, [first.home], 1200)
+            filler = await start_filler_turn(client, filler_id, 8900)
+            assert (await cluster.get_status(first.home))["load"]["memory_pressure"] > 0.9
             second = await client.put_turn("a", 1, NEXT_REQUEST)
             filler.cancel()
             dialogue = await client.get_dialogue("a")
@@ -41,7 +74,7 @@ async def test_a_long_dialogue_resumes_from_its_standby_copy(tmp_path):
         async with cluster.connect() as client:
             first = await client.put_turn("a", 0, request)
             other_sites = set(cluster.sites) - {first.home}
-            await wait_for_cache_usage(cluster, other_sites, lambda usage: usage["written_bytes"])
+            await wait_for_spilled_tokens(cluster, other_sites, MAX_REBUILD_TOKENS)
             await cluster.wait_until_caught_up()
             cluster.kill(first.home)
             second = await client.put_turn("a", 1, NEXT_REQUEST)
@@ -72,17 +105,17 @@ async def test_drain_after_a_restart_moves_the_recovered_caches(tmp_path):
 
 
 async def test_a_turn_that_a_stopping_home_redirects_loads_its_cache_from_it(tmp_path):
-    filler_request = TurnRequest(message="x", max_tokens=20_000, ignore_eos=True)
     with run_cluster(tmp_path, create_topology(4)) as cluster:
-        async with cluster.connect("edge-1") as client, cluster.connect("edge-2") as other_client:
-            first = await client.put_turn("a", 0, TurnRequest(message="abc " * 300, max_tokens=8))
-            filler = asyncio.create_task(client.put_turn("filler", 0, filler_request))
-            await wait_for_cache_usage(cluster, ["edge-1"], lambda usage: usage["lease_count"])
-            stop_task = asyncio.create_task(cluster.stop("edge-1"))
-            await asyncio.sleep(GOSSIP_DELAY_S)
+        await cluster.wait_until_caught_up()
+        first, filler_id = await create_dialogues_at_one_home(cluster)
+        home, other_site = first.home, min(set(cluster.sites) - {first.home})
+        async with cluster.connect(home) as client, cluster.connect(other_site) as other_client:
+            filler = await start_filler_turn(client, filler_id, 20_000)
+            stop_task = asyncio.create_task(cluster.stop(home))
+            await wait_until(lambda: "node stopping" in cluster.read_log(home), TIMEOUT_S)
             second = await other_client.put_turn("a", 1, NEXT_REQUEST)
             filler.cancel()
             await stop_task
             dialogue = await other_client.get_dialogue("a")
-    assert first.home == "edge-1" != second.home and second.usage.cached_tokens > 1200
+    assert first.home != second.home and second.usage.cached_tokens > 1200
     assert_equal_to_reference([dialogue])

@@ -6,8 +6,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.selection import select_standby_nodes
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
+from stickymoe.schema import TurnInput
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import FakeCopier, verify_history
 from tests.support.waiting import wait_until
@@ -88,3 +90,43 @@ def test_standby_nodes_are_at_different_sites_and_follow_disk_space():
     assert all({sites[node] for node in nodes} == {small, large} for nodes in selections)
     assert 1400 < Counter(nodes[0] for nodes in selections)["large-0"] < 1600
     assert select_standby_nodes("key", {"diskless-0": diskless}) == []
+
+
+@pytest.mark.parametrize("condition_name", ["is_available", "has_standby_space"])
+async def test_a_copy_waits_until_its_target_is_usable(cluster, monkeypatch, condition_name):
+    home = cluster.get_node((await cluster.nodes[0].put_turn("a", 0)).home)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            home.dialogues.balancer, condition_name, lambda node, *_: node == home.config.name
+        )
+        await home.put_turn("a", 1, message="x" * MAX_REBUILD_TOKENS)
+    await wait_until(lambda: sum(KEY in node.engine.caches for node in cluster.nodes) == 2)
+
+
+async def test_a_lost_copy_is_replaced_after_the_next_turn(cluster):
+    home, standby, _ = await start_long_dialogue(cluster)
+    standby.engine.drop_cache(KEY)
+    await home.put_turn("a", 1)
+    await wait_until(lambda: KEY in standby.engine.caches)
+
+
+async def test_a_home_that_has_lost_its_cache_restores_it(cluster):
+    home, *_ = await start_long_dialogue(cluster)
+    home.engine.drop_cache(KEY)
+    event = await home.put_turn("a", 1)
+    assert event.home == home.site and event.usage.cached_tokens > MAX_REBUILD_TOKENS
+
+
+async def test_a_turn_that_the_standby_node_redirects_keeps_its_copy(cluster):
+    home, standby, _ = await start_long_dialogue(cluster)
+    call = TurnCall(KEY, 1, TurnInput(message="hello"), is_streamed=False)
+    assert await standby.dialogues.home.run_turn(call, None) == Redirect(home.config.name)
+    assert KEY in standby.engine.caches
+
+
+async def test_a_stopping_home_provides_its_cache_before_its_report_arrives(cluster, monkeypatch):
+    home = cluster.get_node((await cluster.nodes[0].put_turn("a", 0)).home)
+    monkeypatch.setattr(home.dialogues.balancer, "set_draining", lambda _is_draining: None)
+    await home.dialogues.home.finish_running_turns(0)
+    event = await home.put_turn("a", 1)
+    assert event.home != home.site and event.usage.cached_tokens > 0

@@ -98,6 +98,9 @@ class FakeLocalCaches:
     def subscribe_keys(self, on_added, on_removed):
         self._engine.caches.on_added, self._engine.caches.on_removed = on_added, on_removed
 
+    def count_tokens(self, key):
+        return len(self._engine.caches.get(key, ()))
+
     def has_primary_cache(self, key):
         return key in self._engine.caches and key not in self.standby_keys
 

@@ -134,7 +134,11 @@ class Home:
                 raise
             return saved
         view = view or self.open_view(call.key)
+        may_restore_cache = True
         while True:
+            if may_restore_cache and self._can_start_turn(call, view):
+                may_restore_cache, token_count = False, count_context_tokens(view.payloads)
+                await self._standby.restore_cache(call.key, token_count, call.excluded_nodes)
             turn = self._running.get(call.key)
             is_next_index = call.index == len(view.payloads) and not view.is_deleted
             if turn is not None and self._can_join(turn, call):
@@ -170,11 +174,13 @@ class Home:
         if idle_s < ACTIVE_WINDOW_S:
             self._retain_view(key, view, idle_s)
 
-    def release(self, key: str) -> None:
+    def release(self, key: str, keeps_standby_copy: bool = False) -> None:
         """Drop this node's state for a dialogue that is deleted or homed elsewhere."""
         self._views.discard(key)
         self._balancer.committed_load.remove(key)
-        self._engine.drop_cache(key)
+        is_standby = self._caches.count_tokens(key) > 0 and not self._caches.has_primary_cache(key)
+        if not (is_standby and keeps_standby_copy):
+            self._engine.drop_cache(key)
 
     def schedule_release(self, key: str) -> None:
         """Call `release` after a delay, unless this node is then the home of a saved dialogue."""
@@ -214,7 +220,7 @@ class Home:
             await self.wait_for_turn(key)
         view = self._views.get(key) or view
         if view.home != self._address.name or not view.payloads:
-            self.release(key)
+            self.release(key, keeps_standby_copy=bool(view.payloads))
         del self._release_tasks[key]
 
     def _has_saved_last_turn(self, view: DialogueLog) -> bool:
@@ -242,6 +248,10 @@ class Home:
             return False
         return self._balancer.select_home(call.key, 0, call.excluded_nodes) != self._address.name
 
+    def _can_start_turn(self, call: TurnCall, view: DialogueLog) -> bool:
+        is_next_turn = call.index == len(view.payloads) and call.key not in self._running
+        return is_next_turn and not self._is_stopping and self._is_presumed_home(call, view)
+
     def _is_presumed_home(self, call: TurnCall, view: DialogueLog) -> bool:
         is_handed_over = call.handover is not None and view.home == call.handover.source
         return view.home == self._address.name or call.is_new_dialogue or is_handed_over
@@ -255,7 +265,7 @@ class Home:
             return saved
         is_hinted_home = view.home == self._address.name
         if not is_hinted_home and self._balancer.can_follow_hint(view.home, call.excluded_nodes):
-            self.release(call.key)
+            self.release(call.key, keeps_standby_copy=True)
             return Redirect(view.home)
         if not call.may_start:
             if call.key not in self._running:  # The tombstone stops an attempt that is in transit.
@@ -279,18 +289,10 @@ class Home:
         lost_home = view.home if turn is None and view.home in call.excluded_nodes else None
         await view.take_over()
         self._retain_view(call.key, view)
-        if lost_home is not None:
-            await self._restore_cache(call, view, lost_home)
+        # A home that is stopping, or cannot save turns, still serves its caches.
+        if lost_home is not None and self._balancer.is_available(lost_home):
+            await self._copier.attach_cache(lost_home, call.key)
         return self._find_saved_turn(call, view)
-
-    async def _restore_cache(self, call: TurnCall, view: DialogueLog, lost_home: str) -> None:
-        """A stopping home takes no turns, but serves its caches while its running turns finish."""
-        if self._balancer.is_draining(lost_home):
-            is_attached = await self._copier.attach_cache(lost_home, call.key)
-            if is_attached and self._caches.has_primary_cache(call.key):
-                return
-        token_count = count_context_tokens(view.payloads)
-        await self._standby.restore_cache(call.key, token_count, call.excluded_nodes)
 
     def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> CompleteEvent | None:
         """Return the saved turn at `call.index`. Raises if it differs or was deleted."""

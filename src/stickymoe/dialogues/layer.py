@@ -51,7 +51,7 @@ class DialogueLayer:
         )
         self._tasks = tasks = TaskSet()
         costs = CopyCosts(config, model.config)
-        standby = StandbyCaches(transport, self.balancer, copier, costs, tasks)
+        standby = StandbyCaches(transport, self.balancer, caches, copier, costs, tasks)
         self.clock = clock = ClusterClock(transport, membership)
         self.home = Home(
             config, codec, engine, caches, copier, turn_log, self.balancer, standby, clock, tasks

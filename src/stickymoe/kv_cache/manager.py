@@ -146,6 +146,10 @@ class KvCacheManager:
         entry = self.get_entry(key)
         return entry.count_reusable_tokens(prompt_token_ids) if entry else 0
 
+    def count_tokens(self, key: str) -> int:
+        entry = self.get_entry(key)
+        return len(entry.token_ids) if entry else 0
+
     def has_local_copy(self, key: str, token_ids: TokenIds) -> bool:
         """Return whether memory or disk holds the KV of all `token_ids`."""
         entry = self.get_entry(key)
