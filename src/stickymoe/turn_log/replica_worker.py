@@ -5,16 +5,18 @@ import logging
 import secrets
 import shutil
 import time
+from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from stickymoe.errors import UnavailableError
+from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.records import Entry
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
+from stickymoe.turn_log.disk_thread import DiskThread
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
@@ -65,19 +67,23 @@ class ReplicaWorker:
         self.batch_time_s = 0.0
         self._name = name
         self._log_file = log_file
-        self._executor = ThreadPoolExecutor(1, "turn-log")
+        self._thread = DiskThread("turn-log")
         self._queue: list[tuple[Job, asyncio.Future[Any]]] = []
         self._drain_task: asyncio.Task[None] | None = None
         self._is_closed = False
         self._captured_status = self.status
-        # Only the executor's thread uses these.
+        self._purged_keys: deque[str] = deque()
+        self._file_bytes = self._disk_free_bytes = 0
+        # Only the storage thread uses these.
         self._replica: Replica | None = None
-        self._purged_keys: set[str] = set()
         self.store: SqliteStore
         self.structural_damage: str | None = None  # Describes damage outside any key's entries.
 
     async def run_job(self, job: Callable[[Replica], ResultT]) -> ResultT:
-        """Run an idempotent `job`. The first call opens the file."""
+        """Run an idempotent `job`. The first call opens the file.
+
+        Raises UnavailableError if the disk fails or stalls. `job` may still take effect.
+        """
         self._check_open()
         if len(self._queue) >= MAX_QUEUED_JOBS:
             raise UnavailableError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
@@ -96,16 +102,23 @@ class ReplicaWorker:
         self._check_open()
         return await self._run_on_thread(run_function)
 
+    def submit_cleanup(self, function: Callable[[], None]) -> None:
+        """Call `function` on the storage thread, also if the disk has failed. Does not wait."""
+        if not self._is_closed:
+            self._thread.submit_function(function)
+
+    def measure_disk(self) -> None:
+        """Update the sizes in `get_statistics`. Needs `run_between_batches`."""
+        self._disk_free_bytes = shutil.disk_usage(self._log_file.path.parent).free
+        self._file_bytes = self._log_file.path.stat().st_size
+
     def get_statistics(self, catching_up_shards: int) -> LogStatistics:
-        status, file_bytes, disk_free_bytes = self.status, 0, 0
-        with suppress(OSError):  # The file is absent while a corrupt one is replaced.
-            disk_free_bytes = shutil.disk_usage(self._log_file.path.parent).free
-            file_bytes = self._log_file.path.stat().st_size
+        status = self.status
         return LogStatistics(
             catching_up_shards=catching_up_shards,
             shard_map_version=status.shard_map.version,
-            file_bytes=file_bytes,
-            disk_free_bytes=disk_free_bytes,
+            file_bytes=self._file_bytes,
+            disk_free_bytes=self._disk_free_bytes,
             batch_count=self.batch_count,
             batch_time_s=self.batch_time_s,
             is_fenced=status.is_fenced,
@@ -150,20 +163,25 @@ class ReplicaWorker:
         self._is_closed = True
         if self._drain_task is not None:
             await self._drain_task
-        await asyncio.get_running_loop().run_in_executor(self._executor, self._close_replica)
-        self._executor.shutdown()
+        self._thread.submit_function(self._close_replica)
+        await self._thread.close()
 
     def _check_open(self) -> None:
         if self._is_closed:
             raise UnavailableError(f"the turn log of {self._name} is closed")
+        self._thread.check_progress()
 
     async def _drain_queue(self) -> None:
         while self._queue:
             batch, self._queue = self._queue[:MAX_BATCH_JOBS], self._queue[MAX_BATCH_JOBS:]
             jobs = [job for job, _ in batch]
-            outcomes, purged_keys = await self._run_on_thread(partial(self._run_batch, jobs))
-            if purged_keys:
-                self.on_purge(purged_keys)
+            try:
+                outcomes = await self._run_on_thread(partial(self._run_batch, jobs))
+            except Exception as error:
+                outcomes = [error] * len(jobs)
+            if purged_keys := {self._purged_keys.popleft() for _ in range(len(self._purged_keys))}:
+                async with contain_failure("turn log purge notification", backoff_s=0):
+                    self.on_purge(purged_keys)
             for (_, future), outcome in zip(batch, outcomes, strict=True):
                 if future.cancelled():
                     continue
@@ -183,9 +201,13 @@ class ReplicaWorker:
                 self._capture_status()
 
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, run_function)
+            if not self.status.incarnation:  # Opening a large file can take minutes.
+                return await asyncio.wrap_future(self._thread.submit_function(run_function))
+            return await self._thread.run_function(run_function)
         finally:
             previous, self.status = self.status, self._captured_status
+            if stall_error := self._thread.stall_error:
+                self.status = self.status._replace(write_error=stall_error)
             if self.status != previous:
                 self._log_faults(previous)
                 self.on_status_change(previous)
@@ -224,13 +246,12 @@ class ReplicaWorker:
             self.store.has_residue,
         )
 
-    def _run_batch(self, jobs: list[Job]) -> tuple[list[Any], set[str]]:
+    def _run_batch(self, jobs: list[Job]) -> list[Any]:
         start_s = time.monotonic()
         outcomes = self._collect_outcomes(jobs)
         self.batch_count += 1
         self.batch_time_s += time.monotonic() - start_s
-        purged_keys, self._purged_keys = self._purged_keys, set()
-        return outcomes, purged_keys
+        return outcomes
 
     def _collect_outcomes(self, jobs: list[Job]) -> list[Any]:
         """Return each job's result or exception. On a full disk, reads still succeed."""
@@ -246,7 +267,7 @@ class ReplicaWorker:
         try:
             with translate_errors():
                 replica = self._replica or self._open_replica()
-                self.store.on_purge = self._purged_keys.add
+                self.store.on_purge = self._purged_keys.append
                 try:
                     if self.store.write_error:
                         self.store.check_paths()
@@ -271,6 +292,7 @@ class ReplicaWorker:
         self.structural_damage = None
         self._replica = Replica(self._name, create_incarnation(), self.store)
         self._replica.is_fenced |= self._captured_status.is_fenced
+        self.measure_disk()
         return self._replica
 
     def _close_replica(self) -> None:

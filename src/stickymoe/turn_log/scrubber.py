@@ -15,7 +15,7 @@ from contextlib import suppress
 from functools import partial
 
 from stickymoe.errors import UnavailableError
-from stickymoe.tasks import TaskSet
+from stickymoe.tasks import TaskSet, contain_failure
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import GetReport
 from stickymoe.turn_log.core.store import DamagedEntriesError
@@ -66,8 +66,9 @@ class Scrubber:
     async def _scan_repeatedly(self) -> None:
         duty_cycle = URGENT_DUTY_CYCLE
         while True:
-            with suppress(UnavailableError):
-                await self._run_steps(verify_store, duty_cycle)
+            async with contain_failure("turn log scan"):
+                with suppress(UnavailableError):
+                    await self._run_steps(verify_store, duty_cycle)
             self.first_scan_ended.set()
             duty_cycle = BACKGROUND_DUTY_CYCLE
             await asyncio.sleep(SCAN_PAUSE_S)
@@ -75,9 +76,11 @@ class Scrubber:
     async def _maintain_periodically(self) -> None:
         worker = self._worker
         while True:
-            with suppress(UnavailableError):
-                while await worker.run_between_batches(lambda: worker.store.maintain_files()):
-                    await asyncio.sleep(TIME_SLICE_S / URGENT_DUTY_CYCLE)
+            async with contain_failure("turn log maintenance"):
+                with suppress(UnavailableError):
+                    await worker.run_between_batches(worker.measure_disk)
+                    while await worker.run_between_batches(lambda: worker.store.maintain_files()):
+                        await asyncio.sleep(TIME_SLICE_S / URGENT_DUTY_CYCLE)
             await asyncio.sleep(REPAIR_INTERVAL_S)
 
     async def _repair_periodically(self) -> None:
@@ -87,14 +90,15 @@ class Scrubber:
         while True:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             if worker.status.is_damaged:
-                try:
-                    await self._salvage_unless_restored()
-                except UnavailableError as error:
-                    if error.message != logged_reason:
-                        logged_reason = error.message
-                        logger.warning(
-                            "turn log salvage is deferred", extra={"reason": logged_reason}
-                        )
+                async with contain_failure("turn log salvage"):
+                    try:
+                        await self._salvage_unless_restored()
+                    except UnavailableError as error:
+                        if error.message != logged_reason:
+                            logged_reason = error.message
+                            logger.warning(
+                                "turn log salvage is deferred", extra={"reason": logged_reason}
+                            )
             elif worker.status.has_orphaned_entries and (copy_task is None or copy_task.done()):
                 copy_task = self._tasks.spawn_task(self._remove_orphaned_entries())
 
@@ -149,8 +153,7 @@ class Scrubber:
             while (pause_s := await worker.run_between_batches(run_slice)) is not None:
                 await asyncio.sleep(pause_s)
         finally:
-            with suppress(UnavailableError):
-                await worker.run_between_batches(steps.close)
+            worker.submit_cleanup(steps.close)
 
     def _run_time_slice(
         self,
