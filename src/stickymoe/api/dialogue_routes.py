@@ -15,6 +15,7 @@ from stickymoe.api.protocol import (
     to_error_event,
     to_service_error,
 )
+from stickymoe.api.unstreamed_reply import send_unstreamed_reply
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.dialogues.messages import TurnCall, TurnOrigin
 from stickymoe.dialogues.record_keys import build_dialogue_key
@@ -65,7 +66,7 @@ class DialogueRoutes:
         call = TurnCall(key, index, TurnInput(**fields), is_streamed, origin=origin)
         run_turn = partial(self._service.run_turn, tenant, call)
         if not is_streamed:
-            return create_json_response(await run_turn(None))
+            return await send_unstreamed_reply(request, run_turn(None))
         stream = EventStream(request, _encode_token_event)
         try:
             final_event = encode_event(b"complete", await run_turn(stream.write_text))

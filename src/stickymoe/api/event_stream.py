@@ -5,7 +5,9 @@ import contextlib
 from collections.abc import Callable
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import web
+
+from stickymoe.api.protocol import send_chunked_headers
 
 HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -91,12 +93,4 @@ class EventStream:
 
     async def _send_headers(self) -> None:
         self._response.headers.update(self._get_headers())
-        if self._request.version < HttpVersion11:
-            # nginx sends HTTP/1.0 by default, and would report a close-delimited body as complete
-            # after a crash. This departs from RFC 9112, 6.1, but each chunk holds whole events,
-            # so an event parser without chunk decoding ignores the sizes as unknown fields.
-            self._response.headers["Transfer-Encoding"] = "chunked"
-            self._request.writer.enable_chunking()
-            self._response.force_close()
-        with contextlib.suppress(ConnectionError):
-            await self._response.prepare(self._request)
+        await send_chunked_headers(self._request, self._response)

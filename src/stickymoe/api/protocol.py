@@ -1,12 +1,13 @@
 """Request and response conventions shared by all routes: bodies, bearer keys and errors."""
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
 
 from stickymoe.config.api_keys import KeyStore, Tenant
@@ -84,6 +85,18 @@ async def read_body(request: web.Request, on_size: Callable[[int], None] | None 
 def create_json_response(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
     return web.Response(body=body, status=status, content_type="application/json")
+
+
+async def send_chunked_headers(request: web.Request, response: web.StreamResponse) -> None:
+    if request.version < HttpVersion11:
+        # nginx sends HTTP/1.0 by default, and would report a close-delimited body as complete
+        # after a crash. This departs from RFC 9112, 6.1, but each chunk holds whole events,
+        # so an event parser without chunk decoding ignores the sizes as unknown fields.
+        response.headers["Transfer-Encoding"] = "chunked"
+        request.writer.enable_chunking()
+        response.force_close()
+    with contextlib.suppress(ConnectionError):
+        await response.prepare(request)
 
 
 def to_service_error(error: Exception) -> ServiceError:

@@ -6,7 +6,8 @@ from typing import Protocol
 from aiohttp import web
 
 from stickymoe.api.event_stream import EventStream, encode_event
-from stickymoe.api.protocol import create_json_response, to_error_event, to_service_error
+from stickymoe.api.protocol import to_error_event, to_service_error
+from stickymoe.api.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.request_claims import Position
 from stickymoe.schema import CompleteEvent
@@ -47,11 +48,16 @@ class ReplyWriter:
     async def send_reply(self, run_turn: TurnRunner, is_streamed: bool) -> web.StreamResponse:
         if is_streamed:
             return await self._send_stream(run_turn)
+        return await send_unstreamed_reply(
+            self._request,
+            self._build_body(run_turn),
+            lambda: self._build_headers() if hasattr(self._call, "position") else None,
+        )
+
+    async def _build_body(self, run_turn: TurnRunner) -> dict[str, object]:
         event = await run_turn(self._call)
         encoder = self._create_encoder(self._call.position, self._call.request_tag)
-        response = create_json_response(encoder.build_body(event))
-        response.headers.update(self._build_headers())
-        return response
+        return encoder.build_body(event)
 
     async def _send_stream(self, run_turn: TurnRunner) -> web.StreamResponse:
         stream = self._call.stream = EventStream(

@@ -1,0 +1,71 @@
+"""Sends a turn's reply as one JSON body, also through a proxy that times out silent requests."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import msgspec
+from aiohttp import HttpVersion11, web
+
+from stickymoe.api.protocol import create_json_response, send_chunked_headers, to_service_error
+
+# Below the 60 s for which nginx waits for a byte by default.
+PADDING_INTERVAL_S = 50.0
+PROXY_HEADERS = ("Forwarded", "Via", "X-Forwarded-For")
+
+logger = logging.getLogger(__name__)
+
+
+async def send_unstreamed_reply(
+    request: web.Request,
+    build_body: Coroutine[Any, Any, object],
+    get_headers: Callable[[], dict[str, str] | None] = dict,
+) -> web.StreamResponse:
+    """Run the turn in `build_body`. `get_headers` returns None while they are unknown."""
+    turn = asyncio.create_task(build_body)
+    try:
+        while _is_proxied(request) and not turn.done():
+            await asyncio.wait([turn], timeout=PADDING_INTERVAL_S)
+            if not turn.done() and get_headers() is not None:
+                return await _send_padded_body(request, turn, get_headers)
+        response = create_json_response(await turn)
+        response.headers.update(get_headers() or {})
+        return response
+    finally:
+        turn.cancel()
+        del turn  # Its exception's traceback refers to this frame: leave no reference cycle.
+
+
+def _is_proxied(request: web.Request) -> bool:
+    """By default nginx adds no header, but is almost alone in sending HTTP/1.0."""
+    return request.version < HttpVersion11 or any(name in request.headers for name in PROXY_HEADERS)
+
+
+async def _send_padded_body(
+    request: web.Request,
+    turn: asyncio.Task[object],
+    get_headers: Callable[[], dict[str, str] | None],
+) -> web.StreamResponse:
+    """Commit to 200 and send whitespace, which JSON ignores. A failure breaks the connection."""
+    headers = get_headers() or {}
+    response = web.StreamResponse(
+        headers={"Content-Type": "application/json", "X-Accel-Buffering": "no"} | headers
+    )
+    await send_chunked_headers(request, response)
+    while not turn.done():
+        with contextlib.suppress(ConnectionError):
+            await response.write(b" ")
+        await asyncio.wait([turn], timeout=PADDING_INTERVAL_S)
+    try:
+        body = msgspec.json.encode(turn.result())
+    except Exception as error:
+        logger.info("padded response interrupted", extra={"code": to_service_error(error).code})
+        body = None
+    if body is None or get_headers() != headers:
+        request.protocol.force_close()
+    else:
+        with contextlib.suppress(ConnectionError):
+            await response.write_eof(body)
+    return response

@@ -1,0 +1,97 @@
+"""Unstreamed turns that outlast a proxy's read timeout, in every API."""
+
+import asyncio
+import json
+import math
+
+import aiohttp
+import pytest
+
+from stickymoe.dialogues.chat import ChatService
+from stickymoe.errors import UnavailableError
+from tests.support.nginx import NGINX_PATH, run_nginx
+from tests.support.openai_clients import build_messages
+from tests.support.waiting import wait_until
+
+REPLY = "0123456789"
+READ_TIMEOUT_S = 10
+REQUESTS = (
+    ("PUT", "/v1/dialogues/d/turns/0", {"message": "a"}),
+    ("POST", "/v1/chat/completions", {"messages": build_messages("b")}),
+    ("POST", "/v1/responses", {"input": "c"}),
+)
+
+requires_nginx = pytest.mark.skipif(NGINX_PATH is None, reason="nginx is not installed")
+
+
+async def send_turn(cluster, url, request, headers=None):
+    """Return the id of the dialogue."""
+    method, path, body = request
+    headers = {"Authorization": "Bearer alice"} | (headers or {})
+    options = {"json": body | {"stream": False}, "headers": headers, "raise_for_status": True}
+    async with cluster.session.request(method, url + path, **options) as response:
+        assert f'"{REPLY}"' in json.dumps(await response.json())
+        return response.headers.get("X-Dialogue-Id", "d")
+
+
+def start_turns(cluster, url, **options):
+    cluster.configure_engines(token_limit=5, forced_reply=REPLY.encode())
+    return [
+        asyncio.create_task(send_turn(cluster, url, request, **options)) for request in REQUESTS
+    ]
+
+
+def count_running_generations(cluster):
+    return sum(node.engine.running_count for node in cluster.nodes)
+
+
+async def finish_turns(cluster, turns):
+    cluster.configure_engines(token_limit=math.inf)
+    dialogue_ids = set(await asyncio.gather(*turns))
+    dialogues = await asyncio.gather(*map(cluster.nodes[0].client.get_dialogue, dialogue_ids))
+    assert [turn.reply for dialogue in dialogues for turn in dialogue.turns] == [REPLY] * 3
+
+
+@requires_nginx
+async def test_turns_outlast_the_read_timeout_of_nginx(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.api.unstreamed_reply.PADDING_INTERVAL_S", 1)
+    async with run_nginx(tmp_path / "nginx", cluster.nodes[0].url, READ_TIMEOUT_S) as url:
+        turns = start_turns(cluster, url)
+        finished_turns, _ = await asyncio.wait(turns, timeout=1.2 * READ_TIMEOUT_S)
+        assert not finished_turns
+        await finish_turns(cluster, turns)
+    assert cluster.count_generations() == 3
+
+
+@pytest.mark.parametrize("headers", [{}, {"Via": "1.1 proxy"}], ids=["direct", "proxied"])
+async def test_a_disconnect_cancels_the_turn(cluster, headers):
+    turns = start_turns(cluster, cluster.nodes[0].url, headers=headers)
+    await wait_until(lambda: count_running_generations(cluster) == 3)
+    for turn in turns:
+        turn.cancel()
+    await cluster.wait_until_idle()
+
+
+async def test_late_failure_is_a_status_unless_padding_has_begun(cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.api.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
+    url = cluster.nodes[0].url
+    proxied = start_turns(cluster, url, headers={"Via": "1.1 proxy"})
+    await wait_until(lambda: count_running_generations(cluster) == 3)
+    direct = cluster.nodes[0].put_turn("direct", 0, stream=False)
+    await wait_until(lambda: count_running_generations(cluster) == 4)
+    cluster.configure_engines(failure=UnavailableError("no replica"))
+    errors = await asyncio.gather(direct, *proxied, return_exceptions=True)
+    assert list(map(type, errors)) == [UnavailableError] + [aiohttp.ClientPayloadError] * 3
+
+
+async def test_padding_waits_for_the_history_lookup(cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.api.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
+    continue_history = ChatService.continue_history
+
+    async def continue_after_delay(*arguments):
+        await asyncio.sleep(0.05)
+        return await continue_history(*arguments)
+
+    monkeypatch.setattr(ChatService, "continue_history", continue_after_delay)
+    turns = start_turns(cluster, cluster.nodes[0].url, headers={"Via": "1.1 proxy"})
+    await finish_turns(cluster, turns)
