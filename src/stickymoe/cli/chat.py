@@ -37,4 +37,7 @@ def run_chat(
         message="", system=system, max_tokens=max_tokens, temperature=temperature, seed=seed
     )
     dialogue_id = dialogue_id or f"chat-{secrets.token_hex(6)}"
-    ChatSession(urls, api_key or cluster.api_key, dialogue_id, template).run_prompt_loop()
+    api_key = (api_key or cluster.api_key).strip()
+    if not api_key.isprintable():
+        raise UsageError("--api-key contains a control character")
+    ChatSession(urls, api_key, dialogue_id, template).run_prompt_loop()

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import importlib
+import os
 import re
 import sys
-from collections.abc import Sequence
+import termios
+import tty
+from collections.abc import Iterator, Sequence
 
 import typer
 from msgspec.structs import replace
@@ -17,6 +20,7 @@ from stickymoe.schema import TokenEvent, TurnRequest
 PROMPT = "> "
 EXIT_COMMANDS = ("/exit", "/quit")
 HEALTH_TIMEOUT_S = 2.0
+MAX_CANONICAL_LINE_BYTES = 4095
 
 _CONTROL_CHARACTERS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
@@ -75,7 +79,7 @@ class ChatSession:
     def run_prompt_loop(self) -> None:
         """Chat until the end of input. Without a terminal, the first error ends the session."""
         resources = contextlib.AsyncExitStack()
-        with asyncio.Runner() as runner:
+        with _disable_canonical_mode(), asyncio.Runner() as runner:
             try:
                 client = runner.run(self._open_client(resources))
                 while (message := _read_message()) is not None:
@@ -130,6 +134,19 @@ class ChatSession:
         )
 
 
+@contextlib.contextmanager
+def _disable_canonical_mode() -> Iterator[None]:
+    """In that mode, a terminal truncates a line that arrives during a reply to 4,095 bytes."""
+    with contextlib.ExitStack() as stack:
+        # `input` uses readline, which then edits the line, only if both are terminals.
+        if sys.stdin.isatty() and sys.stdout.isatty():
+            attributes = termios.tcgetattr(sys.stdin)
+            stack.callback(termios.tcsetattr, sys.stdin, termios.TCSANOW, attributes.copy())
+            attributes[tty.LFLAG] &= ~termios.ICANON
+            termios.tcsetattr(sys.stdin, termios.TCSANOW, attributes)
+        yield
+
+
 def _read_message() -> str | None:
     """Return the next line that is not blank, or None to end the session."""
     is_interactive = sys.stdin.isatty()
@@ -140,8 +157,12 @@ def _read_message() -> str | None:
     try:
         while not message.strip():
             message = input(PROMPT if is_interactive else "").removesuffix("\r")
+            is_canonical = is_interactive and not sys.stdout.isatty()
+            if is_canonical and len(os.fsencode(message)) >= MAX_CANONICAL_LINE_BYTES:
+                write_notice(f"not sent: the terminal cut it to {MAX_CANONICAL_LINE_BYTES} bytes")
+                message = ""
     except EOFError:
         if is_interactive:
             print()
         return None
-    return None if message.strip() in EXIT_COMMANDS else message
+    return None if is_interactive and message.strip() in EXIT_COMMANDS else message

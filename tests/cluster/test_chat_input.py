@@ -1,0 +1,62 @@
+"""`stickymoe chat` sends every line of its input, whole."""
+
+import asyncio
+import contextlib
+import math
+import os
+import pty
+import subprocess
+import threading
+
+import pytest
+
+from stickymoe.cluster.process import build_command
+from tests.support.commands import assert_usage_error, run_command
+from tests.support.dialogue_cluster import run_dialogue_cluster
+from tests.support.waiting import wait_until
+
+
+def discard_output(terminal):
+    with contextlib.suppress(OSError):
+        while os.read(terminal, 4096):
+            pass
+
+
+async def list_messages(cluster):
+    return [turn.message for turn in (await cluster.nodes[0].client.get_dialogue("d")).turns]
+
+
+@pytest.mark.parametrize("is_redirected", [False, True])
+async def test_a_line_pasted_during_a_reply_is_never_saved_truncated(tmp_path, is_redirected):
+    message = "word " * 1200 + "end"
+    async with run_dialogue_cluster(tmp_path) as cluster:
+        cluster.configure_engines(token_limit=1)
+        terminal, device = pty.openpty()
+        command = build_command("chat", f"--cluster={tmp_path}", "--dialogue=d", "--max-tokens=4")
+        stdout = subprocess.DEVNULL if is_redirected else device
+        with subprocess.Popen(command, stdin=device, stdout=stdout, stderr=device) as process:
+            os.close(device)
+            reader = threading.Thread(target=discard_output, args=[terminal])
+            reader.start()
+            try:
+                os.write(terminal, b"first\n")
+                await wait_until(cluster.count_generations, 120)
+                os.write(terminal, f"{message}\n/exit\n".encode())
+                cluster.configure_engines(token_limit=math.inf)
+                await wait_until(lambda: process.poll() is not None, 120)
+            finally:
+                process.kill()
+                reader.join()
+                os.close(terminal)
+        assert await list_messages(cluster) == (["first"] if is_redirected else ["first", message])
+
+
+async def test_a_pipe_has_no_commands_and_a_key_may_end_with_a_line_break(tmp_path):
+    async def run_chat(key):
+        arguments = ["chat", "--cluster", tmp_path, "--dialogue=d", "--api-key", key]
+        return await asyncio.to_thread(run_command, *arguments, input="one\n/exit\ntwo\n")
+
+    async with run_dialogue_cluster(tmp_path) as cluster:
+        assert_usage_error(await run_chat("ali\nce"), "--api-key")
+        assert (await run_chat("alice\r\n")).returncode == 0
+        assert await list_messages(cluster) == ["one", "/exit", "two"]
