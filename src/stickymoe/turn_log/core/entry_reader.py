@@ -14,8 +14,8 @@ LARGE_READ_BYTES = 512 << 10
 class HistoryLostError(UnavailableError):
     """Entries that a node knew to be decided may no longer be in the log."""
 
-    def __init__(self) -> None:
-        super().__init__("the turn log was recovered from a data loss during the request")
+    def __init__(self, message: str = "the turn log was recovered from a data loss") -> None:
+        super().__init__(message)
 
 
 class EntryReader:
