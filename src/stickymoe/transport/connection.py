@@ -60,6 +60,8 @@ class Connection(asyncio.Protocol, ABC):
         self._outbox_bytes = 0
         self._last_delivery_ns = 0
         self._writable = asyncio.Event()
+        self._fragmenting_bytes = 0
+        self._payload_ended = asyncio.Event()
         self._parser = frames.FrameParser()
         self._fragments = frames.FragmentBuffer()
         self._held_frames: deque[tuple[int, Frame]] = deque()
@@ -104,6 +106,19 @@ class Connection(asyncio.Protocol, ABC):
         """Send a large `payload` as paced fragments. Return the part that remains to be sent."""
         if len(payload) <= frames.MAX_UNFRAGMENTED_BYTES:
             return payload
+        # The receiver closes the connection if incomplete payloads exceed its `FragmentBuffer`.
+        while self._fragmenting_bytes + len(payload) > 2 * frames.MAX_PAYLOAD_BYTES:
+            self._payload_ended.clear()
+            await self._payload_ended.wait()
+        self._fragmenting_bytes += len(payload)
+        try:
+            await self._write_fragments(call_id, payload)
+        finally:
+            self._fragmenting_bytes -= len(payload)
+            self._payload_ended.set()
+        return b""
+
+    async def _write_fragments(self, call_id: int, payload: bytes) -> None:
         link = self.peer.link
         for start in range(0, len(payload), link.fragment_bytes):
             await self._writable.wait()
@@ -113,7 +128,6 @@ class Connection(asyncio.Protocol, ABC):
             part = memoryview(payload)[start : start + link.fragment_bytes]
             self._outbox.append(frames.Fragment(call_id, part))
             self._flush_outbox()
-        return b""
 
     def _attach_stream(self, stream: asyncio.BaseTransport) -> None:
         self._stream = cast(asyncio.Transport, stream)
