@@ -13,6 +13,7 @@ import zlib
 import pytest
 
 from stickymoe.schema import MAX_BODY_BYTES
+from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.openai_clients import build_messages
 from tests.support.waiting import wait_until
 
@@ -170,6 +171,23 @@ async def test_unfinished_headers_share_one_budget(cluster, monkeypatch):
             writer.write(unfinished_head)
         await wait_until(lambda: len(server.connections) <= 3)
         assert (await send_parts(authenticated, [request]))[0] == 200
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+async def test_idle_connections_leave_half_of_the_file_descriptors(tmp_path, monkeypatch, has_key):
+    monkeypatch.setattr("resource.getrlimit", lambda _: (20, 20))
+    request = b"GET /v1/models HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %b\r\n\r\n"
+    async with run_dialogue_cluster(tmp_path) as cluster, contextlib.AsyncExitStack() as stack:
+        cluster.configure_engines(token_limit=1)
+        turn = cluster.nodes[0].put_turn("d", 0)
+        await turn.wait_for_tokens(1)
+        for _ in range(30):
+            connection = await stack.enter_async_context(open_connection(cluster))
+            await send_parts(connection, [request % (b"alice" if has_key else b"wrong")])
+        connection_count = len(cluster.nodes[0].server._runner.server.connections)
+        cluster.configure_engines(token_limit=12)
+        await turn
+        assert connection_count <= 12
 
 
 async def test_health_probes_never_fill_the_budget(cluster, monkeypatch):

@@ -330,6 +330,16 @@ async def test_a_rejected_keys_text_is_shown_only_to_its_tenant(
     assert ("private" in await page.evaluate("JSON.stringify(sessionStorage)")) == is_same_tenant
 
 
+async def test_text_that_equals_another_tabs_turn_is_kept(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    dialogue_id = await page.locator("#dialogue-id").text_content()
+    async with cluster.connect() as client:
+        await client.put_turn(dialogue_id, 0, TurnRequest(message="first", max_tokens=4))
+    await send_message(page, "first\n\nsecond")
+    await expect(page.locator("#chat-notice")).to_contain_text("not sent")
+    assert await page.get_by_label("Message").input_value() == "first\n\nsecond"
+
+
 async def test_a_wrong_key_is_rejected_before_the_first_turn(page):
     await sign_in(page, "API key", "wrong")
     await expect(page.locator("#key-error")).to_contain_text("does not belong to a tenant")

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import resource
 from typing import Any
 
 from aiohttp import StreamReader, web
@@ -13,8 +14,8 @@ from stickymoe.config.api_keys import KeyStore
 from stickymoe.errors import InvalidRequestError
 
 MAX_UNAUTHENTICATED_BYTES = 64 << 20
-# What a connection counts as before its first authenticated request.
-CONNECTION_BYTES = 4 << 10
+# What a connection counts as while it has no authenticated request.
+MIN_CONNECTION_BYTES = 4 << 10
 # Keep-alive ends after this many unauthenticated bytes, so that probes never fill the budget.
 MAX_KEEP_ALIVE_BYTES = 64 << 10
 
@@ -25,11 +26,18 @@ class UnauthenticatedBudget:
     """Bounds the bytes that connections have received since their last authenticated request."""
 
     def __init__(self) -> None:
+        # Idle connections get at most half of the file descriptors.
+        max_file_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._connection_bytes = max(
+            MIN_CONNECTION_BYTES, 2 * MAX_UNAUTHENTICATED_BYTES // max_file_count
+        )
         self.byte_counts: dict[web.RequestHandler, int] = {}
         self._total_bytes = 0
 
     def add_bytes(self, connection: web.RequestHandler, byte_count: int) -> None:
         """Abort the connections that were counted first, until the total is within the limit."""
+        if connection not in self.byte_counts:
+            self._total_bytes += self._connection_bytes
         self.byte_counts[connection] = self.byte_counts.get(connection, 0) + byte_count
         self._total_bytes += byte_count
         while self._total_bytes > MAX_UNAUTHENTICATED_BYTES:
@@ -39,7 +47,8 @@ class UnauthenticatedBudget:
                 oldest_connection.transport.abort()
 
     def release_bytes(self, connection: web.RequestHandler) -> None:
-        self._total_bytes -= self.byte_counts.pop(connection, 0)
+        if connection in self.byte_counts:
+            self._total_bytes -= self._connection_bytes + self.byte_counts.pop(connection)
 
 
 class HttpConnection(web.RequestHandler):
@@ -59,7 +68,7 @@ class HttpConnection(web.RequestHandler):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self._budget.add_bytes(self, CONNECTION_BYTES)
+        self._budget.add_bytes(self, 0)
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._budget.release_bytes(self)
@@ -94,7 +103,11 @@ class HttpConnection(web.RequestHandler):
         byte_count = self._budget.byte_counts.get(self, 0)
         if byte_count > MAX_KEEP_ALIVE_BYTES or request.content.exception() is not None:
             resp.force_close()
-        return await super().finish_response(request, resp, start_time)
+        result = await super().finish_response(request, resp, start_time)
+        # The next request may have arrived already.
+        if self.transport is not None and not (self._messages and self._is_authenticated):
+            self._budget.add_bytes(self, 0)
+        return result
 
     def handle_error(
         self,
