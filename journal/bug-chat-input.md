@@ -1,0 +1,14 @@
+# `chat` truncated or dropped input
+
+**Found** by a tester; the testers and developers are models. A 6,000-character line pasted during a reply was
+saved as 4,095. A piped `/exit` dropped the later lines, and a key with a CR gave a traceback.
+
+**Cause.** readline leaves the terminal's canonical mode only inside `input`. Commands were also read from
+pipes.
+
+**Fix.** Canonical mode is off for the whole chat. With stdout redirected there is no readline to edit the
+line, so a cut line is refused instead. Pipes have no commands, and the key is stripped.
+
+**Cost.** A script that ended its input with `/exit` now sends it as a message.
+
+**Test.** `tests/cluster/test_chat_input.py`.

@@ -1,0 +1,15 @@
+# `ClusterClient` failed on a paused site, and after a long stream
+
+**Found** by a tester; the testers and developers are models. It waited 30, 60 and 120 s at three nodes of one
+site and gave up. A stream that broke after 122 s got no retry.
+
+**Cause.** The timeout doubled at each silence, the next URL was in the same site, and the deadline started
+with the first attempt.
+
+**Fix.** After silence it tries the farthest URL, and a stream's timeout doubles only once all were silent.
+The deadline starts at the first failure, and again when an attempt gets further.
+
+**Cost.** A failing call can take its first attempt's duration longer.
+
+**Test.** `tests/client/test_client.py::test_a_silent_site_is_skipped_without_longer_timeouts` and
+`test_the_retry_timeout_restarts_only_when_a_stream_gets_further`.

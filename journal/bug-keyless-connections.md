@@ -1,0 +1,16 @@
+# Connections without a key exhausted memory and file descriptors
+
+**Found** by a tester; the testers and developers are models. 500 connections with unfinished headers took a
+node to 1,521 MiB. Another tester used up its descriptors with idle connections, and a key reload then failed.
+
+**Cause.** aiohttp limits each request's headers, but nothing limited their sum or the number of connections.
+
+**Fix.** Bytes outside authenticated requests share 64 MiB, in which a connection's minimum share also keeps
+half of the descriptors free. The oldest connection is closed first. The peak was then 721 MiB. A smaller
+header limit was rejected, because it bounds no total. The key is checked when the headers are parsed, since a
+burst of valid large bodies would fill the budget before any handler ran.
+
+**Cost.** One more key hash per request. A node keeps at most 16,384 idle connections.
+
+**Test.** `tests/api/test_framing.py::test_unfinished_headers_share_one_budget` and
+`test_idle_connections_leave_half_of_the_file_descriptors`.
