@@ -8,7 +8,7 @@ import struct
 
 import pytest
 
-from tests.support.configs import create_node_configs
+from tests.support.configs import create_node_configs, create_topology
 from tests.support.engines import assert_matches_reference, create_request, start_engines
 
 HEADER = struct.Struct("<qqiHBB")
@@ -82,3 +82,11 @@ async def test_fuzzed_request_payloads_get_a_response_only_with_valid_ids(tmp_pa
             response = await exchange_bytes(node, member.transport.config, frame)
             assert (response == b"") if 64 in ids else (HEADER.unpack(response)[1] == request_id)
         await assert_serves(member)
+
+
+async def test_a_node_without_link_emulation_ignores_a_peers_delivery_time(tmp_path):
+    """The peer's clock may be far ahead, and only an emulating node measures its offset."""
+    frame = HEADER.pack(2**61, 7, HEADER.size, 0, 0, 5)
+    async with start_engines(tmp_path, create_topology(emulate_links=False)) as (member, node, _):
+        response = await exchange_bytes(node, member.transport.config, frame)
+    assert HEADER.unpack(response)[1] == 7

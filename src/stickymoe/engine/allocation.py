@@ -63,6 +63,7 @@ def create_scheduler(
         batches=batches,
         free_batches=create_index_list(batch_count, range(batch_count)),
         ready_batches=create_index_list(batch_count),
+        deferred_batches=create_index_list(batch_count),
     )
 
 

@@ -92,7 +92,7 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
             position += 1
             continue
         token_count = sequence.prompt_length - sequence.num_scheduled_tokens
-        row_count = min(token_count, sequence.chunk_row_count)
+        row_count = min(token_count, sequence.chunk_row_count, scheduler.exchange.max_chunk_rows)
         batch = _create_batch(scheduler, row_count, False)
         _add_rows(batch, 0, row_count, sequence)
         batch.deadline_ns = sequence.deadline_ns

@@ -22,10 +22,11 @@ from stickymoe.engine.state import (
     Worker,
 )
 from stickymoe.engine.verification import find_sequence_end
+from stickymoe.experts.congestion import can_dispatch
 from stickymoe.experts.dispatch import start_batch
 from stickymoe.experts.state import NEVER_NS
 from stickymoe.native.compiler import kernel
-from stickymoe.native.index_list import pop_index, remove_index
+from stickymoe.native.index_list import append_index, pop_index, remove_index
 from stickymoe.native.libc import copy_elements
 
 _SLICE_NS = 100_000
@@ -34,6 +35,26 @@ _MAX_DECODE_SLICE_NS = 280_000
 _PREFILL_TILE_ROWS = 8
 _DENSE_TILE_ROWS = 4
 _MAX_DENSE_TILE_COUNT = 16
+
+
+@kernel
+def dispatch_deferred_batches(scheduler: Scheduler) -> None:
+    """Start the expert calls for which there is now room, earliest deadline first."""
+    exchange, deferred = scheduler.exchange, scheduler.deferred_batches
+    while deferred.count > 0:
+        best_index, best_deadline_ns = -1, NEVER_NS
+        for position in range(deferred.count - 1, -1, -1):
+            batch = scheduler.batches[deferred.values[position]]
+            is_decode = batch.experts.is_decode
+            if not is_decode and scheduler.sequences[batch.sequence_indices[0]].status != RUNNING:
+                remove_index(deferred, batch.index)
+                retire_batch(scheduler, batch)
+            elif batch.deadline_ns <= best_deadline_ns and can_dispatch(exchange, is_decode):
+                best_index, best_deadline_ns = batch.index, batch.deadline_ns
+        if best_index < 0:
+            return
+        remove_index(deferred, best_index)
+        start_batch(exchange, scheduler.batches[best_index].experts)
 
 
 @kernel
@@ -175,6 +196,9 @@ def finish_slice(scheduler: Scheduler, batch: Batch, row_count: int) -> None:
         batch.experts.send_interval_ns = (
             scheduler.send_interval_ns if batch.experts.is_decode else 0
         )
-        start_batch(scheduler.exchange, batch.experts)
+        if can_dispatch(scheduler.exchange, batch.experts.is_decode):
+            start_batch(scheduler.exchange, batch.experts)
+        else:
+            append_index(scheduler.deferred_batches, batch.index)
     else:
         retire_batch(scheduler, batch)

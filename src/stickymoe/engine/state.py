@@ -131,6 +131,8 @@ class Scheduler(Struct):
     free_batches: IndexList
     ready_batches: IndexList
     """Batches with unclaimed rows in their current stage."""
+    deferred_batches: IndexList
+    """Routed batches that wait for `can_dispatch`."""
     prefill_batch_count: int
     cohort_count: int
     max_cohort_count: int

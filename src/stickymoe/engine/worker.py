@@ -14,6 +14,7 @@ from stickymoe.engine.idle_workers import (
 )
 from stickymoe.engine.scheduler import (
     claim_slice,
+    dispatch_deferred_batches,
     find_runnable_batch,
     finish_slice,
     resume_batches,
@@ -165,6 +166,7 @@ def _process_events(scheduler: Scheduler) -> None:
         release_lock(exchange.lock)
         eventfd_write(scheduler.update_fd, 1)
         lock_exchange(exchange)
+    dispatch_deferred_batches(scheduler)
     resume_batches(scheduler)
     create_cohorts(scheduler)
     create_prefill_chunks(scheduler)

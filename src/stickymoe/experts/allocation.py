@@ -66,6 +66,7 @@ def create_exchange(
     batch_count = home_batch_count + served_batch_count
     expert_bytes = 3 * decoder.hidden_size * decoder.moe_intermediate_size
     local_job_count = 2 * worker_count if expert_bytes >= LARGE_EXPERT_BYTES else 1
+    request_count += batch_count * (min(local_job_count, decoder.num_experts) - 1)
 
     batches = allocate_array(ExpertBatch, batch_count)
     for index in range(batch_count):
@@ -79,7 +80,7 @@ def create_exchange(
             is_served=index >= home_batch_count,
         )
     requests = allocate_array(Request, request_count)
-    first_id = secrets.randbits(48) * request_count
+    first_id = secrets.randbelow(2**60 // request_count) * request_count
     for index, call_indices in enumerate(np.empty((request_count, call_count), np.int32)):
         requests[index].set_fields(
             index=index, request_id=first_id + index, call_indices=call_indices
@@ -99,6 +100,7 @@ def create_exchange(
         hidden_size=decoder.hidden_size,
         input_row_bytes=decoder.expert_input_bytes,
         max_row_count=MAX_BATCH_ROWS,
+        max_chunk_rows=MAX_BATCH_ROWS,
         ranks_per_dispatch=top_k if policies.dispatch == "parallel" else 1,
         local_job_count=local_job_count,
         peers=peers,

@@ -96,11 +96,13 @@ def _deliver_channel_frames(exchange: Exchange, channel: Channel) -> bool:
             return False
         if queue.end - queue.start < frame.byte_count:
             break
+        # `clock_offset_ns` is measured only if this node emulates the link too.
+        is_emulated = frame.delivery_ns != 0 and channel.link.is_emulated
         due_ns = frame.delivery_ns - channel.clock_offset_ns
-        if frame.delivery_ns != 0 and due_ns > exchange.now_ns:
+        if is_emulated and due_ns > exchange.now_ns:
             exchange.next_delivery_ns = min(exchange.next_delivery_ns, due_ns)
             break
-        if frame.delivery_ns != 0:
+        if is_emulated:
             exchange.statistics.emulated_frames += 1
             exchange.statistics.delivery_delay_ns += exchange.now_ns - due_ns
         queue.start += frame.byte_count

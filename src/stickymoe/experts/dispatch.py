@@ -3,6 +3,7 @@
 import numpy as np
 
 from stickymoe.experts.channel_choice import choose_channel, choose_duplicate_channel
+from stickymoe.experts.congestion import release_link, reserve_link
 from stickymoe.experts.frames import (
     REFUSAL,
     RELAY_REQUEST,
@@ -66,6 +67,7 @@ def finish_batch(exchange: Exchange, batch: ExpertBatch) -> None:
 def free_request(exchange: Exchange, request: Request) -> None:
     if request.peer_index != LOCAL_PEER:
         remove_index(exchange.remote_requests, request.index)
+        release_link(exchange, request)
     request.request_id += exchange.request_capacity
     request.peer_index = LOCAL_PEER
     append_index(exchange.free_requests, request.index)
@@ -105,6 +107,7 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
         request.row_count,
         flush_ns,
     )
+    request.is_sent = payload != 0
     if payload:
         calls = exchange.frame_calls
         map_calls(exchange, calls, cast_pointer(payload, np.uint8), request.row_count)
@@ -113,6 +116,7 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
         expected_ns += request.call_count * exchange.call_cost_ns
         # A lost packet costs two round trips, after which its frame still precedes a hedge.
         delay_ns = expected_ns + max(2 * expected_ns, 4 * peer.deviation_ns, _MIN_HEDGE_MARGIN_NS)
+        delay_ns += reserve_link(exchange, request)
         request.hedge_ns = request.sent_ns + delay_ns
         request.timeout_ns = request.sent_ns + max(2 * delay_ns, _MIN_TIMEOUT_NS)
         exchange.hedge_credit = min(

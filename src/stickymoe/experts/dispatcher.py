@@ -16,6 +16,7 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.config.topology import Link
 from stickymoe.experts.allocation import create_exchange
 from stickymoe.experts.channel_choice import MIN_LOSSY_LINK_PROBABILITY
+from stickymoe.experts.congestion import MAX_LINK_BACKLOG_NS, SUM_BYTES
 from stickymoe.experts.connector import Connector
 from stickymoe.experts.state import LOCAL_PEER, NO_PEER, WAKEUP_KEY, Peer
 from stickymoe.kernels.packed_model import PackedModel
@@ -30,6 +31,8 @@ _SERVICE_TIME_NS = 200_000
 class _PeerSlot:
     index: int
     connection_tasks: list[asyncio.Task[None]]
+    max_chunk_rows: int
+    """The most rows whose response crosses the peer's link within `MAX_LINK_BACKLOG_NS`."""
 
 
 class ExpertDispatcher:
@@ -91,6 +94,8 @@ class ExpertDispatcher:
             for slot in self._slots.values():
                 if self.exchange.peers[slot.index].relay_index == removed_slot.index:
                     self.exchange.peers[slot.index].relay_index = LOCAL_PEER
+        row_counts = [slot.max_chunk_rows for slot in self._slots.values()]
+        self.exchange.max_chunk_rows = min([self.exchange.max_row_count, *row_counts])
 
     def set_relay(self, target_node: str, via_node: str | None) -> None:
         peer: Peer = self.exchange.peers[self._slots[target_node].index]
@@ -179,5 +184,9 @@ class ExpertDispatcher:
         peer.latency_ns = self._estimate_latency_ns(self._config.name, node_name)
         peer.channel_index, peer.connection_count = index, self._choose_connection_count(node_name)
         self.exchange.peer_count = max(self.exchange.peer_count, index + 1)
-        self._slots[node_name] = _PeerSlot(index, self._connector.connect(node_name, index))
+        bandwidth_mbps = self._get_link(self._config.name, node_name).bandwidth_mbps
+        row_ns = self.exchange.hidden_size * SUM_BYTES * 8000 / bandwidth_mbps
+        max_chunk_rows = max(1, int(MAX_LINK_BACKLOG_NS / row_ns / self._config.site.node_count))
+        tasks = self._connector.connect(node_name, index)
+        self._slots[node_name] = _PeerSlot(index, tasks, max_chunk_rows)
         return self._slots[node_name]

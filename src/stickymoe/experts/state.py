@@ -13,6 +13,7 @@ from stickymoe.native.index_list import IndexList
 from stickymoe.native.pointer import Pointer
 from stickymoe.native.poller import Poller
 from stickymoe.native.struct import Struct
+from stickymoe.transport.link_emulator import LinkState
 
 LOCAL_PEER = 0
 NO_PEER = 63
@@ -79,6 +80,10 @@ class Request(Struct):
     is_relayed: bool
     is_reissued: bool
     """Newer requests own the calls. A response still counts if it precedes all of theirs."""
+    is_sent: bool
+    link: LinkState
+    reserved_ns: int
+    """The request's part of `link.pending_prefill_ns`."""
     sent_ns: int
     hedge_ns: int
     timeout_ns: int
@@ -95,6 +100,8 @@ class Peer(Struct):
     overdue_ns: int
     """The age of the last late request, until the peer next responds."""
     last_response_ns: int
+    answered_sent_ns: int
+    """When the latest request or probe that the peer has answered was sent."""
     last_probe_ns: int
     relay_index: int
     """The peer that forwards calls to this one, or `LOCAL_PEER` for direct calls."""
@@ -164,6 +171,8 @@ class Exchange(Struct):
     hidden_size: int
     input_row_bytes: int
     max_row_count: int
+    max_chunk_rows: int
+    """The limit of a prefill batch, which is lower on a thin link."""
     ranks_per_dispatch: int
     """`top_k` for parallel calls, 1 for serial calls."""
     local_job_count: int
@@ -188,6 +197,7 @@ class Exchange(Struct):
     free_requests: IndexList
     remote_requests: IndexList
     local_requests: IndexList
+    congested_link_count: int
     next_timer_ns: int
     hedge_credit: float
     hedge_credit_per_request: float

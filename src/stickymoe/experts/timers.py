@@ -30,6 +30,7 @@ def record_latency(exchange: Exchange, peer: Peer, sample_ns: int, smoothing: in
     if peer.min_latency_ns == 0 or sample_ns < peer.min_latency_ns:
         peer.min_latency_ns = sample_ns
     peer.overdue_ns = 0
+    peer.answered_sent_ns = max(peer.answered_sent_ns, exchange.now_ns - sample_ns)
     peer.last_response_ns = exchange.now_ns
 
 
@@ -70,6 +71,24 @@ def _postpone_hedge(exchange: Exchange, request: Request) -> bool:
 
 
 @kernel
+def _must_wait_for_peer(exchange: Exchange, request: Request) -> bool:
+    """Whether a reissue could only queue a copy behind `request`, which is still in transit.
+
+    A connection delivers in order, so the answer to a later frame shows that `request` is not.
+    """
+    batch, peer_index = request.batch, request.peer_index
+    if (
+        not request.is_sent
+        or is_request_stale(request)
+        or exchange.peers[peer_index].answered_sent_ns > request.sent_ns
+        or exchange.now_ns - batch.start_ns > BATCH_TIMEOUT_NS
+    ):
+        return False
+    calls, call_count = request.call_indices, request.call_count
+    return choose_replicas(exchange, batch, calls, call_count, 1 << peer_index) == NEVER_NS
+
+
+@kernel
 def _check_request(exchange: Exchange, request: Request) -> int:
     """Reissue `request` if it is late or its connection is gone. Return when to check again."""
     now_ns = exchange.now_ns
@@ -83,6 +102,9 @@ def _check_request(exchange: Exchange, request: Request) -> int:
         if peer.last_response_ns < request.sent_ns + peer.latency_ns:
             peer.overdue_ns = min(max(peer.overdue_ns, now_ns - request.sent_ns), _MAX_OVERDUE_NS)
         if now_ns >= request.timeout_ns or is_lost:
+            if not is_lost and _must_wait_for_peer(exchange, request):
+                request.hedge_ns = now_ns + RETRY_DELAY_NS
+                return request.hedge_ns
             exchange.statistics.timed_out_requests += 1
         elif exchange.hedge_credit < 1:
             return request.timeout_ns

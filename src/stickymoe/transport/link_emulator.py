@@ -30,6 +30,8 @@ class LinkState(Struct):
     sender_count: int
     loss_probability: float
     busy_until_ns: int
+    pending_prefill_ns: int
+    """The transfer time of this node's unanswered prefill requests: see `experts.congestion`."""
     random_state: np.uint64
     lock: Pointer[np.int64]
 
