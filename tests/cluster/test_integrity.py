@@ -158,6 +158,23 @@ async def test_wrong_kernel_with_a_valid_checksum_never_serves(node):
     await assert_cluster_continues_and_node_recovers(node)
 
 
+async def test_crashing_kernel_with_a_valid_checksum_is_deleted_at_the_next_start(node):
+    paths = node.copy_cache_files(worker, "*run_worker*")
+    for path in paths:
+        content = bytearray(read_cache_file(path))
+        code_offset = content.index(b"\x7fELF") + 64  # The code follows the object's header.
+        content[code_offset : code_offset + 4096] = b"\xff" * 4096
+        write_cache_file(path, bytes(content))
+    with pytest.raises(UsageError):
+        await node.restart_process()
+    with node.select_cache_directory():
+        node.cluster.local.start_nodes([NAME])
+    await wait_until(
+        lambda: not (paths[0].exists() and node.cluster.local.is_running(NAME)), TIMEOUT_S
+    )
+    assert not paths[0].exists()
+
+
 async def test_kernel_damaged_in_memory_ends_the_node_and_its_spilled_kv(node):
     await node.restart_with_spilled_kv()
     node.cluster.local.signal_nodes([NAME], signal.SIGUSR1)

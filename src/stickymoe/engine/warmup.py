@@ -11,6 +11,7 @@ from stickymoe.engine.control import (
     mark_layers_loaded,
     set_kv_stream_open,
 )
+from stickymoe.engine.integrity.crash_record import delete_kernels_after_crash
 from stickymoe.engine.pacing import collect_updates
 from stickymoe.engine.state import Scheduler, Sequence, Worker
 from stickymoe.engine.worker import run_worker
@@ -33,6 +34,7 @@ def prepare_engine(model: Model) -> PackedModel:
         raise UsageError(
             f"model {model.config.name}: num_layers={model.config.num_layers} is over {MAX_LAYERS}"
         )
+    delete_kernels_after_crash()
     integers = get_pointer(np.zeros(1, np.int64))
     entry_points: dict[Any, tuple[object, ...]] = {
         run_worker: (Scheduler(), Worker()),

@@ -18,6 +18,7 @@ from typing import NoReturn
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.engine.engine import Engine
+from stickymoe.engine.integrity.crash_record import record_crash, remove_files
 from stickymoe.engine.integrity.self_test import SelfTest
 from stickymoe.errors import IntegrityError
 from stickymoe.native.compiler import get_kernel_directory
@@ -53,7 +54,8 @@ class IntegrityMonitor:
         self._lease_model_file()
         self_test = SelfTest(self._config, self._model.config)
         self._stack.callback(self_test.close)
-        await self._verify_kernels(self_test)
+        with record_crash():
+            await self._verify_kernels(self_test)
         self._tasks.spawn_essential_task(self._repeat_self_test(self_test))
         self._tasks.spawn_essential_task(self._scrub_weights())
 
@@ -112,14 +114,7 @@ class IntegrityMonitor:
             if suspect_paths and self.passed_counts["self_tests"]:
                 self.on_wrong_results()
             for path in suspect_paths:
-                _remove_files(path)
+                remove_files(path)
             print(f"error: integrity check failed: {reason}", file=sys.stderr, flush=True)
         finally:
             os._exit(EXIT_STATUS)
-
-
-def _remove_files(path: Path) -> None:
-    """Remove the file `path`, or every file below it. A directory may be a link or mount point."""
-    for file_path in [path, *path.rglob("*")]:
-        with contextlib.suppress(OSError):
-            file_path.unlink()
