@@ -7,6 +7,8 @@ SAMPLE_INTERVAL_S = 0.25
 _SMOOTHING = 0.25
 _MAX_SERVING_FRACTION = 0.5
 _MIN_CALIBRATION_NS = 20_000_000
+_MAX_SLOWDOWN_RATIO = 3.0
+"""Clips a sample relative to the estimate: a pause of the process counts as attention time."""
 _PASS_COUNTERS = "decode_rows", "drafted_tokens", "decode_expert_wait_ns", "decode_latency_ns"
 
 
@@ -65,6 +67,7 @@ class LoadMonitor:
         estimated_ns = change["prefill_attention_positions"] * self._position_ns
         if estimated_ns > _MIN_CALIBRATION_NS:
             slowdown = change["prefill_attention_ns"] / estimated_ns
+            slowdown = min(slowdown, _MAX_SLOWDOWN_RATIO * self.slowdown)
             self.slowdown += _SMOOTHING * (slowdown - self.slowdown)
 
     def _record_passes(self, change: dict[str, int]) -> None:
