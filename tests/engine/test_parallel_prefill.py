@@ -4,6 +4,7 @@ import itertools
 import random
 import time
 
+import numpy as np
 import pytest
 
 from stickymoe.engine import prefill_planning, segment_client, segment_server
@@ -13,6 +14,7 @@ from stickymoe.engine.segment_messages import COMPUTE_SEGMENT, SegmentRequest
 from stickymoe.errors import InvalidRequestError, UnavailableError
 from stickymoe.kv_cache.transfer import CacheTransfer
 from tests.support.engines import (
+    EXPERT_SHAPE,
     MODEL,
     assert_matches_reference,
     create_next_request,
@@ -237,3 +239,11 @@ async def test_streams_carry_no_kv_of_a_blocks_previous_owner(tmp_path, monkeypa
                 markers = {item for item in (1, 2, 3) if bytes([item]) * 256 in pool.tobytes()}
                 assert markers == {own_marker}
         assert count_prefills(nodes[0]) == (2, 0)
+
+
+async def test_expert_sites_include_those_that_computed_segments(tmp_path, monkeypatch):
+    async with start_splitting_engines(tmp_path, monkeypatch) as nodes:
+        for node in nodes:
+            node.engine.dispatcher.set_local_experts(np.ones(EXPERT_SHAPE, np.bool_))
+        result = await nodes[0].generate(create_request("key", 100, max_tokens=1))
+    assert result.expert_sites == ("edge-1", "edge-2", "edge-3")

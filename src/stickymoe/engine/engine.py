@@ -74,9 +74,15 @@ class Engine:
             kv_cache,
             self._get_prefill_node,
             self._can_serve_segments,
+            self.dispatcher.list_sites,
         )
         self._admission = AdmissionController(
-            model.config, core_count, self._monitor, planner, kv_cache.get_leased_fraction
+            model.config,
+            core_count,
+            self._monitor,
+            planner,
+            kv_cache.get_leased_fraction,
+            kv_cache.pool.size // model.config.kv_bytes_per_token,
         )
         self._node_name = config.name
         self._get_forecast = get_forecast

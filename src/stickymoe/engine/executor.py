@@ -7,7 +7,7 @@ import os
 import threading
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,6 +48,8 @@ class RunningSequence:
     """Done at the first token, or at the end if there is none."""
     status: asyncio.Future[int]
     used_peers: int = 0
+    segment_sites: set[str] = field(default_factory=set)
+    """The sites whose expert outputs peers used for their segments of the prompt."""
     last_token_ns: int = 0
 
 

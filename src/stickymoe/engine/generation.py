@@ -52,11 +52,7 @@ class EngineGeneration:
         if predecessor is not None:
             cached_count = len(request.prompt_token_ids) - request.new_token_count
         self._reservation = admission.reserve(request, cached_count)
-        try:
-            lease = self._acquire_lease() if predecessor is None else None
-        except BusyError:
-            admission.release(self._reservation)
-            raise
+        lease = self._acquire_lease() if predecessor is None else None
         self.task = asyncio.create_task(self._run_request(predecessor, lease))
 
     async def wait(self) -> GenerationResult:
@@ -82,16 +78,19 @@ class EngineGeneration:
         token_count = len(request.prompt_token_ids) + request.sampling.max_tokens
         lease = self._kv_cache.acquire(request.cache_key, request.prompt_token_ids, token_count)
         if lease is None:
-            raise BusyError(f"the home cannot reserve KV memory for {token_count} tokens")
+            message = f"the home cannot reserve KV memory for {token_count} tokens"
+            raise BusyError(message, self._admission.revoke_reservation(self._reservation))
+        self._admission.confirm_reservation(self._reservation)
         return lease
 
     async def _run_request(
         self, predecessor: asyncio.Task[GenerationResult] | None, lease: CacheLease | None
     ) -> GenerationResult:
+        if predecessor is not None:
+            await asyncio.wait([predecessor])
+        lease = lease or self._acquire_lease()
         try:
-            if predecessor is not None:
-                await asyncio.wait([predecessor])
-            return await self._generate_tokens(lease or self._acquire_lease())
+            return await self._generate_tokens(lease)
         finally:
             self._admission.release(self._reservation)
 
@@ -138,12 +137,13 @@ class EngineGeneration:
         if status == FINISHED_ABORTED:
             raise UnavailableError("the generation was aborted")
         output_token_ids = sequence.token_ids[prompt_length : prompt_length + output_count]
+        expert_sites = sequence.segment_sites.union(self._list_sites(sequence.used_peers))
         return GenerationResult(
             output_token_ids=output_token_ids.tolist(),
             finish_reason="stop" if status == FINISHED_STOPPED else "length",
             state_digest=compute_state_digest(sequence.state_hashes[:sampled_count]),
             num_cached_tokens=lease.num_cached_tokens,
-            expert_sites=self._list_sites(sequence.used_peers),
+            expert_sites=tuple(sorted(expert_sites)),
         )
 
     def _replan_prefill(self, lease: CacheLease) -> None:

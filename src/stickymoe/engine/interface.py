@@ -30,6 +30,11 @@ class GenerationRequest:
     parent_token_count: int = sys.maxsize
     """Limits that copy: the length of a longer match would reveal another conversation's text."""
 
+    @property
+    def tenant_name(self) -> str:
+        """`cache_key` is "TENANT/DIALOGUE"."""
+        return self.cache_key[: max(0, self.cache_key.find("/"))]
+
     def get_parent_prompt(self) -> NDArray[np.int32]:
         """Return the prompt to look up in the parent's cache, which never covers its last token."""
         return self.prompt_token_ids[: self.parent_token_count + 1]

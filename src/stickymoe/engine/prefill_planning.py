@@ -9,6 +9,7 @@ longest costs 25 times the mean.
 import enum
 import math
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -39,6 +40,21 @@ _MAX_PIPELINED_CHUNKS, _MAX_PIPELINED_RATIONED_CHUNKS = 48, 4
 """Each chunk in flight delays other turns' expert calls, and takes a slot from their prompts."""
 
 
+class PrefillQueue(NamedTuple):
+    """A background prefill waits only for those of its own class and queue."""
+
+    tenant_name: str = ""
+    is_rebuild: bool = False
+
+
+_DEFAULT_QUEUE = PrefillQueue()
+
+
+def select_queue(request: GenerationRequest, num_cached_tokens: int) -> PrefillQueue:
+    history_length = len(request.prompt_token_ids) - request.new_token_count
+    return PrefillQueue(request.tenant_name, num_cached_tokens < history_length - MAX_BATCH_ROWS)
+
+
 class PrefillSchedule(NamedTuple):
     """Fields of the same names in `Sequence`."""
 
@@ -61,6 +77,7 @@ class PrefillPlan:
     num_cached_tokens: int
     segments: tuple[Segment, ...]
     """The parts that peers compute, between the cached tokens and this node's part."""
+    queue: PrefillQueue
 
 
 class PrefillPlanner:
@@ -89,9 +106,10 @@ class PrefillPlanner:
         contention = 1 + self.get_backlog_s(PrefillClass.INTERACTIVE) / _MAX_INTERACTIVE_PREFILL_S
         home = home._replace(speed=home.speed / contention)
         segments = split_prefill(self._costs, num_cached_tokens, prompt_length, home, peers)
-        plan = self.plan_range(num_cached_tokens, prompt_length, has_waiting_user, segments)
+        queue = select_queue(request, num_cached_tokens)
+        plan = self.plan_range(num_cached_tokens, prompt_length, has_waiting_user, queue, segments)
         if segments and plan.prefill_class is not PrefillClass.INTERACTIVE:
-            return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user)
+            return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user, queue)
         return plan
 
     def plan_rationed_rebuild(
@@ -101,7 +119,8 @@ class PrefillPlanner:
         prompt_length = len(request.prompt_token_ids)
         work_s = self._costs.estimate_prefill_s(num_cached_tokens, prompt_length)
         is_urgent = request.new_token_count > 0 and work_s < _MAX_RATIONED_INTERACTIVE_WORK_S
-        plan = self.plan_range(num_cached_tokens, prompt_length, has_waiting_user=is_urgent)
+        queue = select_queue(request, num_cached_tokens)
+        plan = self.plan_range(num_cached_tokens, prompt_length, is_urgent, queue)
         if plan.prefill_class is PrefillClass.INTERACTIVE:
             return plan
         schedule = plan.schedule._replace(max_pipelined_chunks=_MAX_PIPELINED_RATIONED_CHUNKS)
@@ -112,6 +131,7 @@ class PrefillPlanner:
         num_cached_tokens: int,
         end_position: int,
         has_waiting_user: bool,
+        queue: PrefillQueue = _DEFAULT_QUEUE,
         segments: tuple[Segment, ...] = (),
         min_prompt_work_s: float = 0.0,
     ) -> PrefillPlan:
@@ -127,9 +147,9 @@ class PrefillPlanner:
         if prefill_class is PrefillClass.INTERACTIVE:
             schedule = self._schedule_interactive(positions, prompt_work_s)
         else:
-            schedule = self._schedule_background(positions, duration_s, prefill_class)
+            schedule = self._schedule_background(positions, duration_s, prefill_class, queue)
         return PrefillPlan(
-            schedule, prefill_class, duration_s, prompt_work_s, num_cached_tokens, segments
+            schedule, prefill_class, duration_s, prompt_work_s, num_cached_tokens, segments, queue
         )
 
     def start_plan(self, plan: PrefillPlan) -> None:
@@ -143,6 +163,13 @@ class PrefillPlanner:
     def get_backlog_s(self, *prefill_classes: PrefillClass) -> float:
         plans = self._active_plans
         return sum(plan.duration_s for plan in plans if plan.prefill_class in prefill_classes)
+
+    def get_queue_backlogs_s(self, prefill_class: PrefillClass) -> defaultdict[PrefillQueue, float]:
+        backlogs_s = defaultdict[PrefillQueue, float](float)
+        for plan in self._active_plans:
+            if plan.prefill_class is prefill_class:
+                backlogs_s[plan.queue] += plan.duration_s
+        return backlogs_s
 
     def _classify_prefill(self, duration_s: float, has_waiting_user: bool) -> PrefillClass:
         interactive_backlog_s = self.get_backlog_s(PrefillClass.INTERACTIVE)
@@ -171,10 +198,11 @@ class PrefillPlanner:
         )
 
     def _schedule_background(
-        self, positions: range, duration_s: float, prefill_class: PrefillClass
+        self, positions: range, duration_s: float, prefill_class: PrefillClass, queue: PrefillQueue
     ) -> PrefillSchedule:
-        core_share = _CORE_SHARES[prefill_class]
-        delay_s = self.get_backlog_s(prefill_class) / core_share
+        backlogs_s = self.get_queue_backlogs_s(prefill_class)
+        core_share = _CORE_SHARES[prefill_class] / len(backlogs_s.keys() | {queue})
+        delay_s = backlogs_s[queue] / core_share
         step_count = self._layer_count + len(positions) // MAX_BATCH_ROWS
         step_budget_ns = int((_PREFILL_PASS_S + duration_s / core_share) / step_count * 1e9)
         return PrefillSchedule(

@@ -17,6 +17,7 @@ from stickymoe.engine.segment_messages import (
     SEGMENT_TIMEOUT_S,
     STREAM_ID_BITS,
     PrefillNotice,
+    SegmentProgress,
     SegmentRequest,
 )
 from stickymoe.errors import ServiceError
@@ -79,9 +80,10 @@ class SegmentClient:
 
     async def compute_segments(self, sequence: RunningSequence, plan: PrefillPlan) -> bool:
         """Return whether `sequence` has received the KV of all segments, or has ended."""
+        reports = {segment: asyncio.Future[tuple[str, ...]]() for segment in plan.segments}
         calls = [
-            self._tasks.spawn_task(self._call_peer(sequence, segment, plan.prompt_work_s))
-            for segment in plan.segments
+            self._tasks.spawn_task(self._call_peer(sequence, segment, plan.prompt_work_s, report))
+            for segment, report in reports.items()
         ]
         try:
             await asyncio.wait(
@@ -89,10 +91,16 @@ class SegmentClient:
                 timeout=SEGMENT_TIMEOUT_S,
                 return_when=asyncio.FIRST_COMPLETED,
             )
+            if sequence.kv_lengths[-1] >= plan.segments[-1].end_position:
+                # Tokens are streamed meanwhile. The KV has another connection, and may be faster.
+                await asyncio.wait(reports.values(), timeout=SEGMENT_TIMEOUT_S)
         finally:
             for call in calls:
                 call.cancel()
             await asyncio.wait(calls)
+        for segment, report in reports.items():
+            peer_site = self._transport.config.get_node(segment.node).site
+            sequence.segment_sites.update(report.result() if report.done() else [peer_site])
         missing = [item for item in plan.segments if item.end_position > sequence.kv_lengths[-1]]
         statistics = self._executor.scheduler.statistics
         statistics.parallel_prefills += 1
@@ -121,7 +129,11 @@ class SegmentClient:
         return PrefillNode(node, offer.speed, offer.expert_wait_s, rtt_s, transfer_s_per_token)
 
     async def _call_peer(
-        self, sequence: RunningSequence, segment: Segment, prompt_work_s: float
+        self,
+        sequence: RunningSequence,
+        segment: Segment,
+        prompt_work_s: float,
+        report: asyncio.Future[tuple[str, ...]],
     ) -> None:
         """Keep the segment's stream open until cancelled, or until the peer fails."""
         node, start_position, end_position = segment
@@ -129,7 +141,10 @@ class SegmentClient:
         token_ids = sequence.token_ids[start_position:end_position].tolist()
         with contextlib.ExitStack() as stack:
 
-            def open_stream(_item: None) -> None:
+            def handle_progress(progress: SegmentProgress) -> None:
+                if progress.expert_sites is not None:
+                    report.set_result(progress.expert_sites)
+                    return
                 stack.enter_context(
                     self._executor.open_kv_stream(
                         sequence,
@@ -142,7 +157,7 @@ class SegmentClient:
 
             request = SegmentRequest(stream_id, start_position, token_ids, prompt_work_s)
             try:
-                await self._transport.call_stream(node, COMPUTE_SEGMENT, request, open_stream)
+                await self._transport.call_stream(node, COMPUTE_SEGMENT, request, handle_progress)
             except ServiceError as error:
                 self._peers.pop(node, None)
                 logger.info("prefill segment failed", extra={"peer": node, "error": str(error)})

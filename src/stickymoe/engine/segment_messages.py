@@ -28,6 +28,12 @@ class SegmentRequest(msgspec.Struct, frozen=True):
     """The core-seconds of the whole prompt, which set the segment's priority."""
 
 
+class SegmentProgress(msgspec.Struct, frozen=True):
+    """Sent when the peer's stream is open, and with `expert_sites` when its segment is computed."""
+
+    expert_sites: tuple[str, ...] | None = None
+
+
 class PrefillNotice(msgspec.Struct, frozen=True):
     """The sender has started an interactive prefill, which its offer does not reflect."""
 
@@ -36,5 +42,5 @@ class PrefillNotice(msgspec.Struct, frozen=True):
 
 NOTIFY_PREFILL = Method("prefill.notice", PrefillNotice, type(None))
 GET_OFFER = Method("prefill.offer", type(None), PrefillOffer)
-COMPUTE_SEGMENT = Method("prefill.segment", SegmentRequest, type(None), type(None))
-"""Its one item says that the peer's stream is open. The home cancels it once it has the KV."""
+COMPUTE_SEGMENT = Method("prefill.segment", SegmentRequest, type(None), SegmentProgress)
+"""The home cancels it once it has the KV and the second item."""

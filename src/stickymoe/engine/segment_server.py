@@ -1,6 +1,7 @@
 """A peer's side of parallel prefill: computes a segment in a temporary KV lease."""
 
 import asyncio
+import contextlib
 import uuid
 from collections.abc import Callable
 
@@ -16,6 +17,7 @@ from stickymoe.engine.segment_messages import (
     GET_OFFER,
     SEGMENT_TIMEOUT_S,
     PrefillOffer,
+    SegmentProgress,
     SegmentRequest,
 )
 from stickymoe.errors import BusyError, InvalidRequestError
@@ -35,12 +37,14 @@ class SegmentServer:
         kv_cache: KvCacheManager,
         get_local_node: Callable[[], PrefillNode],
         is_available: Callable[[], bool],
+        list_sites: Callable[[int], tuple[str, ...]],
     ) -> None:
         self._executor = executor
         self._planner = planner
         self._kv_cache = kv_cache
         self._get_local_node = get_local_node
         self._is_available = is_available
+        self._list_sites = list_sites
         transport.register(GET_OFFER, self._get_offer)
         transport.register_stream(COMPUTE_SEGMENT, self._compute_segment)
 
@@ -101,5 +105,9 @@ class SegmentServer:
         with self._executor.open_kv_stream(
             sequence, stream_id, sent_positions=positions, received_positions=range(positions.start)
         ):
-            send_item(None)
-            await asyncio.sleep(SEGMENT_TIMEOUT_S)
+            send_item(SegmentProgress())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SEGMENT_TIMEOUT_S):
+                    await asyncio.shield(sequence.status)
+                    send_item(SegmentProgress(self._list_sites(sequence.used_peers)))
+                    await asyncio.Future()
