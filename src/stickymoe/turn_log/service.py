@@ -1,6 +1,7 @@
 """`TurnLog` and `DialogueLog`, the interface that the rest of a node uses."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -280,13 +281,14 @@ class TurnLog:
 
         An empty payload is the tombstone of an interrupted deletion, which a read completes.
         """
-        after_id = 0
+        after_id, start_s = 0, time.monotonic()
         while page := await self._worker.list_last_entries(after_id):
-            after_id = page[-1][0]
+            after_id, page_s = page[-1][0], time.monotonic() - start_s
             for _, key, entries in page:
                 if entries and not key.startswith(SHARD_MAP_KEY):
                     yield key, entries[-1].payload
-            await asyncio.sleep(SCAN_PAGE_INTERVAL_S)
+            await asyncio.sleep(min(SCAN_PAGE_INTERVAL_S, page_s))
+            start_s = time.monotonic()
 
     def can_reach_quorum(self, key: str) -> bool:
         """Return whether this node considers a majority of the replicas of `key` alive."""
