@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log import sqlite_store
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import read_authority_id
 from stickymoe.turn_log.scrubber import copy_store
@@ -61,6 +62,18 @@ def test_unbound_log_joins_the_first_cluster_that_can_write_to_it(tmp_path):
 
     assert_turn_is_readable(tmp_path, OWN_ID)
     assert_only_owner_opens(tmp_path)
+
+
+def test_upgraded_log_is_refused_by_the_previous_format(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
+        released_file = save_turn(tmp_path, None)
+    assert_turn_is_readable(tmp_path, OWN_ID)
+
+    with monkeypatch.context() as patch, pytest.raises(UsageError, match="has format_version=2"):
+        patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
+        released_file.open_store()
+    assert_turn_is_readable(tmp_path, OWN_ID)
 
 
 def test_copy_keeps_the_cluster(tmp_path):

@@ -180,7 +180,7 @@ def test_other_format_version_is_refused(log_file, monkeypatch):
     log_file.open_store().close()
     monkeypatch.setattr(sqlite_store, "FORMAT_VERSION", 99)
 
-    with pytest.raises(UsageError, match=r"format_version=1 .*format_version=99"):
+    with pytest.raises(UsageError, match=r"format_version=2 .*format_version=99"):
         log_file.open_store()
 
 

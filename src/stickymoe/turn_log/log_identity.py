@@ -2,6 +2,7 @@
 
 import hashlib
 import zlib
+from collections.abc import Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -34,11 +35,11 @@ def check_cluster_row(path: Path, row: tuple[object, object], authority_id: str)
         )
 
 
-def check_identity(path: Path, compressed_identity: bytes, identity: str) -> None:
+def check_identity(path: Path, compressed_identity: bytes, identities: Sequence[str]) -> None:
     """Raise UsageError for another format or model, and zlib.error for a damaged value."""
     stored_identity = zlib.decompress(compressed_identity).decode()
-    if stored_identity != identity:
+    if stored_identity not in identities:
         raise UsageError(
-            f"turn log {path} has {stored_identity}, but this node has {identity}: "
+            f"turn log {path} has {stored_identity}, but this node has {identities[0]}: "
             "use the model and release that wrote it, or another data directory"
         )

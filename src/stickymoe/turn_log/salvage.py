@@ -32,7 +32,7 @@ def copy_intact_records(path: Path, destination: SqliteStore, authority_id: str 
                     case [str(stored_id), checksum] if authority_id is not None:
                         check_cluster_row(path, (stored_id, checksum), authority_id)
                     case [bytes(identity), bytes()]:
-                        check_identity(path, identity, destination.identity)
+                        check_identity(path, identity, destination.identities)
         for row in map(pages.read_row, index.metadata_positions):
             _copy_metadata(row, destination)
         for row in map(pages.read_row, index.head_positions):

@@ -38,7 +38,9 @@ from stickymoe.turn_log.log_identity import check_cluster_row, check_identity, e
 from stickymoe.turn_log.sqlite_database import CorruptLogError, SqliteDatabase, translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
 
-FORMAT_VERSION = 1
+# Version 2 only adds tables. Its number keeps the releases that would ignore them from the file.
+FORMAT_VERSION = 2
+_PREVIOUS_FORMAT_VERSION = 1
 MAX_ENTRY_COUNT = 1 << 16
 
 _KEYS_PER_QUERY = 256
@@ -78,18 +80,21 @@ class SqliteStore(SqliteDatabase):
 
     def load_metadata(self, fingerprint: str) -> None:
         """Create or identify the file. Raises UsageError for another format or model."""
-        self.identity = f"format_version={FORMAT_VERSION} and model fingerprint={fingerprint}"
+        self.identities = [
+            f"format_version={version} and model fingerprint={fingerprint}"
+            for version in (FORMAT_VERSION, _PREVIOUS_FORMAT_VERSION)
+        ]
         self._apply_settings()
         if self.connection.execute("SELECT count(*) FROM sqlite_master").fetchone() == (0,):
             if self.connection.execute("PRAGMA page_count").fetchone() > (1,):
                 raise CorruptLogError("the schema is missing")
             self.connection.executescript(_SCHEMA)
-            row = zlib.compress(self.identity.encode()), encode_shard_map(UNKNOWN_SHARD_MAP)
+            row = self._encode_metadata(UNKNOWN_SHARD_MAP)
             self.connection.execute("INSERT INTO metadata VALUES (?, ?)", row)
             self.connection.commit()
         match self.connection.execute("SELECT identity, shard_map FROM metadata").fetchall():
             case [(bytes(compressed_identity), bytes(encoded_map))]:
-                check_identity(self._path, compressed_identity, self.identity)
+                check_identity(self._path, compressed_identity, self.identities)
             case _:
                 raise CorruptLogError("the metadata row is missing")
         self.shard_map = decode_shard_map(encoded_map)
@@ -111,7 +116,7 @@ class SqliteStore(SqliteDatabase):
         with self._write_rows():
             self.connection.execute("CREATE TABLE cluster (authority_id TEXT, checksum INTEGER)")
             self.connection.execute("INSERT INTO cluster VALUES (?, ?)", row)
-        self.commit_shard_map(self.shard_map)  # Earlier releases wrote no metadata_copy either.
+        self.commit_shard_map(self.shard_map)  # Raises the format version in the same transaction.
 
     def read_fences(self) -> FenceTable:
         """The first `commit_fences` creates the table."""
@@ -129,7 +134,7 @@ class SqliteStore(SqliteDatabase):
         match self.connection.execute(f"SELECT identity, shard_map FROM {table}").fetchall():
             case [(bytes(identity), bytes(encoded_map))]:
                 stored = zlib.decompress(identity).decode(), decode_shard_map(encoded_map)
-                return stored == (self.identity, self.shard_map)
+                return stored == (self.identities[0], self.shard_map)
         return False
 
     def load_digests(self) -> None:
@@ -369,18 +374,20 @@ class SqliteStore(SqliteDatabase):
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:
         """Also writes a copy for a salvage: a replica that has lost its map erases its shards."""
-        encoded = encode_shard_map(shard_map)
-        with self._write_rows(2 * len(encoded)):
-            self.connection.execute("UPDATE metadata SET shard_map = ?", (encoded,))
+        row = self._encode_metadata(shard_map)
+        with self._write_rows(2 * sum(map(len, row))):
+            self.connection.execute("UPDATE metadata SET identity = ?, shard_map = ?", row)
             self.connection.execute(
                 "CREATE TABLE IF NOT EXISTS metadata_copy (identity BLOB, shard_map BLOB)"
             )
             self.connection.execute(
-                "REPLACE INTO metadata_copy (rowid, identity, shard_map) VALUES (1, ?, ?)",
-                (zlib.compress(self.identity.encode()), encoded),
+                "REPLACE INTO metadata_copy (rowid, identity, shard_map) VALUES (1, ?, ?)", row
             )
         self.commit()
         self.shard_map = shard_map
+
+    def _encode_metadata(self, shard_map: ShardMap) -> tuple[bytes, bytes]:
+        return zlib.compress(self.identities[0].encode()), encode_shard_map(shard_map)
 
     def commit_fences(self, fences: FenceTable) -> None:
         encoded = zlib.compress(msgspec.msgpack.encode(fences), level=1)
