@@ -42,6 +42,7 @@ class LogFile:
         self._fingerprint = fingerprint
         self._create_initial_map = create_initial_map
         self._authority_id = authority_id
+        self._has_unsynced_rename = False
 
     def open_store(self) -> SqliteStore:
         """Raises UnavailableError if the disk fails, and UsageError for a foreign file."""
@@ -103,17 +104,25 @@ class LogFile:
         for closed_store in (copy, store):  # The old file's WAL must never apply to the new file.
             closed_store.reset_wal()
             closed_store.close()
+        self._has_unsynced_rename = True
         self._copy_path.replace(self.path)
-        _sync_directory(self.path.parent)
+        self._sync_rename()
         with ExitStack() as cleanup:
             installed = cleanup.enter_context(closing(SqliteStore(self.path)))
             installed.load_metadata(self._fingerprint)
             installed.digests, installed.fences = copy.digests, copy.fences
-            installed.key_hashes = copy.key_hashes
+            installed.key_hashes, installed.tombstoned_keys = copy.key_hashes, copy.tombstoned_keys
             cleanup.pop_all()
         return installed
 
+    def _sync_rename(self) -> None:
+        """Otherwise a power loss could bring back the old file, without the later writes."""
+        if self._has_unsynced_rename:
+            _sync_directory(self.path.parent)
+            self._has_unsynced_rename = False
+
     def _open_verified_store(self) -> SqliteStore:
+        self._sync_rename()
         self.path.parent.mkdir(parents=True, exist_ok=True)
         if self._copy_path.exists():
             _delete_database(self._copy_path)

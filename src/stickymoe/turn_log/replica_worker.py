@@ -11,13 +11,14 @@ from contextlib import closing
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.records import Entry
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.disk_thread import DiskThread
 from stickymoe.turn_log.log_file import LogFile
+from stickymoe.turn_log.reopening import resume_replica
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from stickymoe.turn_log.statistics import LogStatistics
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 MAX_QUEUED_JOBS = 4096
 MAX_BATCH_JOBS = 128
 SCAN_KEY_COUNT = 32
+REOPEN_INTERVAL_S = 1.0
 
 ResultT = TypeVar("ResultT")
 Job = Callable[[Replica], Any]
@@ -75,7 +77,9 @@ class ReplicaWorker:
         self._purged_keys: deque[str] = deque()
         self._file_bytes = self._disk_free_bytes = 0
         # Only the storage thread uses these.
-        self._replica: Replica | None = None
+        self._replica: Replica | None = None  # None while the file is closed.
+        self._latest_replica: Replica | None = None
+        self._open_error, self._next_open_s = "", 0.0
         self.store: SqliteStore
         self.structural_damage: str | None = None  # Describes damage outside any key's entries.
 
@@ -136,11 +140,15 @@ class ReplicaWorker:
         self._replica = replica
 
     def salvage_file(self) -> None:
-        """Drop the damaged records, as a new incarnation. Needs `run_between_batches`."""
+        """Drop the damaged records, so that their shards catch up. Needs `run_between_batches`."""
         self._log_file.check_free_space()
         self._close_replica()
         self._log_file.quarantine_file()
         self._open_replica()
+
+    def find_damaged_shards(self) -> set[int]:
+        """Return the shards with known damage. Needs the storage thread."""
+        return self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys))
 
     async def list_last_entries(self, after_id: int) -> list[tuple[int, str, list[Entry]]]:
         """Return the row id, the key and the last entry, if any, of the next few keys."""
@@ -228,7 +236,7 @@ class ReplicaWorker:
     def _capture_status(self) -> None:
         if (replica := self._replica) is None:
             return
-        damaged_shards = frozenset(map(get_shard, self.store.damaged_keys))
+        damaged_shards = self.find_damaged_shards()
         is_damaged = bool(damaged_shards or self.structural_damage)
         if is_damaged and not self._captured_status.is_damaged:
             self._log_file.report_damage(self.structural_damage or "a dialogue has damaged entries")
@@ -243,7 +251,7 @@ class ReplicaWorker:
             replica.is_fenced,
             self.store.is_full,
             self.store.write_error,
-            self.store.has_residue,
+            self.store.has_residue or is_damaged,
         )
 
     def _run_batch(self, jobs: list[Job]) -> list[Any]:
@@ -288,12 +296,27 @@ class ReplicaWorker:
         return results
 
     def _open_replica(self) -> Replica:
-        self.store = self._log_file.open_store()
+        if self._latest_replica is None:
+            self.store = self._log_file.open_store()
+            replica = Replica(self._name, create_incarnation(), self.store)
+        else:
+            self.store = self._reopen_store()
+            replica = resume_replica(self._latest_replica, self.store, create_incarnation())
+        self._replica = self._latest_replica = replica
         self.structural_damage = None
-        self._replica = Replica(self._name, create_incarnation(), self.store)
-        self._replica.is_fenced |= self._captured_status.is_fenced
         self.measure_disk()
-        return self._replica
+        return replica
+
+    def _reopen_store(self) -> SqliteStore:
+        """An attempt can read the whole file, so the jobs that follow a failed one fail too."""
+        if time.monotonic() >= self._next_open_s:
+            try:
+                with translate_errors():
+                    return self._log_file.open_store()
+            except (UnavailableError, UsageError, CorruptLogError) as error:
+                self._open_error = str(error)
+                self._next_open_s = time.monotonic() + REOPEN_INTERVAL_S
+        raise UnavailableError(self._open_error)
 
     def _close_replica(self) -> None:
         if self._replica is not None:

@@ -1,14 +1,15 @@
 """Finds damage in the log file, and removes it while the replica keeps voting.
 
 A sync pass restores a dialogue's damaged entries from any one peer, and the file is then copied
-without the damaged rows. Other damage loses writes, so the replica must salvage the file and catch
-up as after a restart. That needs every peer, and is deferred until all of them can write.
+without the damaged rows. Other damage loses writes, so the replica must salvage the file, and the
+damaged shards catch up as after a restart. That is deferred until their other replicas can write.
 See journal/turn-log-damage.md.
 """
 
 import asyncio
 import logging
 import math
+import os
 import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
@@ -18,6 +19,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.tasks import TaskSet, contain_failure
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import GetReport
+from stickymoe.turn_log.core.shard_map import NO_REPLICAS
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -37,6 +39,8 @@ REPAIR_INTERVAL_S = 1.0
 # Fewer remaining buckets are copied in one step, so that a copy ends despite concurrent writes.
 BUCKETS_PER_COMMIT = 16
 KEYS_PER_COMMIT = 256
+READ_CHUNK_BYTES = 256 << 10
+EVICTION_CHUNK_BYTES = 16 << 20
 
 # Yields after each unit of work. A value other than 0 requests a pause of that many seconds.
 Steps = Generator[float, None, None]
@@ -50,6 +54,7 @@ class Scrubber:
         self._worker = worker
         self._log_file = log_file
         self._tasks = TaskSet()
+        self._has_dismissed = False  # A report of damage, since the last complete scan.
         self.first_scan_ended = asyncio.Event()
 
     async def start(self) -> None:
@@ -64,13 +69,14 @@ class Scrubber:
         await self._tasks.cancel_tasks()
 
     async def _scan_repeatedly(self) -> None:
-        duty_cycle = URGENT_DUTY_CYCLE
+        scan_store, duty_cycle = verify_store, URGENT_DUTY_CYCLE
         while True:
             async with contain_failure("turn log scan"):
                 with suppress(UnavailableError):
-                    await self._run_steps(verify_store, duty_cycle)
+                    await self._run_steps(scan_store, duty_cycle)
+                    self._has_dismissed = False
             self.first_scan_ended.set()
-            duty_cycle = BACKGROUND_DUTY_CYCLE
+            scan_store, duty_cycle = _verify_medium, BACKGROUND_DUTY_CYCLE
             await asyncio.sleep(SCAN_PAUSE_S)
 
     async def _maintain_periodically(self) -> None:
@@ -106,23 +112,50 @@ class Scrubber:
         worker = self._worker
         damaged_keys = await worker.run_job(lambda replica: set(replica.store.damaged_keys))
 
+        def needs_salvage() -> bool:
+            return bool(worker.structural_damage or damaged_keys & worker.store.damaged_keys)
+
         def salvage_if_damaged() -> None:
-            if worker.structural_damage or damaged_keys & worker.store.damaged_keys:
+            if needs_salvage():
                 worker.salvage_file()
 
-        await self._check_peers_can_write()
-        for peer in worker.status.peers:  # A replaced process also learns its fence here.
+        await self._sync_damaged_shards()
+        if not await worker.run_between_batches(needs_salvage):
+            return
+        try:
+            await self._run_steps(self._confirm_damage, URGENT_DUTY_CYCLE, time.thread_time)
+        except UnavailableError:
+            await asyncio.sleep(SCAN_PAUSE_S)
+            raise
+        await self._sync_damaged_shards()
+        await worker.run_between_batches(salvage_if_damaged)
+
+    def _confirm_damage(self, store: SqliteStore) -> Steps:
+        """SQLite reports a failed read as corruption, so one unconfirmed report is dismissed."""
+        yield from _check_file_is_readable(store)
+        yield from _find_damaged_heads(store)
+        if self._worker.structural_damage and not (store.damaged_shards or self._has_dismissed):
+            self._worker.structural_damage, self._has_dismissed = None, True
+
+    async def _sync_damaged_shards(self) -> None:
+        for peer in await self._check_peers_can_write():  # A replaced process learns its fence.
             with suppress(UnavailableError):
                 await sync_from_peer(self._environment, peer)
         await self._check_peers_can_write()
-        await worker.run_between_batches(salvage_if_damaged)
 
-    async def _check_peers_can_write(self) -> None:
-        requests = dict.fromkeys(self._worker.status.peers, GetReport())
+    async def _check_peers_can_write(self) -> set[str]:
+        """Return the peers from which the damaged shards would have to catch up."""
+        worker = self._worker
+        shards = await worker.run_between_batches(worker.find_damaged_shards)
+        replica_sets = (worker.status.shard_map.shards.get(shard, NO_REPLICAS) for shard in shards)
+        name = self._environment.name
+        peers = {node for item in replica_sets if name in item.holders for node in item.sources}
+        requests = dict.fromkeys(peers - {name}, GetReport())
         responses = await self._environment.broadcast(requests, lambda _: False)
         responses = [report for report in responses if report.write_error is None]
         if len(responses) < len(requests):
             raise UnavailableError(f"{len(responses)} of {len(requests)} peers can write")
+        return set(requests)
 
     async def _remove_orphaned_entries(self) -> None:
         def replace_file(store: SqliteStore) -> Steps:
@@ -191,6 +224,38 @@ def verify_store(store: SqliteStore) -> Steps:
     for row_id in store.reserve.list_row_ids():
         _verify_replaceable_row(store, partial(store.reserve.is_row_intact, row_id))
         yield 0
+
+
+def _verify_medium(store: SqliteStore) -> Steps:
+    """Cached pages would hide damage on the disk until their eviction, or until a reboot."""
+    store.connection.execute("PRAGMA shrink_memory")
+    descriptor = store.reserve.fileno()
+    for offset in range(0, os.fstat(descriptor).st_size, EVICTION_CHUNK_BYTES):
+        os.posix_fadvise(descriptor, offset, EVICTION_CHUNK_BYTES, os.POSIX_FADV_DONTNEED)
+        yield 0
+    yield from verify_store(store)
+
+
+def _check_file_is_readable(store: SqliteStore) -> Steps:
+    """Raise the OSError that would stop a salvage, while the replica can still vote."""
+    offset = 0
+    while chunk := os.pread(store.reserve.fileno(), READ_CHUNK_BYTES, offset):
+        offset += len(chunk)
+        yield 0
+
+
+def _find_damaged_heads(store: SqliteStore) -> Steps:
+    """Replace `store.damaged_shards`."""
+    damaged_shards = set()
+    for shard in list(store.digests.shards):
+        for bucket in list(store.digests.buckets[shard]):
+            try:
+                with translate_errors():
+                    store.read_bucket(bucket)
+            except CorruptLogError:
+                damaged_shards.add(shard)
+            yield 0
+    store.damaged_shards = damaged_shards
 
 
 def _verify_replaceable_row(store: SqliteStore, is_row_intact: Callable[[], bool]) -> None:

@@ -72,6 +72,7 @@ class SqliteStore(SqliteDatabase):
         self.digests = RangeDigests()
         self.key_hashes = KeyHashes()
         self.damaged_keys: set[str] = set()
+        self.damaged_shards: set[int] = set()  # Those in which the scrubber found damaged heads.
         self.tombstoned_keys: set[str] = set()  # Seen with a last entry that is a tombstone.
         # A copy in progress adds the buckets whose changes it needs, and removes the copied keys.
         self.uncopied_keys: dict[int, set[str]] = {}

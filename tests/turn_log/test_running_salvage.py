@@ -1,0 +1,130 @@
+"""A node that replaces its log file keeps voting on every shard that lost no write."""
+
+import errno
+import os
+import sqlite3
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log import log_file, scrubber
+from stickymoe.turn_log.core.shard_map import get_shard
+from stickymoe.turn_log.log_file import COPY_FILE_NAME
+from tests.support.waiting import wait_until
+from tests.turn_log.test_damage import (
+    KEY,
+    PAYLOADS,
+    corrupt_running_node,
+    damage_head,
+    find_keys_with_same_replicas,
+    get_status,
+    save_on_all_replicas,
+    wait_until_repaired,
+)
+
+IO_ERROR = OSError(errno.EIO, os.strerror(errno.EIO))
+
+
+def find_key_with_other_replica(cluster, node):
+    """Return a key of `node`, and one of its replicas that does not hold KEY."""
+    for key in (f"key-{index}" for index in range(200)):
+        others = [
+            item for item in cluster.get_replicas(key) if item not in cluster.get_replicas(KEY)
+        ]
+        if node in cluster.get_replicas(key) and others:
+            return key, others[0]
+    raise AssertionError("every key has the same replicas")
+
+
+async def get_generation(node, key):
+    return await node.log._worker.run_job(lambda replica: replica.shards[get_shard(key)].generation)
+
+
+async def test_damaged_head_is_repaired_while_a_site_without_its_shard_is_down(cluster):
+    damaged, intact, _ = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    other_key, stopped = find_key_with_other_replica(cluster, damaged)
+    await stopped.stop()
+    await damaged.append_payloads(other_key, [b"first"])
+    generation = await get_generation(damaged, KEY)
+
+    await damage_head(damaged)
+    await intact.log.open_dialogue(KEY).delete()
+
+    await wait_until(lambda: get_status(damaged).incarnation != generation.incarnation)
+    await wait_until_repaired(damaged)
+    assert b"<first>" not in damaged.read_disk_bytes()
+    assert await get_generation(damaged, KEY) > generation
+    assert (await damaged.append_payloads(other_key, [b"second"])).payloads == [b"first", b"second"]
+
+
+async def test_deferred_salvage_is_reported_as_residue(cluster, caplog):
+    damaged, _, stopped = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    await stopped.stop()
+    await damage_head(damaged)
+
+    await wait_until(lambda: "salvage is deferred" in caplog.text)
+    assert damaged.log.get_statistics().has_residue
+
+
+@pytest.mark.parametrize(("owner", "name"), [(Path, "replace"), (log_file, "_sync_directory")])
+async def test_failed_installation_of_a_copy_does_not_stop_voting(
+    cluster, caplog, monkeypatch, owner, name
+):
+    damaged, intact, stopped = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    await stopped.stop()
+    original, errors = getattr(owner, name), [IO_ERROR]
+
+    def fail_once(path, *arguments):
+        if errors and (path.name == COPY_FILE_NAME or path == damaged.config.data_dir):
+            raise errors.pop()
+        return original(path, *arguments)
+
+    monkeypatch.setattr(owner, name, fail_once)
+    await corrupt_running_node(damaged, b"<first>")
+
+    await wait_until(lambda: "turn log copy failed" in caplog.text)
+    await wait_until(lambda: not get_status(damaged).has_orphaned_entries)
+    assert damaged.log.catching_up_shards == 0
+    assert (await intact.read_dialogue(KEY)).payloads == PAYLOADS
+
+
+async def test_one_failed_read_starts_no_salvage(cluster, monkeypatch):
+    node = cluster.nodes[0]
+    monkeypatch.setattr(node.log._worker, "salvage_file", salvage_file := Mock())
+    read_page = Mock(side_effect=sqlite3.DatabaseError("database disk image is malformed"))
+
+    with pytest.raises(UnavailableError, match="corrupt"):
+        await node.run_on_store(read_page)
+
+    await wait_until(lambda: salvage_file.called or not get_status(node).is_damaged)
+    assert not salvage_file.called
+
+
+async def test_salvage_waits_until_the_file_is_readable(cluster, caplog, monkeypatch):
+    damaged, intact, _ = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    other_key, pread = find_keys_with_same_replicas(cluster)[0], os.pread
+    descriptor = await damaged.run_on_store(lambda store: store.reserve.fileno())
+
+    def read_or_fail(*arguments):
+        if arguments[:2] == (descriptor, scrubber.READ_CHUNK_BYTES):
+            raise IO_ERROR
+        return pread(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", read_or_fail)
+        await damage_head(damaged)
+        await wait_until(lambda: "salvage is deferred" in caplog.text)
+        await intact.append_payloads(other_key, [b"saved"])
+        await damaged.wait_until_stored(other_key, [b"saved"])
+
+    await damaged.wait_until_stored(KEY, PAYLOADS)
+
+
+async def test_later_scans_evict_the_cached_pages(cluster, monkeypatch):
+    descriptor = await cluster.nodes[0].run_on_store(lambda store: store.reserve.fileno())
+    monkeypatch.setattr(os, "posix_fadvise", advise := Mock(wraps=os.posix_fadvise))
+    expected = descriptor, 0, scrubber.EVICTION_CHUNK_BYTES, os.POSIX_FADV_DONTNEED
+
+    await wait_until(lambda: any(call.args == expected for call in advise.call_args_list))
