@@ -26,6 +26,7 @@ from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.sqlite_database import CorruptLogError, has_intact_header, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
+from stickymoe.turn_log.stray_data import scan_for_stray_data
 
 logger = logging.getLogger(__name__)
 
@@ -224,6 +225,10 @@ def verify_store(store: SqliteStore) -> Steps:
     for row_id in store.reserve.list_row_ids():
         _verify_replaceable_row(store, partial(store.reserve.is_row_intact, row_id))
         yield 0
+    with suppress(CorruptLogError), translate_errors():  # The steps above classify damage.
+        for has_stray_data in scan_for_stray_data(store):
+            store.has_orphaned_entries |= has_stray_data
+            yield 0
 
 
 def _verify_medium(store: SqliteStore) -> Steps:
