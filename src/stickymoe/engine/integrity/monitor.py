@@ -52,9 +52,9 @@ class IntegrityMonitor:
     async def start(self) -> None:
         self._model.on_damage = lambda reason: self._exit_process(reason, self._spill_directory)
         self._lease_model_file()
-        self_test = SelfTest(self._config, self._model.config)
-        self._stack.callback(self_test.close)
         with record_crash():
+            self_test = SelfTest(self._config, self._model.config)
+            self._stack.callback(self_test.close)
             await self._verify_kernels(self_test)
         self._tasks.spawn_essential_task(self._repeat_self_test(self_test))
         self._tasks.spawn_essential_task(self._scrub_weights())
