@@ -1,0 +1,20 @@
+# A retry got 409 after the context limit was raised
+
+**Found by.** The tester of the operator's tools.
+
+**Symptom.** The retry of a turn without `max_tokens`, saved within 256 tokens of the old limit, was
+a different request.
+
+**Cause.** The record held the clipped default, and the retry's default was computed under the new
+limit.
+
+**Fix.** The record holds the limit in force, and the comparison uses it.
+
+**Cost.** One more field. Turns of earlier releases lack it, and do not say whether `max_tokens` was
+sent, so they are compared under the current limit. Sending the `max_tokens` that GET shows replays
+them.
+
+**Tests.** `tests/openai_api/test_idempotency_keys.py`:
+`test_default_max_tokens_is_replayed_after_the_context_limit_changes`.
+
+The testers and the author of the fix are models, and all labels here are model-labelled.
