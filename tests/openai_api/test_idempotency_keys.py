@@ -6,7 +6,9 @@ import math
 import openai
 import pytest
 
+from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import HistoryCodec
+from stickymoe.dialogues.request_claims import ClaimLog
 from stickymoe.dialogues.router import TurnRouter
 from stickymoe.errors import BusyError, TurnConflictError, TurnOutOfOrderError, UnavailableError
 from stickymoe.schema import PageQuery
@@ -177,3 +179,54 @@ async def test_default_max_tokens_is_replayed_after_the_context_limit_changes(cl
     assert (await node.put_turn("d", 0, max_tokens=None)).reply == saved.reply
     with pytest.raises(TurnConflictError):
         await node.put_turn("explicit", 0, max_tokens=None)
+
+
+async def test_retry_of_a_stopped_turn_does_not_wait_for_another_reply(cluster, sender):
+    node = cluster.nodes[0]
+    first = await sender.send(node, HELLO)
+    messages = build_messages("hello", first.text, "next")
+    cluster.configure_engines(token_limit=1)
+    stopped = asyncio.create_task(sender.send(node, messages, headers=KEY))
+    await wait_until(lambda: cluster.count_generations() == 2)
+    stopped.cancel()
+    await cluster.wait_until_idle()
+    async with run_paused_response(cluster, build_messages("hello", first.text, "long")):
+        assert (await sender.send(node, messages, headers=KEY)).index == 0
+
+
+@pytest.mark.parametrize("is_proposed", [False, True])
+async def test_attempt_at_a_second_home_and_its_retry_save_one_turn(
+    cluster, monkeypatch, is_proposed
+):
+    sender, (old_home, new_home, _) = TurnSender("responses", is_streamed=False), cluster.nodes
+    for node in (old_home, new_home):
+        name, balancer = node.config.name, node.dialogues.balancer
+        monkeypatch.setattr(balancer, "select_home", lambda *_, name=name: name)
+        monkeypatch.setattr(balancer, "can_follow_hint", lambda hint, _, name=name: hint == name)
+    first = await sender.send(old_home, "hello", user="ann")
+    is_paused, may_continue = asyncio.Event(), asyncio.Event()
+    owner, method_name = (Home, "_create_record") if is_proposed else (ClaimLog, "mark_proposed")
+    method = getattr(owner, method_name)
+
+    async def pause_once(*arguments):
+        if not is_paused.is_set():
+            is_paused.set()
+            await may_continue.wait()
+        return await method(*arguments)
+
+    monkeypatch.setattr(owner, method_name, pause_once)
+    fields = {"previous_response_id": first.id, "user": "ann"}
+    original = asyncio.create_task(sender.send(old_home, "next", headers=KEY, **fields))
+    await is_paused.wait()
+    new_home.engine.token_limit = 50
+    other = asyncio.create_task(sender.send(new_home, "long", 100, **fields))
+    await wait_until(lambda: new_home.engine.requests)
+    retry = asyncio.create_task(sender.send(new_home, "next", headers=KEY, **fields))
+    await (wait_until_held(cluster) if is_proposed else retry)
+    may_continue.set()
+    reply = await original
+    other.cancel()
+    assert (await retry, reply.index) == (reply, is_proposed)
+    turns = (await old_home.client.get_dialogue(first.dialogue_id)).turns
+    dialogues = (await old_home.client.list_dialogues(PageQuery("ann"))).data
+    assert (len(turns), len(dialogues)) == ((2, 1) if is_proposed else (1, 2))

@@ -7,7 +7,8 @@ import openai
 import pytest
 
 from stickymoe.dialogues import history_index
-from stickymoe.errors import UnavailableError
+from stickymoe.dialogues.home import Home
+from stickymoe.errors import TurnConflictError, UnavailableError
 from stickymoe.schema import PageQuery
 from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import build_messages, create_client, get_transcript
@@ -127,3 +128,16 @@ async def test_branch_inherits_no_end_user_through_a_common_value(cluster, sende
     assert listed.id == first.dialogue_id
     await node.client.erase_dialogues("ann")
     assert (await get_transcript(node, branch.dialogue_id))[2:] == ["next", branch.text]
+
+
+async def test_stream_that_loses_its_slot_gets_a_retryable_error(
+    cluster, streaming_sender, monkeypatch
+):
+    async def raise_conflict(*_arguments):
+        raise TurnConflictError("a second home has saved another request")
+
+    first = await streaming_sender.send(cluster.nodes[0], "hello")
+    monkeypatch.setattr(Home, "_create_record", raise_conflict)
+    with pytest.raises(openai.APIError) as error:
+        await streaming_sender.send(cluster.nodes[0], "next", previous_response_id=first.id)
+    assert error.value.code == "unavailable"

@@ -31,6 +31,7 @@ from stickymoe.dialogues.request_claims import (
     Claim,
     ClaimLog,
     Position,
+    build_claim_key,
     create_request_id,
     get_request_tag,
     may_extend_dialogue,
@@ -256,8 +257,12 @@ class ChatService:
                 error.message == DELETED_DURING_TURN
                 or (context.previous is None and await self._may_have_started(call, claim))
             )
-            if is_turn_deleted or (call.stream is not None and call.stream.is_started):
+            if is_turn_deleted:
                 raise
+            if call.stream is not None and call.stream.is_started:  # Its ids name this position.
+                if isinstance(error, NotFoundError):
+                    raise
+                raise UnavailableError(f"the request must be sent again: {error}") from None
             return None
 
     async def _may_have_started(self, call: ChatCall, claim: Claim) -> bool:
@@ -291,7 +296,9 @@ class ChatService:
         call.position = position = claim.get_turn_position()
         call.request_tag = get_request_tag(claim.request_id)
         seed = claim.derive_seed() if call.needs_fresh_seed else call.turn_input.seed
-        parent_id = turn.prefix.dialogue_id
+        parent_id, claim_key = turn.prefix.dialogue_id, None
+        if call.idempotency_key and claim.position is not None:
+            claim_key = build_claim_key(call.tenant.name, call.idempotency_key)
         turn_call = TurnCall(
             build_dialogue_key(call.tenant.name, position.dialogue_id),
             position.index,
@@ -300,11 +307,12 @@ class ChatService:
             parent_key=parent_id and build_dialogue_key(call.tenant.name, parent_id),
             parent_token_count=turn.prefix.token_count,
             origin=TurnOrigin(turn.user_keys, claim.request_id),
-            may_wait=claim.is_pinned or claim.position is None,
+            may_wait=claim.may_be_proposed or claim.position is None,
             # A streamed retry with the same key can join an unstreamed turn.
             needs_stream_entry=call.stream is not None or bool(call.idempotency_key),
             previous_request_tag=context.last_request_tag if position.index else None,
             may_start=may_start,
+            claim_key=claim_key,
         )
         text_parts: list[str] = []
 
@@ -362,7 +370,7 @@ def _create_claim(call: ChatCall, context: _Context) -> Claim:
         input_digest = _compute_input_digest(call, context)
         request_digest = compute_digest(input_digest, call.user_keys, call.needs_fresh_seed)
     request_id = create_request_id(call.user_keys)
-    return Claim(request_digest, request_id, position, attempt_id=request_id)
+    return Claim(request_digest, request_id, position, attempt_id=request_id, may_be_proposed=False)
 
 
 def _check_digest(call: ChatCall, claim: Claim, request_digest: str) -> None:

@@ -20,7 +20,7 @@ from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
-from stickymoe.dialogues.request_claims import ClaimLog, Position
+from stickymoe.dialogues.request_claims import ClaimLog, Position, build_claim_key
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -139,7 +139,7 @@ class HistoryIndex:
     def open_claim_log(self, tenant: Tenant, idempotency_key: bytes) -> ClaimLog:
         if not idempotency_key:
             return ClaimLog(None)
-        key = build_record_key(tenant.name, "idempotency-v1", idempotency_key)
+        key = build_claim_key(tenant.name, idempotency_key)
         return ClaimLog(self._turn_log.open_dialogue(key))
 
     async def read_record(self, history: History) -> HistoryRecord:

@@ -38,7 +38,7 @@ from stickymoe.dialogues.records import (
     decode_record,
     encode_record,
 )
-from stickymoe.dialogues.request_claims import get_request_tag
+from stickymoe.dialogues.request_claims import ClaimLog, get_request_tag
 from stickymoe.dialogues.running_turn import RunningTurn
 from stickymoe.dialogues.standby import StandbyCaches
 from stickymoe.dialogues.user_index import UserIndex
@@ -365,6 +365,9 @@ class Home:
         reply, result = await self._stream_and_index(turn, view)
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
+        if call.claim_key is not None:
+            claim_log = ClaimLog(self._turn_log.open_dialogue(call.claim_key))
+            await claim_log.mark_proposed(call.origin.request_id)
         record = await self._create_record(turn, reply, result)
         await view.append(call.index, encode_record(record))
         if view.is_deleted:

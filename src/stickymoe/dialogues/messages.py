@@ -66,6 +66,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """If set, the turn is a conflict unless this is the `get_request_tag` of turn `index - 1`."""
     may_start: bool = True
     """If False, this turn 0 is joined or replayed. Failing that, its id gets a tombstone."""
+    claim_key: str | None = None
+    """The `ClaimLog` that must record this turn's proposal before its append."""
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})

@@ -3,9 +3,9 @@
 A request is saved either at the next position of its conversation's dialogue, or as turn 0 of a
 dialogue whose id is the request's. The log of an idempotency key holds the states of that choice:
 
-    position ---> no position            only one attempt tried it, and was refused
+    position ---> no position            another request is running or saved there
         |              ^
-        +--> pinned ---+                 a retry may have proposed it, and the slot is decided
+        +--> proposed -+                 a home may have appended it, and another turn is saved
 
 A retry pins the claim before it runs the request. An attempt that applied nothing releases its
 claim unless it is pinned, and the key is then free for any request.
@@ -19,8 +19,8 @@ import msgspec
 from msgspec.structs import replace
 
 from stickymoe.dialogues.contended_append import propose_entry
-from stickymoe.dialogues.record_keys import compute_digest
-from stickymoe.errors import UnavailableError
+from stickymoe.dialogues.record_keys import build_record_key, compute_digest
+from stickymoe.errors import TurnConflictError, UnavailableError
 from stickymoe.turn_log.service import DialogueLog
 
 REQUEST_ID_PREFIX = "o"
@@ -54,12 +54,18 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, tag=1):
     attempt_id: str = ""
     """Identifies the only attempt that may use the claim without pinning it."""
     is_released: bool = False
+    may_be_proposed: bool = True
+    """If False, the turn can never be saved at `position` without another update of the claim."""
 
     def get_turn_position(self) -> Position:
         return self.position or Position(self.request_id, 0)
 
     def derive_seed(self) -> int:
         return int(compute_digest(self.request_id)[:SEED_HEX_DIGITS], 16)
+
+
+def build_claim_key(tenant_name: str, idempotency_key: bytes) -> str:
+    return build_record_key(tenant_name, "idempotency-v1", idempotency_key)
 
 
 def create_request_id(user_keys: tuple[str, ...]) -> str:
@@ -121,6 +127,17 @@ class ClaimLog:
             else:
                 claim = replace(claim, is_pinned=True)
             claim = await self.update_claim(claim)
+
+    async def mark_proposed(self, request_id: str) -> None:
+        """Precedes the home's append. Raises TurnConflictError if the position was given up."""
+        assert self._view is not None
+        await self._view.take_over()
+        claim = self.get_claim()
+        while claim and claim.request_id == request_id and claim.position and not claim.is_released:
+            if claim.may_be_proposed:
+                return
+            claim = await self.update_claim(replace(claim, may_be_proposed=True))
+        raise TurnConflictError("another attempt of this request has branched")
 
     async def release_claim(self, attempt_id: str) -> None:
         """Unbind the key, after the attempt `attempt_id` has applied nothing."""
