@@ -78,3 +78,19 @@ async def test_stream_helper_retrieval_and_echoed_output_items(cluster):
         items = [*build_messages("hello"), *first.output, *build_messages("next")]
         second = await client.responses.create(model=MODEL_NAME, input=items)
     assert second.usage.input_tokens_details.cached_tokens == first.usage.total_tokens
+
+
+async def test_sdk_resumes_a_stream_after_any_event(cluster):
+    cluster.configure_engines(forced_reply="é🙂 ENx ok".encode())
+    async with create_client(cluster.nodes[0].url) as client:
+        stream = await client.responses.create(
+            model=MODEL_NAME, input="hello", stream=True, extra_body={"stop": "END"}
+        )
+        events = [event async for event in stream]
+        for count, last_event in enumerate(events[:-1], 1):
+            async with client.responses.stream(
+                response_id=events[0].response.id, starting_after=last_event.sequence_number
+            ) as resumed:
+                received = [*events[:count], *[event async for event in resumed]]
+            assert "".join(getattr(event, "delta", "") for event in received) == "é🙂 ENx ok"
+            assert received[-1].type == "response.completed"

@@ -99,13 +99,15 @@ class TurnSender:
         return response.headers, result.id, result.output_text, finish_reason, *counts
 
     async def _read_events(self, stream):
-        text, sequence_numbers = "", []
+        text, sequence_number = "", -1
         async for event in stream:
-            sequence_numbers.append(event.sequence_number)
-            if event.type == "response.output_text.delta":
+            is_delta = event.type == "response.output_text.delta"
+            if is_delta:
+                assert event.delta
                 self.deltas.append(event.delta)
                 text += event.delta
-        assert sequence_numbers == list(range(len(sequence_numbers)))
+            sequence_number += len(event.delta) if is_delta else 1
+            assert event.sequence_number == sequence_number
         assert (event.type, event.response.output_text) == ("response.completed", text)
         return event.response
 

@@ -1,6 +1,5 @@
 """Request and reply formats of `/v1/responses`."""
 
-import itertools
 import re
 import reprlib
 import time
@@ -81,13 +80,17 @@ class ResponseRequest(CommonRequest, kw_only=True):
 
 
 class ResponseEncoder:
-    """Implements `ReplyEncoder`."""
+    """Implements `ReplyEncoder`.
+
+    Each character takes one sequence number, and a delta has that of its last. So a number means
+    the same text in every stream of a response, which the SDK assumes when it resumes one.
+    """
 
     def __init__(
         self, model_name: str, tag: InstructionsTag, position: Position, request_tag: str
     ) -> None:
         turn_id = f"{position.dialogue_id}{request_tag}_{position.index}"
-        self._sequence_numbers = itertools.count()
+        self._sequence_number = -1
         self._response: dict[str, object] = {
             "id": f"resp_{turn_id}" + (f"_{tag.length}_{tag.digest}" if tag.digest else ""),
             "object": "response",
@@ -132,7 +135,8 @@ class ResponseEncoder:
         )
 
     def encode_text(self, text: str) -> bytes:
-        return self._text_template % (next(self._sequence_numbers), _encode_json(text))
+        self._sequence_number += len(text)
+        return self._text_template % (self._sequence_number, _encode_json(text)) if text else b""
 
     def encode_end(self, event: CompleteEvent) -> bytes:
         """Ends a truncated reply with `completed` too: the SDK raises after `incomplete`."""
@@ -149,9 +153,8 @@ class ResponseEncoder:
         return self._item | {"status": status, "content": [_build_part(event.reply)]}
 
     def _encode_event(self, name: str, /, **fields: object) -> bytes:
-        return _encode_typed_event(
-            name, {"sequence_number": next(self._sequence_numbers), **fields}
-        )
+        self._sequence_number += 1
+        return _encode_typed_event(name, {"sequence_number": self._sequence_number, **fields})
 
 
 def _encode_typed_event(name: str, fields: dict[str, object]) -> bytes:

@@ -1,5 +1,7 @@
 """`/v1/models`, `/v1/chat/completions` and `/v1/responses`."""
 
+import asyncio
+import contextlib
 import reprlib
 import time
 from functools import partial
@@ -19,6 +21,8 @@ from stickymoe.dialogues.request_claims import get_request_tag
 from stickymoe.dialogues.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import CompleteEvent
+
+REPLAY_BATCH_CHARACTERS = 256
 
 
 class OpenAiRoutes:
@@ -78,11 +82,10 @@ class OpenAiRoutes:
             response_id = parameters.previous_response_id
             raise NotFoundError(f"previous_response_id={response_id!r}: {error}") from None
 
-    async def _get_response(self, request: web.Request) -> web.Response:
+    async def _get_response(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
         position, request_tag, tag = parse_response_id("id", request.match_info["id"])
         if (starting_after := request.query.get("starting_after")) is not None:
-            # A replay divides the text into other events than the original stream did.
             raise InvalidRequestError(
                 f"starting_after={reprlib.repr(starting_after)} is not supported"
             )
@@ -93,16 +96,11 @@ class OpenAiRoutes:
             lambda request_id: get_request_tag(request_id) == request_tag,
         )
         encoder = ResponseEncoder(self._model_name, tag, position, request_tag)
+        headers = build_position_headers(position)
         if request.query.get("stream") == "true":
-            body = event_stream.escape_line_separators(
-                encoder.encode_start()
-                + encoder.encode_text(event.reply)
-                + encoder.encode_end(event)
-            )
-            response = web.Response(body=body, headers=event_stream.HEADERS)
-        else:
-            response = create_json_response(encoder.build_body(event))
-        response.headers.update(build_position_headers(position))
+            return await _send_replay(request, headers, encoder, event)
+        response = create_json_response(encoder.build_body(event))
+        response.headers.update(headers)
         return response
 
     def _check_model(self, model_name: str | None) -> None:
@@ -110,6 +108,22 @@ class OpenAiRoutes:
             raise NotFoundError(
                 f"model={reprlib.repr(model_name)} is not served; expected {self._model_name!r}"
             )
+
+
+async def _send_replay(
+    request: web.Request, headers: dict[str, str], encoder: ResponseEncoder, event: CompleteEvent
+) -> web.StreamResponse:
+    """Send one delta per character, since a resuming client skips whole events by their number."""
+    response = web.StreamResponse(headers=event_stream.HEADERS | headers)
+    with contextlib.suppress(ConnectionError):
+        await response.prepare(request)
+        await response.write(encoder.encode_start())
+        for start in range(0, len(event.reply), REPLAY_BATCH_CHARACTERS):
+            characters = event.reply[start : start + REPLAY_BATCH_CHARACTERS]
+            await response.write(b"".join(map(encoder.encode_text, characters)))
+            await asyncio.sleep(0)  # `write` yields only when the socket's buffer is full.
+        await response.write_eof(encoder.encode_end(event))
+    return response
 
 
 def _create_call(
