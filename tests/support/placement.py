@@ -79,7 +79,7 @@ class RecordingDispatcher:
         self.local_experts = np.zeros(MASK_SHAPE, bool)
         self.routing_counts = np.zeros(MASK_SHAPE, np.int64)
         self.peer_experts, self.relays, self.peer_latencies_s = {}, {}, {}
-        self.peer_min_latencies_s = {}
+        self.peer_min_latencies_s, self.unconnected_nodes = {}, set()
         self._on_local_change = on_local_change
         self._sample_count = 0
 
@@ -101,6 +101,13 @@ class RecordingDispatcher:
         else:
             assert {target_node, via_node} <= self.peer_experts.keys()
             self.relays[target_node] = via_node
+
+    def get_unconnected_peers(self):
+        names = self.unconnected_nodes & self.peer_experts.keys()
+        return sum(1 << self.get_peer_index(name) for name in names)
+
+    def get_peer_index(self, node_name):
+        return list(self.peer_experts).index(node_name)
 
     def get_routing_counts(self):
         return self.routing_counts

@@ -2,6 +2,8 @@
 
 The role belongs to the group's first available node and has no durable state. Serving does not
 depend on it, and two coordinators at once are harmless, because each node checks its own changes.
+Nodes with different topologies can each defer to another, so a node that lacks an expert and hears
+from no coordinator of its group takes the role until it has every expert.
 """
 
 import asyncio
@@ -9,10 +11,12 @@ import logging
 import random
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
+from stickymoe.config.topology import Site
 from stickymoe.placement.groups import Group, count_model_copies
 from stickymoe.placement.loader import compute_load_time_s
 from stickymoe.placement.messages import (
@@ -49,14 +53,23 @@ _MIN_POPULARITY_DRIFT = 0.05
 _DISCOVERY_TIME_S = 1.0
 _MAX_STEP_COUNT = 200
 _ASSIGNMENT_TIMEOUT_S = 8.0
+# In multiples of `settling_time_s`, which is also the interval between a coordinator's rounds.
+_COORDINATOR_TIMEOUT_INTERVALS = 2
 
 
 class Coordinator:
     """`settling_time_s` is how long a site must be up before experts are moved to it for speed."""
 
     def __init__(
-        self, neighborhood: Neighborhood, transport: Transport, settling_time_s: float
+        self,
+        neighborhood: Neighborhood,
+        transport: Transport,
+        settling_time_s: float,
+        has_coverage: Callable[[], bool],
     ) -> None:
+        self._has_coverage = has_coverage
+        self._site_names = frozenset(site.name for site in neighborhood.group)
+        self._contact_time: float | None = None
         self._neighborhood, self._transport = neighborhood, transport
         self._model_config, self._settling_time_s = neighborhood.model_config, settling_time_s
         self._popularity = self._planned_popularity = create_prior_popularity(self._model_config)
@@ -69,9 +82,16 @@ class Coordinator:
         self._slow_sites: frozenset[str] = frozenset()
         self._delayed_sites: frozenset[str] = frozenset()
 
+    def record_contact(self, coordinator: str, view: GroupView) -> None:
+        """Of two nodes that have both taken the role, the one with the lower name keeps it."""
+        is_preferred = coordinator < self._neighborhood.node_name or not self._live_since
+        is_peer = coordinator != self._neighborhood.node_name
+        if is_peer and is_preferred and view.sites == self._site_names:
+            self._contact_time = time.monotonic()
+
     async def run_round(self) -> bool:
         """Repair or improve the placement. Return False if the round should be retried soon."""
-        if not self._neighborhood.is_coordinator():
+        if not self._has_role():
             self._live_since.clear()
             self._delayed_sites = frozenset()
             self._planned_sites = self._logged_sites = ()
@@ -89,6 +109,9 @@ class Coordinator:
         self._slow_sites = excluded_sites | self._delayed_sites
         if self._choose_excluded_sites() > excluded_sites:
             return False
+        sites = tuple(_apply_reported_limits(site, reports[site.name].values()) for site in sites)
+        sites = self._remove_unconnected_sites(sites, node_reports)
+        reports = {site.name: reports[site.name] for site in sites}
         if not count_model_copies(sites, self._model_config):
             return True
         self._update_popularity(node_reports)
@@ -105,6 +128,23 @@ class Coordinator:
         masks = {node: r.served for nodes in reports.values() for node, r in nodes.items()}
         is_complete = await self._move_experts(sites, problem, current, target, masks)
         return is_complete and self._slow_sites == announced_slow_sites
+
+    def _has_role(self) -> bool:
+        now = time.monotonic()
+        self._contact_time = self._contact_time or now
+        timeout_s = _COORDINATOR_TIMEOUT_INTERVALS * self._settling_time_s
+        return self._neighborhood.is_coordinator() or (
+            now - self._contact_time > timeout_s and not self._has_coverage()
+        )
+
+    def _remove_unconnected_sites(self, sites: Group, reports: list[NodeReport]) -> Group:
+        """Omit the sites that nodes cannot call, most reported first, while the model fits."""
+        counts = Counter(name for report in reports for name in sorted(report.unconnected_sites))
+        for name, _ in counts.most_common():
+            remaining_sites = tuple(site for site in sites if site.name != name)
+            if count_model_copies(remaining_sites, self._model_config):
+                sites = remaining_sites
+        return sites
 
     def _choose_excluded_sites(self) -> frozenset[str]:
         """Return a lone delayed site, unless the group needs its slots.
@@ -123,7 +163,7 @@ class Coordinator:
         """Return reports by site and node, or nothing the first time that a live node is silent."""
         neighborhood = self._neighborhood
         site_nodes = {site.name: neighborhood.get_live_nodes(site) for site in neighborhood.group}
-        view = GroupView(self._encoded_popularity, self._slow_sites)
+        view = GroupView(self._encoded_popularity, self._slow_sites, self._site_names)
         requests = {node: view for nodes in site_nodes.values() for node in nodes}
         reports = await call_nodes(self._transport, GET_REPORT, requests)
         # An excluded site gets the request only to learn that it is slow.
@@ -239,7 +279,7 @@ class Coordinator:
                 for node in nodes
                 if encoded_masks.get(node, mask) != mask
             }
-            if not assignments or not self._neighborhood.is_coordinator():
+            if not assignments or not self._has_role():
                 break
             self._is_converged = False
             timeout_s = _ASSIGNMENT_TIMEOUT_S + load_time_s
@@ -248,3 +288,12 @@ class Coordinator:
                 return False
             encoded_masks |= assignments
         return True
+
+
+def _apply_reported_limits(site: Site, reports: Collection[NodeReport]) -> Site:
+    """A node refuses an assignment over its own limits, whatever the coordinator's topology."""
+    return replace(
+        site,
+        expert_slots=min(report.expert_slots for report in reports),
+        max_experts_per_layer=min(report.layer_limit for report in reports),
+    )

@@ -29,6 +29,12 @@ class Dispatcher(Protocol):
         None restores direct calls. Both nodes have a mask while the relay is set.
         """
 
+    def get_unconnected_peers(self) -> int:
+        """Return the bit mask of the peers with no open connection, direct or through a relay."""
+
+    def get_peer_index(self, node_name: str) -> int:
+        """Return the bit of a peer that has a mask. A peer with an empty mask stays connected."""
+
     def get_routing_counts(self) -> NDArray[np.int64]:
         """Return the cumulative calls of this home's rows, with shape [layer, expert]."""
 

@@ -34,6 +34,8 @@ class GroupView(msgspec.Struct, frozen=True, array_like=True):
     popularity: bytes
     """Empty until the group has had traffic."""
     slow_sites: frozenset[str]
+    sites: frozenset[str]
+    """The coordinator's group. During a rolling restart, the receiver's may differ."""
 
 
 class NodeReport(msgspec.Struct, frozen=True, array_like=True):
@@ -44,6 +46,11 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True):
     routing_counts: bytes
     rtts_s: dict[str, float]
     queue_delays_s: dict[str, float]
+    unconnected_sites: frozenset[str]
+    """Live sites to which the node has no expert connection."""
+    expert_slots: int
+    layer_limit: int
+    """The node's own limits. During a rolling restart, the coordinator's topology may differ."""
 
 
 EXCHANGE_INVENTORY = Method("placement.exchange_inventory", Inventory, Inventory)

@@ -62,8 +62,12 @@ class Neighborhood:
         return [site for site in sites if site != self.site]
 
     def is_coordinator(self) -> bool:
-        """Return whether this node is the first available node of its group, in its own view."""
-        nodes = (node for site in self.group for node in self._node_names[site.name])
+        """Return whether this node is the first available node of its group, in its own view.
+
+        The order of `group` depends on the links, which differ between nodes in a rolling restart.
+        """
+        site_names = sorted(site.name for site in self.group)
+        nodes = (node for name in site_names for node in self._node_names[name])
         return next(filter(self._membership.is_available, nodes), None) == self.node_name
 
     def _can_replace_site(self, slow_node: str) -> bool:

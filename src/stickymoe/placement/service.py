@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import time
 from collections.abc import Awaitable, Callable
 
@@ -14,6 +13,7 @@ from stickymoe.model.config import ModelConfig
 from stickymoe.placement.coordinator import Coordinator
 from stickymoe.placement.dispatcher import Dispatcher, ExpertMask
 from stickymoe.placement.forecast import Forecast
+from stickymoe.placement.groups import get_layer_limit
 from stickymoe.placement.inventory import InventoryExchange
 from stickymoe.placement.loader import ExpertLoader
 from stickymoe.placement.messages import (
@@ -30,14 +30,14 @@ from stickymoe.placement.neighborhood import Neighborhood
 from stickymoe.placement.peer_table import PeerTable
 from stickymoe.placement.planner import create_prior_popularity, plan_group, prepare_planner
 from stickymoe.placement.telemetry import Telemetry
-from stickymoe.tasks import TaskSet
+from stickymoe.tasks import TaskSet, contain_failure
+from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 
-logger = logging.getLogger(__name__)
-
 _REFRESHES_PER_REPLAN = 3
 _RETRY_INTERVAL_S = 0.5
+_CONNECTION_POLL_INTERVAL_S = 1.0
 # In replanning intervals.
 _SLOW_STATUS_INTERVALS = 3
 
@@ -64,7 +64,9 @@ class PlacementService:
         self._loader = ExpertLoader(neighborhood, self._exchange, dispatcher, empty_mask)
         self._peer_table = PeerTable(neighborhood, self._exchange, dispatcher)
         self._telemetry = Telemetry(neighborhood, dispatcher, membership.get_rtt_s)
-        self._coordinator = Coordinator(neighborhood, transport, replan_interval_s)
+        self._coordinator = Coordinator(
+            neighborhood, transport, replan_interval_s, lambda: self.get_forecast() is not None
+        )
         self._forecast: Forecast | None = None
         self._is_forecast_stale = True
         self._slow_expiry_time = 0.0
@@ -93,6 +95,7 @@ class PlacementService:
         coroutines = (
             _repeat_round(self._refresh_peers, self._refresh_event, refresh_interval_s),
             _repeat_round(self._coordinator.run_round, self._replan_event, self._replan_interval_s),
+            self._monitor_connections(),
         )
         for coroutine in coroutines:
             self._tasks.spawn_task(coroutine)
@@ -108,6 +111,10 @@ class PlacementService:
 
     def get_local_experts(self) -> ExpertMask:
         return self._loader.experts
+
+    def list_unconnected_nodes(self) -> list[str]:
+        """Return the live nodes whose expert port this node cannot reach."""
+        return sorted(self._peer_table.unconnected_nodes)
 
     def get_forecast(self) -> Forecast | None:
         """Return this node's network floor as a home, or None if an expert is unreachable."""
@@ -135,6 +142,14 @@ class PlacementService:
         self._peer_table.update_dispatcher(self._telemetry.rtts_s)
         self._membership.set_watched_nodes(self._peer_table.peers.values())
 
+    async def _monitor_connections(self) -> None:
+        while True:
+            await asyncio.sleep(get_aligned_delay_s(_CONNECTION_POLL_INTERVAL_S))
+            if self._peer_table.update_unconnected_nodes():
+                self._schedule_peer_update()
+                self._refresh_event.set()
+                self._replan_event.set()
+
     async def _refresh_peers(self) -> bool:
         """Take measurements and renew the subscriptions. Return whether every peer answered."""
         previous_time, self._sample_time = self._sample_time, time.monotonic()
@@ -148,8 +163,9 @@ class PlacementService:
         self._update_peers()
         return len(inventories) == len(nodes)
 
-    async def _create_report(self, _coordinator: str, view: GroupView) -> NodeReport:
+    async def _create_report(self, coordinator: str, view: GroupView) -> NodeReport:
         await self._started_event.wait()
+        self._coordinator.record_contact(coordinator, view)
         if self._neighborhood.site.name in view.slow_sites:
             duration_s = _SLOW_STATUS_INTERVALS * self._replan_interval_s
             self._slow_expiry_time = time.monotonic() + duration_s
@@ -161,6 +177,9 @@ class PlacementService:
             routing_counts=encode_counts(self._telemetry.routing_counts),
             rtts_s=self._telemetry.rtts_s,
             queue_delays_s=self._telemetry.queue_delays_s,
+            unconnected_sites=self._peer_table.unconnected_sites,
+            expert_slots=self._neighborhood.site.expert_slots,
+            layer_limit=get_layer_limit(self._neighborhood.site, self._model_config),
         )
 
     async def _apply_assignment(self, _coordinator: str, encoded_mask: bytes) -> bool:
@@ -183,8 +202,6 @@ async def _repeat_round(
                 await event.wait()
         event.clear()
         timeout_s = interval_s
-        try:
+        async with contain_failure("placement round", backoff_s=0):
             if not await run_round():
                 timeout_s = min(interval_s, _RETRY_INTERVAL_S)
-        except Exception:
-            logger.exception("placement round failed")
