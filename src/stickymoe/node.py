@@ -156,6 +156,8 @@ class Node:
             "failure_counts": dict(failure_counts),
             "key_reload_error": self._key_reload_error,
             "retention_days": config.topology.retention_days,
+            "unconnected_expert_nodes": self._placement.list_unconnected_nodes(),
+            "shard_holders": sorted(self._turn_log.shard_map.locations),
             "cores": config.site.cores_per_node,
             "load": self._engine.get_load(),
             "statistics": self._engine.get_statistics(),
@@ -186,6 +188,8 @@ class Node:
             return "slow"
         if self._turn_log.catching_up_shards:
             return "catching up"
+        if self._dialogues.describe_outage() is not None:
+            return "unavailable"
         if self._dialogues.balancer.report.is_draining:
             return "draining"
         return "overloaded" if self._engine.get_load().is_overloaded else "ready"

@@ -114,9 +114,12 @@ async def test_busy_after_an_unknown_outcome_is_reported_as_unavailable(cluster)
 async def test_home_is_replaced_only_if_it_alone_cannot_reach_an_expert(cluster):
     home = cluster.nodes[0]
     await home.put_turn("d", 0)
-    home.engine.refusal = UnavailableError("no replica")
-    with pytest.raises(UnavailableError):
-        await home.put_turn("d", 1)
+    cluster.configure_engines(refusal=UnavailableError("no replica"))
+    with pytest.raises(UnavailableError, match="no replica"):
+        await home.put_turn("other", 0)
+    assert home.dialogues.get_turn_counts()["home_failures"] == 1
+    for node in cluster.nodes[1:]:
+        node.engine.refusal = None
     home.forecast = None
     await wait_until(lambda: not home.dialogues.balancer.report.has_expert_coverage)
     assert (await home.put_turn("d", 1)).home != home.site

@@ -27,12 +27,26 @@ def print_status(
         typer.echo(msgspec.json.encode(statuses))
     else:
         _print_table(statuses)
-    if not all(map(_is_healthy, statuses.values())):
+    required_names = statuses.keys() - _find_unused_nodes(statuses)
+    if not all(_is_healthy(statuses[name], required_names) for name in required_names):
         raise typer.Exit(1)
 
 
-def _is_healthy(status: NodeStatus) -> bool:
-    return status["state"] in HEALTHY_STATES and not status.get("key_reload_error")
+def _find_unused_nodes(statuses: dict[str, NodeStatus]) -> set[str]:
+    """Return the nodes that are down and hold no log shard: they are being added or removed."""
+    latest = max(statuses.values(), key=lambda status: status.get("shard_map_version", -1))
+    holders = latest.get("shard_holders") or list(statuses)
+    return {name for name, status in statuses.items() if "error" in status and name not in holders}
+
+
+def _is_healthy(status: NodeStatus, required_names: set[str]) -> bool:
+    return (
+        status["state"] in HEALTHY_STATES
+        and required_names.isdisjoint(status["unreachable_nodes"])
+        and status["forecast"] is not None
+        and not status.get("unconnected_expert_nodes")
+        and not status.get("key_reload_error")
+    )
 
 
 async def _fetch_statuses(cluster: ClusterFile) -> dict[str, NodeStatus]:
@@ -66,17 +80,25 @@ def _format_measurements(status: NodeStatus) -> list[str]:
 def _list_problems(status: NodeStatus) -> list[str]:
     if "error" in status:
         return [status["error"]]
-    problems, log = [], status["turn_log"]
-    if log["is_fenced"]:
+    problems, log = [], status.get("turn_log", {})
+    if log.get("is_fenced"):
         problems.append("another process runs under this name; stop this one")
-    if log["write_error"]:
+    if log.get("write_error"):
         problems.append(f"cannot write: {log['write_error']}")
-    if log["is_full"]:
+    if log.get("is_full"):
         problems.append("the turn log's disk is full; free space on it or delete dialogues")
     if status["catching_up_shards"]:
         problems.append(f"{status['catching_up_shards']} log shards are catching up")
     if status["unreachable_nodes"]:
         problems.append(f"cannot reach {', '.join(status['unreachable_nodes'])}")
+    if names := status.get("unconnected_expert_nodes"):
+        problems.append(f"cannot connect to the expert port of {', '.join(names)}")
+    if status["forecast"] is None:
+        problems.append("cannot reach a copy of every expert")
+    if outage := status.get("outage"):
+        problems.append(outage)
+    if "shard_holders" not in status:
+        problems.append("runs an earlier version than this command; see the changelog")
     if error := status.get("key_reload_error"):
         problems.append(f"still accepts its previous API keys; fix this and send SIGHUP: {error}")
     for operation, count in status.get("failure_counts", {}).items():
@@ -109,4 +131,6 @@ def _print_table(statuses: dict[str, NodeStatus]) -> None:
     for name, status in statuses.items():
         for problem in _list_problems(status):
             typer.echo(f"{name}: {problem}")
+    for name in sorted(_find_unused_nodes(statuses)):
+        typer.echo(f"{name}: holds no log shard, so it does not affect the exit status")
     _print_retention_mismatch(statuses)

@@ -85,10 +85,10 @@ class LocalCluster:
             self.nodes[name] = replace(self.nodes[name], pid=self._processes[name].pid)
 
     def wait_until_ready(self, names: Collection[str]) -> None:
-        """Wait for each node's /health. Raises UsageError on failure."""
+        """Wait until each node has reached every expert. Raises UsageError on failure."""
         deadline = time.monotonic() + READY_TIMEOUT_S
         for pending_name in names:
-            while not self._fetch_json(pending_name, "/health"):
+            while not self._is_ready(pending_name):
                 if exits := self.collect_exits(names):
                     raise UsageError(exits[0])
                 if time.monotonic() > deadline:
@@ -131,6 +131,10 @@ class LocalCluster:
 
     def get_node_names(self, site: str) -> list[str]:
         return [node.name for node in self.nodes.values() if node.site == site]
+
+    def _is_ready(self, name: str) -> bool:
+        """Unlike /health, this does not depend on a quorum of the other nodes."""
+        return bool(self._fetch_json(name, "/admin/status").get("ready"))
 
     def _is_catching_up(self, name: str) -> bool:
         status = self._fetch_json(name, "/admin/status")

@@ -111,6 +111,9 @@ class HomeBalancer:
         report = self._membership.get_value(LOAD_TOPIC, node)
         return report is not None and report.has_expert_coverage
 
+    def has_node_with_coverage(self) -> bool:
+        return any(report.has_expert_coverage for report in self._collect_reports(set()).values())
+
     def has_admitting_node(self, excluded_nodes: Set[str]) -> bool:
         return any(
             report.has_expert_coverage and not (report.is_overloaded or report.is_draining)

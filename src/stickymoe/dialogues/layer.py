@@ -12,6 +12,7 @@ from stickymoe.dialogues.cluster_clock import ClusterClock
 from stickymoe.dialogues.deletion import CachePurger, DialogueDeleter
 from stickymoe.dialogues.drain import Drainer
 from stickymoe.dialogues.handover import HandoverService
+from stickymoe.dialogues.health import describe_outage
 from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import HistoryCodec
@@ -21,6 +22,7 @@ from stickymoe.dialogues.service import DialogueService
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.standby import StandbyCaches
 from stickymoe.engine.interface import InferenceEngine
+from stickymoe.errors import UnavailableError
 from stickymoe.model.registry import Model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.tasks import TaskSet
@@ -45,6 +47,7 @@ class DialogueLayer:
         caches: LocalCaches,
     ) -> None:
         config = transport.config
+        self._turn_log = turn_log
         codec = HistoryCodec(model, config.topology.max_context_tokens)
         self.balancer = HomeBalancer(
             config, model.config.kv_bytes_per_token, membership, engine, get_forecast
@@ -82,6 +85,14 @@ class DialogueLayer:
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
 
+    def describe_outage(self) -> str | None:
+        return describe_outage(self._turn_log.shard_map, self.balancer)
+
+    def raise_if_unable_to_serve(self) -> None:
+        self.shedder.raise_if_shedding()
+        if (outage := self.describe_outage()) is not None:
+            raise UnavailableError(f"this node {outage}")
+
     def get_turn_counts(self) -> dict[str, int]:
         return dict(self._router.counters)
 
@@ -91,5 +102,6 @@ class DialogueLayer:
             "active_dialogues": self.balancer.committed_load.dialogue_count,
             "active_context_tokens": self.balancer.committed_load.context_tokens,
             "turn_counts": self.get_turn_counts(),
+            "outage": self.describe_outage(),
             "drain": self.drainer.get_status(),
         }

@@ -1,4 +1,4 @@
-"""Routes a turn from its entry node to its home, and replaces a home that does not answer."""
+"""Routes a turn from its entry node to its home, and replaces a home that cannot serve it."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -27,12 +27,6 @@ class RelayResponse(msgspec.Struct, array_like=True):
 
     event: CompleteEvent | None = None
     redirect_home: str | None = None
-    quorum_error: str | None = None
-    """Replaces the outcome if the turn failed at a home that is cut off from the log replicas."""
-    home_error: str | None = None
-    """The same for a home that is slow or cannot reach an expert. Its gossiped report may be stale:
-    a node that restarts is alive, with its previous process's report, before it has its experts.
-    """
     handover: Handover | None = None
 
 
@@ -126,13 +120,19 @@ class TurnRouter:
     ) -> CompleteEvent:
         hint = self._get_cached_hint(call.key)
         call = replace(call, allows_handover=self._allows_handover)
+        has_replaced_site = False
         for _ in range(MAX_ROUTING_ATTEMPTS):
             node, call = await self._resolve_home(call, hint)
             try:
                 outcome = await self._call_home(node, call, stream)
             except UnavailableError as error:
                 if not self._has_home_failed(node, error):
-                    raise
+                    # Only an attempt at another site shows whether the error recurs at any home.
+                    call = self._exclude_site(call, node)
+                    can_move = self._balancer.has_admitting_node(call.excluded_nodes)
+                    if has_replaced_site or not can_move:
+                        raise
+                    has_replaced_site = True
                 self.counters["home_failures"] += 1
                 failed_nodes.append(node)
                 call = replace(call, may_wait=True)  # The failed home may have proposed the turn.
@@ -164,11 +164,18 @@ class TurnRouter:
         return node if node is not None and self._balancer.is_available(node) else None
 
     def _has_home_failed(self, node: str, error: UnavailableError) -> bool:
-        """Other errors, such as a shard without a quorum, would recur at any home."""
+        """Return whether `error` is known to be specific to `node`."""
         return isinstance(error, PeerUnavailableError) or (
             not self._balancer.has_expert_coverage(node)
             and self._balancer.has_admitting_node({node})
         )
+
+    def _exclude_site(self, call: TurnCall, node: str) -> TurnCall:
+        """The nodes of one site share its links, and so its partitions."""
+        config = self._transport.config
+        site = config.get_node(node).site
+        names = {address.name for address in config.nodes if address.site == site}
+        return replace(call, excluded_nodes=call.excluded_nodes | names)
 
     def _can_start_elsewhere(self, call: TurnCall, busy_node: str) -> bool:
         """A new dialogue has no cache to wait for, so it tries one more node."""
@@ -200,12 +207,6 @@ class TurnRouter:
         response = await self._transport.call_stream(
             node, RUN_TURN, call, lambda item: stream.write(*item)
         )
-        if response.quorum_error is not None:
-            has_quorum = self._turn_log.can_reach_quorum(call.key)
-            raise (PeerUnavailableError if has_quorum else UnavailableError)(response.quorum_error)
-        if response.home_error is not None:
-            can_move = self._balancer.has_admitting_node({node})
-            raise (PeerUnavailableError if can_move else UnavailableError)(response.home_error)
         return response.event or Redirect(response.redirect_home, response.handover)
 
     async def _serve_relayed_turn(
@@ -215,15 +216,10 @@ class TurnRouter:
             send_item((text, token_count))
 
         sink = relay_text if call.is_streamed else None
-        try:
-            async with self._shedder.guard_turn():
-                outcome = await self._handovers.run_turn(call, sink)
-        except UnavailableError as error:
-            if not self._turn_log.can_reach_quorum(call.key):
-                return RelayResponse(quorum_error=error.message)
-            if self._shedder.is_shedding or not self._balancer.report.has_expert_coverage:
-                return RelayResponse(home_error=error.message)
-            raise
+        if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.
+            return RelayResponse()
+        async with self._shedder.guard_turn():
+            outcome = await self._handovers.run_turn(call, sink)
         if isinstance(outcome, Redirect):
             return RelayResponse(redirect_home=outcome.home, handover=outcome.handover)
         return RelayResponse(event=outcome)
