@@ -15,6 +15,7 @@ from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.health import describe_outage
 from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
+from stickymoe.dialogues.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.retention import RetentionSweeper
 from stickymoe.dialogues.router import TurnRouter
@@ -69,6 +70,7 @@ class DialogueLayer:
         )
         self._deleter = DialogueDeleter(self.home)
         self.retention = RetentionSweeper(turn_log, clock, transport)
+        self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
         self.drainer = Drainer(
@@ -83,6 +85,7 @@ class DialogueLayer:
             tasks.create_task(self._purger.purge_deleted_caches())
             tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
+            tasks.create_task(self._rebuilder.rebuild_after_recoveries())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
 
     def describe_outage(self) -> str | None:
