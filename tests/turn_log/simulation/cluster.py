@@ -87,13 +87,14 @@ class SimulatedCluster:
 
     def _salvage_store(self, process):
         node, store = process.name, process.store
-        if self.processes.get(node) is process and store.damaged_keys:
+        if self.processes.get(node) is not process or not store.damaged_keys:
+            return
+        self.salvage_count += 1
+        if process.replica.incarnation % 2:
+            process.salvage_store()
+        else:
             self.crash_node(node)
-            image = self.disk_images[node][-1]
-            lost_keys = store.damaged_keys | {key for key, _ in image.unreadable_slots}
-            logs = {key: log for key, log in image.logs.items() if key not in lost_keys}
-            self.disk_images[node].append(DiskImage(image.shard_map, logs, image.fences))
-            self.salvage_count += 1
+            self.disk_images[node].append(store.create_salvaged_image())
             self.start_node(node)
 
     def crash_node(self, node):

@@ -8,6 +8,8 @@ from itertools import accumulate
 from types import MappingProxyType
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap, get_bucket
@@ -45,6 +47,7 @@ class MemoryStore:
         self.shard_map = image.shard_map
         self.digests = RangeDigests()
         self.damaged_keys = set()
+        self.damaged_shards = set()
         self.unreadable_slots = frozenset()
         self._logs = {}
         for key, (head, entries) in image.logs.items():
@@ -65,6 +68,18 @@ class MemoryStore:
 
     def damage_entry(self, key, index):
         self.unreadable_slots |= {(key, index)}
+
+    def create_salvaged_image(self):
+        image = self.durable_image
+        lost_keys = self.damaged_keys | {key for key, _ in image.unreadable_slots}
+        logs = {key: log for key, log in image.logs.items() if key not in lost_keys}
+        for key, index in sorted(image.unreadable_slots, reverse=True):
+            head, entries = image.logs[key]
+            logs.pop(key, None)
+            if index:
+                digest = entries[index - 1].digest
+                logs[key] = replace(head, length=index, digest=digest), entries[:index]
+        return DiskImage(image.shard_map, logs, image.fences)
 
     def get_head(self, key):
         return self._logs[key][0] if key in self._logs else EMPTY_HEAD

@@ -5,6 +5,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log import reopening
 from stickymoe.turn_log.core import (
     acceptor,
     catch_up,
@@ -25,6 +26,7 @@ from tests.turn_log.simulation import memory_store
 from tests.turn_log.simulation.process import Process
 
 MUTATIONS = {
+    "vote_on_salvaged_shard": patch.object(reopening, "find_changed_shards", lambda *_: set()),
     "erase_tombstone": patch.object(acceptor, "PURGED_HEAD", EMPTY_HEAD),
     "catch_up_needs_space": patch.object(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 0),
     "finish_with_one_seal": patch.object(shard_planner, "QUORUM_SIZE", 1),

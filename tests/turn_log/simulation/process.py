@@ -8,6 +8,7 @@ from typing import NamedTuple
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import BallotFactory
 from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.reopening import resume_replica
 from tests.turn_log.simulation.memory_store import MemoryStore
 from tests.turn_log.simulation.scheduler import Future
 
@@ -125,6 +126,14 @@ class Process:
         if self._network.rng.random() < 0.5:
             self.store.commit()
         return self.store.durable_image
+
+    def salvage_store(self):
+        """Drop the damaged keys between two batches, and keep running."""
+        self._finish_fsync()
+        previous = self.store
+        self.store = MemoryStore(previous.create_salvaged_image())
+        self.store.disk_state = previous.disk_state
+        self.replica = resume_replica(self.replica, self.store, self._network.rng.getrandbits(63))
 
     def submit_job(self, on_outcome, function, *arguments):
         try:

@@ -142,8 +142,18 @@ async def repair_from_peer_with_superseded_entry(cluster):
     cluster.checker.check_voters()
 
 
+async def salvage_replica_beside_lagging_peer(cluster):
+    with cluster.hold_messages(Accept, "c"):
+        await cluster.checker.run_append(await cluster.create_home("d"))
+    cluster.processes["a"].store.damage_entry(KEY, 0)
+    cluster.processes["a"].salvage_store()
+    cluster.checker.check_voters()
+    await cluster.wait_until_caught_up()
+
+
 # Each race, and the mutations that it exposes.
 RACES = {
+    salvage_replica_beside_lagging_peer: ["vote_on_salvaged_shard"],
     repair_from_peer_with_superseded_entry: ["restore_entries_without_digest_check"],
     edit_retry_after_unknown_outcome: ["reuse_ballot_after_unknown_outcome"],
     restart_home_after_partial_accept: ["omit_incarnation_from_ballot"],

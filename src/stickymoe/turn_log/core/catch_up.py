@@ -84,10 +84,14 @@ class _SyncPass:
         await self._finish_shards(
             {shard: {} for shard in self._registration.reports.keys() - shards}
         )
+        damaged_shards = self._registration.damaged_shards.intersection(shards)
+        shards = [shard for shard in shards if shard not in damaged_shards]
         # A different order per peer keeps parallel passes from fetching one shard twice.
         shards.sort(key=lambda shard: xxh3_64_intdigest(session.peer.encode(), seed=shard))
         for offset in range(0, len(shards), SHARDS_PER_REQUEST):
             await self._copy_shards(shards[offset : offset + SHARDS_PER_REQUEST])
+        for shard in sorted(damaged_shards):  # Last, because each may end the pass.
+            await self._copy_shards([shard])
         if self._disk_full_reason is not None:
             raise DiskFullError(self._disk_full_reason)
 

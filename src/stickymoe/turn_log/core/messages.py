@@ -86,6 +86,7 @@ class Registration(Record, frozen=True):
     has_other_fences: bool
     reports: dict[int, ShardReport]
     shard_digests: dict[int, int]
+    damaged_shards: set[int]
 
 
 class Register(Request[Registration], frozen=True):

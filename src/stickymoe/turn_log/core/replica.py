@@ -266,6 +266,7 @@ class Replica:
             request.fence_digest != self._compute_fence_digest(request.node),
             reports,
             self._get_shared_digests(request.node),
+            self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys)),
         )
 
     def _cast_vote(self, request: messages.VoteRequest) -> Vote:

@@ -55,6 +55,8 @@ class Store(Protocol):
     fences: FenceTable
     digests: RangeDigests
     damaged_keys: set[str]
+    damaged_shards: set[int]
+    """The shards that are known to have a damaged head."""
     tombstoned_keys: set[str]
     """Gains each key whose last entry is written or read as a tombstone."""
 
