@@ -1,5 +1,7 @@
 """`previous_response_id`, `instructions`, retrieval and the SDK's stream helpers."""
 
+import math
+
 import openai
 import pytest
 
@@ -81,12 +83,16 @@ async def test_stream_helper_retrieval_and_echoed_output_items(cluster):
 
 
 async def test_sdk_resumes_a_stream_after_any_event(cluster):
-    cluster.configure_engines(forced_reply="é🙂 ENx ok".encode())
+    cluster.configure_engines(forced_reply="é🙂 ENx ok".encode(), token_limit=2)
     async with create_client(cluster.nodes[0].url) as client:
         stream = await client.responses.create(
             model=MODEL_NAME, input="hello", stream=True, extra_body={"stop": "END"}
         )
-        events = [event async for event in stream]
+        events = []
+        async for event in stream:
+            events.append(event)
+            if event.type == "response.output_text.delta":
+                cluster.configure_engines(token_limit=math.inf)
         for count, last_event in enumerate(events[:-1], 1):
             async with client.responses.stream(
                 response_id=events[0].response.id, starting_after=last_event.sequence_number
