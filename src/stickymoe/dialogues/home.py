@@ -56,7 +56,7 @@ from stickymoe.model.arrays import Int32Array
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import CompleteEvent, Usage
 from stickymoe.tasks import TaskSet
-from stickymoe.turn_log.service import DialogueLog, TurnLog
+from stickymoe.turn_log.service import DialogueLog, HistoryToken, TurnLog
 
 # About 1,000 dialogues of the standard workload. An evicted view costs one more quorum read.
 VIEW_CACHE_BYTES_PER_CORE = 24 << 20
@@ -339,7 +339,10 @@ class Home:
         )
         decoder = self.codec.tokenizer.create_decoder()
         turn = RunningTurn(call, resolved_input, request, self._engine, decoder)
-        task = asyncio.create_task(turn.resolve_with(lambda: self._complete_turn(turn, view)))
+        history = view.get_history_token()
+        task = asyncio.create_task(
+            turn.resolve_with(lambda: self._complete_turn(turn, view, history))
+        )
 
         def clean_up(_: object) -> None:
             del self._running[call.key]
@@ -354,10 +357,13 @@ class Home:
         turn.outcome.add_done_callback(clean_up)
         return await turn.join(sink)
 
-    async def _complete_turn(self, turn: RunningTurn, view: DialogueLog) -> TurnOutcome:
+    async def _complete_turn(
+        self, turn: RunningTurn, view: DialogueLog, history: HistoryToken
+    ) -> TurnOutcome:
         call = turn.call
         if (outcome := await self._confirm_history(call, view, turn)) is not None:
             return outcome
+        view.check_history(history)
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
         if call.needs_stream_entry:  # The prefill is already running.
             turn.require_generation()
@@ -369,6 +375,7 @@ class Home:
             claim_log = ClaimLog(self._turn_log.open_dialogue(call.claim_key))
             await claim_log.mark_proposed(call.origin.request_id)
         record = await self._create_record(turn, reply, result)
+        view.check_history(history)
         await view.append(call.index, encode_record(record))
         if view.is_deleted:
             self.release(call.key)

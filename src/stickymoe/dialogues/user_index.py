@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import msgspec
 
 from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.record_keys import build_record_key, compute_digest
 from stickymoe.errors import UnavailableError
 from stickymoe.lru import LruCache
@@ -36,6 +37,8 @@ def build_user_keys(tenant_name: str, users: Iterable[str | None]) -> tuple[str,
 class Bucket:
     path: str
     view: DialogueLog
+    mark_offset: int = 0
+    """Added to each erased count. A recovery raises it, because deletions may have been lost."""
 
     def list_dialogue_ids(self) -> list[str]:
         entries = map(_decode_entry, self.view.payloads)
@@ -45,11 +48,11 @@ class Bucket:
         """Return the index and id of each dialogue that no finished erasure covers."""
         entries = map(_decode_entry, self.view.payloads)
         erased_count = max((entry for entry in entries if isinstance(entry, int)), default=0)
-        return list(enumerate(self.list_dialogue_ids()))[erased_count:]
+        return list(enumerate(self.list_dialogue_ids()))[max(erased_count - self.mark_offset, 0) :]
 
     async def mark_erased(self) -> None:
         """Let later operations skip the present ids. May have no effect, as on a full disk."""
-        payload = msgspec.msgpack.encode(len(self.list_dialogue_ids()))
+        payload = msgspec.msgpack.encode(self.mark_offset + len(self.list_dialogue_ids()))
         with contextlib.suppress(UnavailableError):
             await self.view.append(len(self.view.payloads), payload)
 
@@ -75,13 +78,17 @@ class UserIndex:
 
         The groups of its ancestors come first.
         """
+        rebuild = RebuildProgress(self._turn_log)
+        await rebuild.wait_until_complete()
+        mark_offset = rebuild.version * BUCKET_CAPACITY
         pending_groups = [[""]]
         while pending_groups:
             buckets = [
-                Bucket(path, self._turn_log.open_dialogue(user_key + path))
+                Bucket(path, self._turn_log.open_dialogue(user_key + path), mark_offset)
                 for path in pending_groups.pop()
             ]
             await asyncio.gather(*(bucket.view.read() for bucket in buckets))
+            rebuild.check_version()
             pending_groups += (
                 [bucket.path + digit for digit in PATH_DIGITS]
                 for bucket in reversed(buckets)
