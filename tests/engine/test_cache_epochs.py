@@ -3,13 +3,20 @@
 import asyncio
 import contextlib
 
+import numpy as np
 import pytest
 
 from stickymoe.engine.integrity import failure_registry
 from stickymoe.engine.integrity.failure_registry import FailureRegistry
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import IntegrityError, UnavailableError
+from stickymoe.kernels.weight_checksums import Chunk
 from stickymoe.kv_cache.transfer import CacheTransfer
-from tests.support.engines import assert_matches_reference, create_request, start_engines
+from tests.support.engines import (
+    EXPERT_SHAPE,
+    assert_matches_reference,
+    create_request,
+    start_engines,
+)
 from tests.support.kv_caches import create_manager, create_tokens, run_turn
 from tests.support.transports import FINGERPRINT, start_memberships, start_services
 from tests.support.waiting import wait_until
@@ -76,3 +83,12 @@ async def test_a_peer_that_misses_the_report_learns_of_the_failure(
             await stack.enter_async_context(start_services([faulty]))
         await wait_until(lambda: not any(node.kv_cache.get_entry("key") for node in nodes[1:]))
         assert len({node.kv_cache.epoch for node in nodes[1:]}) == 1
+
+
+async def test_a_damaged_expert_is_detected_although_it_leaves_before_its_scrub(
+    tmp_path, monkeypatch
+):
+    async with start_engines(tmp_path) as (node, *_):
+        monkeypatch.setattr(Chunk, "is_intact", lambda *_: False)
+        with pytest.raises(IntegrityError):
+            node.engine.dispatcher.set_local_experts(np.zeros(EXPERT_SHAPE, np.bool_))

@@ -1,8 +1,11 @@
 """The self-test passes for every supported shape, and covers each path of a served turn."""
 
 import contextlib
+import os
 import random
+from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +16,7 @@ from stickymoe.engine.integrity.self_test import SelfTest
 from stickymoe.engine.warmup import prepare_engine
 from stickymoe.engine.worker import run_worker
 from stickymoe.errors import IntegrityError
+from stickymoe.native.loaded_code import find_loaded_code
 from tests.support.bit_flips import flip_random_bit
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.engines import MODEL
@@ -79,3 +83,15 @@ def test_known_answers_with_a_flipped_bit_are_computed_again(tmp_path, monkeypat
     flip_random_bit(path, random.Random(0))
     assert load_known_answers(model) == expected
     assert path.read_bytes() == content
+
+
+async def test_flipped_bit_in_code_that_the_requests_do_not_run_fails(tmp_path):
+    with open_self_test(tmp_path) as test, Path("/proc/self/mem").open("r+b") as memory:
+        code = np.frombuffer(find_loaded_code(run_worker), np.uint8)
+        address, padding_byte = code.ctypes.data + len(code) - 1, code[-1]
+        os.pwrite(memory.fileno(), bytes([padding_byte ^ 1]), address)
+        try:
+            with pytest.raises(IntegrityError, match="machine code has changed"):
+                await test.verify_kernels()
+        finally:
+            os.pwrite(memory.fileno(), bytes([padding_byte]), address)

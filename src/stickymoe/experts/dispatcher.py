@@ -81,6 +81,7 @@ class ExpertDispatcher:
             self.expert_load_count += 1
         self._set_holder(LOCAL_PEER, mask)
         for layer, expert in np.argwhere(was_held & ~mask).tolist():
+            self._model.load_expert(layer, expert)  # Verifies it, which no later scrub would do.
             self._model.unload_expert(layer, expert)
 
     def set_peer_experts(self, node_name: str, mask: ExpertMask | None) -> None:

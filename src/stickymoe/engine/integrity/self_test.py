@@ -10,6 +10,7 @@ import contextlib
 import dataclasses
 
 import numpy as np
+import xxhash
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.engine.allocation import create_scheduler, create_workers
@@ -25,6 +26,7 @@ from stickymoe.engine.integrity.known_answers import (
 )
 from stickymoe.engine.interface import GenerationRequest
 from stickymoe.engine.prefill_planning import PrefillSchedule
+from stickymoe.engine.worker import run_worker
 from stickymoe.errors import IntegrityError
 from stickymoe.experts.allocation import PoolSizes
 from stickymoe.experts.loopback import PEER_INDICES, open_loopback_exchange
@@ -37,6 +39,7 @@ from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.model.config import MAX_CONTEXT_TOKENS, ModelConfig
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.sampling import SamplingParams
+from stickymoe.native.loaded_code import find_loaded_code
 
 TIMEOUT_S = 60
 
@@ -58,9 +61,11 @@ def _count_request_blocks(request: GenerationRequest) -> int:
 
 
 class SelfTest:
-    """Create it on the event loop, and close it to stop its thread."""
+    """Create it on the event loop after `prepare_engine`, and close it to stop its thread."""
 
     def __init__(self, config: NodeConfig, served_config: ModelConfig) -> None:
+        self._code = find_loaded_code(run_worker)
+        self._code_checksum = xxhash.xxh3_64_intdigest(self._code)
         model = create_test_model(served_config)
         self._expected_answers = load_known_answers(model)
         self.packed_model = open_packed_model(model)
@@ -98,6 +103,9 @@ class SelfTest:
                     f"the kernels failed the self-test: request {request.cache_key!r} "
                     f"gave {answer}, expected {expected}"
                 )
+        # Some flipped bits change only the results of other requests.
+        if xxhash.xxh3_64_intdigest(self._code) != self._code_checksum:
+            raise IntegrityError("the kernels failed the self-test: their machine code has changed")
 
     async def _compute_answers(self) -> list[Answer]:
         self._kv_pool.fill(0)  # The previous run's KV would hide a missing write.
