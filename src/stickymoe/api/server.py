@@ -100,7 +100,7 @@ class HttpServer:
     async def _get_health(self, _request: web.Request) -> web.Response:
         if not self._node.is_ready():
             raise UnavailableError(f"node {self._config.name} has not yet reached every expert")
-        self._dialogues.shedder.raise_if_shedding()
+        self._dialogues.raise_if_unable_to_serve()
         return create_json_response({"status": "ok"})
 
 
