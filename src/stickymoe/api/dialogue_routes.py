@@ -2,6 +2,7 @@
 
 import re
 import reprlib
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -15,13 +16,14 @@ from stickymoe.api.protocol import (
     to_error_event,
     to_service_error,
 )
+from stickymoe.api.request_limiter import RESERVE_BYTES_KEY
 from stickymoe.api.unstreamed_reply import send_unstreamed_reply
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.dialogues.messages import TurnCall, TurnOrigin
 from stickymoe.dialogues.record_keys import build_dialogue_key
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.dialogues.user_index import build_user_keys
-from stickymoe.errors import InvalidRequestError
+from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import (
     Dialogue,
     PageQuery,
@@ -34,6 +36,8 @@ from stickymoe.schema import (
 
 DIALOGUE_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,128}")
 INDEX_PATTERN = re.compile(r"[0-9]{1,18}")
+# The stored turns, their decoded strings of up to 4 bytes a character, the JSON and its buffers.
+RESPONSE_BYTES_PER_STORED_BYTE = 8
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -79,8 +83,16 @@ class DialogueRoutes:
     async def _get_dialogue(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
         dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
-        turns = await self._service.get_turns(tenant, dialogue_id)
-        return create_json_response(Dialogue(dialogue_id, self._model_name, turns))
+        if not (payloads := await self._service.read_payloads(tenant, dialogue_id)):
+            raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
+        request[RESERVE_BYTES_KEY](RESPONSE_BYTES_PER_STORED_BYTE * sum(map(len, payloads)))
+        turns = await self._service.decode_turns(payloads)
+        response = create_json_response(Dialogue(dialogue_id, self._model_name, turns))
+        with suppress(ConnectionError):  # Sent here, so that the reservation covers a slow reader.
+            await response.prepare(request)
+            await response.write_eof()
+        response.body = b""  # An idle connection keeps its last response.
+        return response
 
     async def _delete_dialogue(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)

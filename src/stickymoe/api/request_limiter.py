@@ -20,6 +20,8 @@ MAX_UNPACED_BODY_BYTES = 16 << 10
 JSON_VALUE_BYTES = 64
 TENANT_PARSE_BYTES_PER_S = 32 << 20
 MAX_PARSE_WAIT_S = 5.0
+# A function that counts a response's bytes until its handler returns. It may raise BusyError.
+RESERVE_BYTES_KEY = web.RequestKey[Callable[[int], None]]("reserve_bytes")
 
 
 def create_request_limiter(key_store: KeyStore) -> Middleware:
@@ -47,6 +49,7 @@ def create_request_limiter(key_store: KeyStore) -> Middleware:
             byte_counts[name] += added_bytes
             reserved_bytes += added_bytes
 
+        request[RESERVE_BYTES_KEY] = reserve_bytes
         request_counts[name] += 1
         try:
             body_bytes = len(await read_body(request, reserve_bytes))

@@ -80,12 +80,6 @@ class DialogueService:
             sink(saved.reply, saved.usage.completion_tokens)
         return saved
 
-    async def get_turns(self, tenant: Tenant, dialogue_id: str) -> list[Turn]:
-        """Read linearizably. Raises NotFoundError if there is no turn."""
-        if not (payloads := await self.read_payloads(tenant, dialogue_id)):
-            raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
-        return await self.decode_turns(payloads)
-
     async def read_payloads(self, tenant: Tenant, dialogue_id: str) -> list[bytes]:
         """Read linearizably. An unknown or deleted dialogue has no payloads."""
         view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
