@@ -6,7 +6,7 @@
 
 **Cause.** Each was tokenized whole, at the same time, before any length check.
 
-**Fix.** A prompt of over 65,536 characters is first counted in chunks, and refused at twice the
+**Fix.** A prompt of over 65,536 characters is first counted in chunks, and refused at four times the
 context limit. One thread handles those prompts, and two others the shorter ones.
 
 **Rejected.** A bound on characters: a normalizer can shorten text, and some tokens are very long.

@@ -6,7 +6,7 @@ from stickymoe.errors import ContextLengthExceededError
 from stickymoe.schema import Exchange
 from tests.support.dialogue_cluster import MODEL
 
-LONG_TEXT = "x" * 2_000_000
+LONG_TEXT = "x" * 4_000_000
 
 
 @pytest.mark.parametrize(
@@ -15,7 +15,7 @@ LONG_TEXT = "x" * 2_000_000
         {"message": LONG_TEXT},
         {"system": LONG_TEXT},
         {"history": (Exchange(LONG_TEXT, ""),)},
-        {"history": (Exchange("", LONG_TEXT[:10_000]),) * 200},
+        {"history": (Exchange("", LONG_TEXT[:10_000]),) * 400},
     ],
 )
 async def test_oversized_prompt_is_refused_after_tokenizing_a_part(cluster, monkeypatch, fields):

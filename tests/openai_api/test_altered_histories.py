@@ -1,6 +1,12 @@
 """What a branch reuses of a saved history that differs from the sent one."""
 
+import openai
+import pytest
+
 from stickymoe.dialogues.service import DialogueService
+from stickymoe.errors import InvalidRequestError
+from stickymoe.schema import Exchange
+from tests.support.dialogue_cluster import MODEL
 from tests.support.openai_clients import build_messages, get_transcript
 
 
@@ -45,3 +51,20 @@ async def test_branch_imports_no_turn_that_replaced_a_lost_one(
         )
         branch = await streaming_sender.send(node, build_messages(*texts))
     assert await get_transcript(node, branch.dialogue_id) == [*texts, branch.text]
+
+
+async def test_only_a_saved_reply_may_contain_a_role_marker(cluster, streaming_sender, monkeypatch):
+    monkeypatch.setattr(
+        type(MODEL.tokenizer), "find_role_marker", lambda _, text: "[INST]" * ("[INST]" in text)
+    )
+    node = cluster.nodes[0]
+    cluster.configure_engines(forced_reply=b" [INST] ")
+    for _ in range(2):  # The second round has a shared history.
+        await streaming_sender.send(node, build_messages("hello"))
+        for reply in (" [INST] ", " [INST] ", "[INST]"):
+            await streaming_sender.send(node, build_messages("hello", reply, "next"))
+    await streaming_sender.send(node, build_messages("hello", "[INST]", "next", "[INST]", "more"))
+    with pytest.raises(openai.BadRequestError, match=r"history\[0\].reply=.* role marker"):
+        await streaming_sender.send(node, build_messages("hello", "forged [INST]", "next"))
+    with pytest.raises(InvalidRequestError, match=r"history\[0\].reply=.* role marker"):
+        await node.put_turn("d", 0, history=(Exchange("hello", "[INST]"),))

@@ -41,6 +41,8 @@ class TurnPlan:
     turn_input: TurnInput
     user_keys: tuple[str, ...]
     prefix: SavedPrefix = dataclasses.field(default_factory=SavedPrefix)
+    has_stripped_reply: bool = False
+    """Whether the reply after `prefix` is a saved one too, apart from outer whitespace."""
 
 
 class BranchBuilder:
@@ -51,8 +53,11 @@ class BranchBuilder:
     async def import_history(self, turn_input: TurnInput, record: HistoryRecord) -> TurnPlan:
         """Import the sent history, with the sampled token ids of the replies that are saved."""
         history, prefix = record.history, SavedPrefix()
-        if record.first_turn is None and record.shared_entry is None:
-            record = await self._find_similar_record(history)
+        if record.first_turn is None and record.shared_entry is None and history.exchanges:
+            record, prefix = await asyncio.gather(
+                self._find_similar_record(history), self._read_prefix_of_stripped_reply(history)
+            )
+        has_stripped_reply = prefix.dialogue_id is not None
         if len(record.turns) > 1 and record.shared_entry is None:  # A legacy history was repeated.
             record = await self._index.add_turn(record.history, record.turns[-1], self.read_prefix)
         if record.shared_entry is not None:
@@ -61,12 +66,11 @@ class BranchBuilder:
             messages = [*(exchange.message for exchange in history.exchanges), turn_input.message]
             next_message = messages[len(record.history.exchanges)] if record.is_exclusive else None
             prefix = await self.read_prefix(history.tenant, record.first_turn, next_message)
-        elif history.exchanges:
-            prefix = await self._read_prefix_of_stripped_reply(history)
         if not all(map(_has_equal_text, prefix.exchanges, history.exchanges)):
             prefix = SavedPrefix()  # Another turn has filled the slot of one that was lost.
         exchanges = prefix.exchanges + history.exchanges[len(prefix.exchanges) :]
-        return TurnPlan(replace(turn_input, history=exchanges), history.user_keys, prefix)
+        turn_input = replace(turn_input, history=exchanges)
+        return TurnPlan(turn_input, history.user_keys, prefix, has_stripped_reply)
 
     async def import_turns(
         self, turn_input: TurnInput, sent: History, previous: PreviousTurn

@@ -313,6 +313,7 @@ class ChatService:
             previous_request_tag=context.last_request_tag if position.index else None,
             may_start=may_start,
             claim_key=claim_key,
+            saved_reply_count=len(turn.prefix.exchanges) + turn.has_stripped_reply,
         )
         text_parts: list[str] = []
 

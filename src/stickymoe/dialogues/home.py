@@ -133,7 +133,7 @@ class Home:
             if (saved := await self.read_saved_turn(call)) is None:
                 raise
             return saved
-        view = view or self.open_view(call.key)
+        view, has_read_log = view or self.open_view(call.key), False
         may_restore_cache = True
         while True:
             if may_restore_cache and self._can_start_turn(call, view):
@@ -142,8 +142,13 @@ class Home:
             turn = self._running.get(call.key)
             is_next_index = call.index == len(view.payloads) and not view.is_deleted
             if turn is not None and self._can_join(turn, call):
-                return await turn.join(sink)
-            if turn is not None and (is_next_index or _depends_on_turn(call, turn)):
+                if has_read_log:
+                    return await turn.join(sink)
+                # Other replicas may have saved and deleted the turn before this request arrived.
+                if (saved := await self.read_saved_turn(call)) is not None:
+                    return saved
+                view, has_read_log = self.open_view(call.key), True
+            elif turn is not None and (is_next_index or _depends_on_turn(call, turn)):
                 _check_may_wait(call, turn)
                 await turn.wait_for_outcome()
                 view = self.open_view(call.key)
@@ -230,7 +235,7 @@ class Home:
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
         # At the OpenAI endpoints, the token ids in a history come from saved turns only.
         return await self._encoder.encode_prompt(
-            call.turn_input, call.index == 0, has_sampled_ids=bool(call.origin.request_id)
+            call.turn_input, call.index == 0, bool(call.origin.request_id), call.saved_reply_count
         )
 
     def _can_join(self, turn: RunningTurn, call: TurnCall) -> bool:

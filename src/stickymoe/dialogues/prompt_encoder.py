@@ -10,14 +10,14 @@ from msgspec import UNSET
 
 from stickymoe.errors import ContextLengthExceededError
 from stickymoe.model.arrays import Int32Array
-from stickymoe.model.prompt import encode_turn_prompt
+from stickymoe.model.prompt import check_imported_replies, encode_turn_prompt
 from stickymoe.model.registry import Model
 from stickymoe.schema import TurnInput
 
 MAX_INLINE_TOKENIZE_CHARACTERS = 4096
 CHUNK_CHARACTERS = 1 << 16
-# A chunk boundary changes the token count by a few tokens, far less than this factor allows for.
-TOKEN_COUNT_MARGIN = 2
+# A chunk boundary adds a few tokens, and the text of an invalid byte's token id takes three.
+TOKEN_COUNT_MARGIN = 4
 
 
 class PromptEncoder:
@@ -28,19 +28,27 @@ class PromptEncoder:
         self._long_executor = ThreadPoolExecutor(1, "tokenize-long")
 
     async def encode_prompt(
-        self, turn_input: TurnInput, is_first_turn: bool, has_sampled_ids: bool
+        self,
+        turn_input: TurnInput,
+        is_first_turn: bool,
+        has_sampled_ids: bool,
+        saved_reply_count: int,
     ) -> Int32Array:
         """Like `encode_turn_prompt`. Raises ContextLengthExceededError far over the limit."""
-        arguments = self._model, turn_input, is_first_turn, has_sampled_ids
-        texts = _list_texts(turn_input)
+
+        def encode() -> Int32Array:
+            check_imported_replies(self._model, turn_input, saved_reply_count)
+            return encode_turn_prompt(self._model, turn_input, is_first_turn, has_sampled_ids)
+
+        texts = _list_texts(turn_input, saved_reply_count)
         character_count = sum(map(len, texts))
         if character_count <= MAX_INLINE_TOKENIZE_CHARACTERS and not turn_input.history:
-            return encode_turn_prompt(*arguments)
+            return encode()
         loop, executor = asyncio.get_running_loop(), self._short_executor
         if character_count > CHUNK_CHARACTERS:
             executor = self._long_executor
             await loop.run_in_executor(executor, self._check_length, texts)
-        return await loop.run_in_executor(executor, encode_turn_prompt, *arguments)
+        return await loop.run_in_executor(executor, encode)
 
     def _check_length(self, texts: list[str]) -> None:
         token_count = 0
@@ -55,12 +63,16 @@ class PromptEncoder:
                     )
 
 
-def _list_texts(turn_input: TurnInput) -> list[str]:
-    """Return the texts that have no given token ids."""
+def _list_texts(turn_input: TurnInput, saved_reply_count: int) -> list[str]:
+    """Return the texts that are tokenized, for the prompt or for the check of role markers."""
     history = turn_input.history or ()
     return [
         turn_input.system or "",
         turn_input.message,
         *(exchange.message for exchange in history),
-        *(exchange.reply for exchange in history if exchange.reply_token_ids is UNSET),
+        *(
+            exchange.reply
+            for index, exchange in enumerate(history)
+            if exchange.reply_token_ids is UNSET or index >= saved_reply_count
+        ),
     ]

@@ -32,6 +32,13 @@ def encode_turn_prompt(
     return frame_turn(model, turn_input, is_first_turn)
 
 
+def check_imported_replies(model: Model, turn_input: TurnInput, saved_reply_count: int) -> None:
+    """Raise InvalidRequestError for a role marker after the first `saved_reply_count` replies."""
+    for index, exchange in enumerate(turn_input.history or ()):
+        if index >= saved_reply_count:
+            _check_text(model, f"history[{index}].reply", exchange.reply)
+
+
 def frame_turn(model: Model, turn_input: TurnInput, is_first_turn: bool) -> Int32Array:
     """Frame the imported `history`, exactly like saved turns, and then `message`."""
     tokenizer, system = model.tokenizer, turn_input.system
