@@ -4,6 +4,7 @@ import errno
 import os
 import sqlite3
 from pathlib import Path
+from threading import Event
 from unittest.mock import Mock
 
 import pytest
@@ -11,7 +12,9 @@ import pytest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log import log_file, scrubber
 from stickymoe.turn_log.core.shard_map import get_shard
-from stickymoe.turn_log.log_file import COPY_FILE_NAME
+from stickymoe.turn_log.disk_reserve import PAGE_BYTES
+from stickymoe.turn_log.log_file import COPY_FILE_NAME, LOG_FILE_NAME, LogFile
+from tests.support.log_stores import write_payload
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import (
     KEY,
@@ -57,6 +60,60 @@ async def test_damaged_head_is_repaired_while_a_site_without_its_shard_is_down(c
     assert b"<first>" not in damaged.read_disk_bytes()
     assert await get_generation(damaged, KEY) > generation
     assert (await damaged.append_payloads(other_key, [b"second"])).payloads == [b"first", b"second"]
+
+
+@pytest.mark.parametrize("has_failed_write", [False, True])
+async def test_replica_votes_during_a_salvage_and_keeps_those_writes(
+    cluster, caplog, monkeypatch, has_failed_write
+):
+    damaged, *_ = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    other_key, stopped = find_key_with_other_replica(cluster, damaged)
+    await save_on_all_replicas(cluster, other_key, [b"first"])
+    deleted_key = find_keys_with_same_replicas(cluster)[0]
+    await save_on_all_replicas(cluster, deleted_key, [b"<deleted>"])
+    await stopped.stop()
+    started, resumed, salvage_open_store = Event(), Event(), LogFile.salvage_open_store
+
+    def salvage_slowly(*arguments):
+        for _ in salvage_open_store(*arguments):
+            started.set()
+            while not resumed.is_set():
+                yield
+
+    monkeypatch.setattr(LogFile, "salvage_open_store", salvage_slowly)
+    await damage_head(damaged)
+    await wait_until(started.is_set)
+    path, payloads = damaged.config.data_dir / LOG_FILE_NAME, [b"<later>" * 20_000] * 8
+    await damaged.append_payloads(other_key, payloads)
+    await damaged.log.open_dialogue(deleted_key).delete()
+    await damaged.wait_until_stored(deleted_key, [])
+    assert b"<later>" not in path.read_bytes(), "a checkpoint moved the rows of the salvage"
+    if has_failed_write:
+        await damaged.run_on_store(lambda store: setattr(store, "write_error", "injected"))
+        await wait_until(lambda: get_status(damaged).write_error is None)
+    resumed.set()
+
+    await wait_until_repaired(damaged)
+    assert ("interrupted the salvage" in str([*map(vars, caplog.records)])) == has_failed_write
+    assert (await damaged.read_dialogue(other_key)).payloads == [b"first", *payloads]
+    assert await damaged.get_stored_payloads(KEY) == PAYLOADS
+    assert b"<deleted>" not in damaged.read_disk_bytes()
+
+
+async def test_truncated_wal_of_a_running_node_is_salvaged(cluster):
+    damaged, *_ = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    worker, incarnation = damaged.log._worker, get_status(damaged).incarnation
+
+    def truncate_wal():
+        write_payload(worker.store, KEY, b"lost")
+        worker.store.commit()
+        os.truncate(damaged.config.data_dir / f"{LOG_FILE_NAME}-wal", 100)
+        worker.store.connection.execute("PRAGMA shrink_memory")
+
+    await worker.run_between_batches(truncate_wal)
+
+    await wait_until(lambda: get_status(damaged).incarnation != incarnation)
+    await damaged.wait_until_stored(KEY, PAYLOADS)
 
 
 async def test_deferred_salvage_is_reported_as_residue(cluster, caplog):
@@ -108,14 +165,14 @@ async def test_salvage_waits_until_the_file_is_readable(cluster, caplog, monkeyp
     descriptor = await damaged.run_on_store(lambda store: store.reserve.fileno())
 
     def read_or_fail(*arguments):
-        if arguments[:2] == (descriptor, scrubber.READ_CHUNK_BYTES):
+        if arguments[:2] == (descriptor, PAGE_BYTES):
             raise IO_ERROR
         return pread(*arguments)
 
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", read_or_fail)
         await damage_head(damaged)
-        await wait_until(lambda: "salvage is deferred" in caplog.text)
+        await wait_until(lambda: "salvage failed" in caplog.text)
         await intact.append_payloads(other_key, [b"saved"])
         await damaged.wait_until_stored(other_key, [b"saved"])
 

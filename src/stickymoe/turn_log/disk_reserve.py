@@ -50,6 +50,7 @@ class DiskReserve:
     def __init__(self, connection: sqlite3.Connection, path: Path, wal: WalFile) -> None:
         self.is_full = False
         self.checkpoint_bytes = 0  # The size of the frames at which SQLite reuses the WAL.
+        self.allows_checkpoints = True
         self._connection = connection
         self._wal = wal
         self._max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(path).total // 4)
@@ -57,6 +58,11 @@ class DiskReserve:
 
     def fileno(self) -> int:
         return self._file.fileno()
+
+    def set_checkpoints(self, is_allowed: bool) -> None:
+        self.allows_checkpoints = is_allowed
+        page_count = max(self.checkpoint_bytes // PAGE_BYTES, 1) if is_allowed else 0
+        self._connection.execute(f"PRAGMA wal_autocheckpoint = {page_count}")
 
     def count_used_bytes(self) -> int:
         (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
@@ -150,9 +156,7 @@ class DiskReserve:
         checkpoint_bytes = min(wal_bytes // 4, _MAX_CHECKPOINT_BYTES)
         if checkpoint_bytes > self.checkpoint_bytes:
             self.checkpoint_bytes = checkpoint_bytes
-            self._connection.execute(
-                f"PRAGMA wal_autocheckpoint = {checkpoint_bytes // PAGE_BYTES}"
-            )
+            self.set_checkpoints(self.allows_checkpoints)
 
     def _extend_file(self, byte_count: int) -> None:
         if byte_count > (file_bytes := self._get_file_bytes()):

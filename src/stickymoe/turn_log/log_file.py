@@ -4,7 +4,7 @@ import logging
 import math
 import os
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
@@ -12,6 +12,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.salvage import copy_intact_records
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
+from stickymoe.turn_log.sqlite_pages import PageReader, open_pages
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
 logger = logging.getLogger(__name__)
@@ -97,8 +98,19 @@ class LogFile:
         finally:
             _delete_database(self._copy_path)
 
+    def salvage_open_store(
+        self, store: SqliteStore, copy: SqliteStore
+    ) -> Generator[None, None, None]:
+        """Copy the records that are intact at the first step. `store` may change between steps."""
+        with store.suspend_checkpoints():
+            pages = PageReader(store.reserve.fileno())
+            for _ in copy_intact_records(self.path, pages, copy, self._authority_id):
+                yield
+                if store.reserve.allows_checkpoints:
+                    raise UnavailableError(f"a failed write interrupted the salvage of {self.path}")
+
     def install_copy(self, store: SqliteStore, copy: SqliteStore) -> SqliteStore:
-        """Close both stores, replace the file atomically with the equal `copy`, and open it."""
+        """Close both stores, replace the file atomically with `copy`, and open it."""
         copy.commit_shard_map(store.shard_map)
         copy.commit_fences(store.fences)
         for closed_store in (copy, store):  # The old file's WAL must never apply to the new file.
@@ -156,7 +168,9 @@ class LogFile:
         """
         path = self._quarantine_path
         try:
-            copy_intact_records(path, store, self._authority_id)
+            with translate_errors(), open_pages(path) as pages:
+                for _ in copy_intact_records(path, pages, store, self._authority_id):
+                    pass
         except UnavailableError as error:
             raise UnavailableError(
                 f"cannot salvage {path}: {error}; repair the disk or free space on it, "

@@ -132,15 +132,15 @@ class ReplicaWorker:
         )
 
     def install_copy(self, copy: SqliteStore) -> None:
-        """Continue on an equal file, as the same incarnation. Needs `run_between_batches`."""
+        """Continue on `copy`. Shards that differ there catch up. Needs `run_between_batches`."""
         replica, self._replica = self._replica, None  # After an error, the next batch reopens.
         assert replica is not None
         with closing(self.store):
-            self.store = replica.store = self._log_file.install_copy(self.store, copy)
-        self._replica = replica
+            self.store = self._log_file.install_copy(self.store, copy)
+        self._set_replica(resume_replica(replica, self.store, create_incarnation()))
 
     def salvage_file(self) -> None:
-        """Drop the damaged records, so that their shards catch up. Needs `run_between_batches`."""
+        """Salvage the file in one step, as at a start. Needs `run_between_batches`."""
         self._log_file.check_free_space()
         self._close_replica()
         self._log_file.quarantine_file()
@@ -302,10 +302,13 @@ class ReplicaWorker:
         else:
             self.store = self._reopen_store()
             replica = resume_replica(self._latest_replica, self.store, create_incarnation())
+        self._set_replica(replica)
+        return replica
+
+    def _set_replica(self, replica: Replica) -> None:
         self._replica = self._latest_replica = replica
         self.structural_damage = None
         self.measure_disk()
-        return replica
 
     def _reopen_store(self) -> SqliteStore:
         """An attempt can read the whole file, so the jobs that follow a failed one fail too."""

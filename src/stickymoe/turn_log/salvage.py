@@ -16,28 +16,36 @@ from stickymoe.turn_log.core.records import ROOT_DIGEST, Entry, Head, create_ent
 from stickymoe.turn_log.core.shard_map import decode_shard_map
 from stickymoe.turn_log.log_identity import check_cluster_row, check_identity
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
-from stickymoe.turn_log.sqlite_pages import PageReader, Row, open_pages
+from stickymoe.turn_log.sqlite_pages import PageReader, Row
 from stickymoe.turn_log.sqlite_store import SqliteStore, decode_fences, decode_head
 
 _DIGEST_PREFIX_BYTES = 7
 
 
-def copy_intact_records(path: Path, destination: SqliteStore, authority_id: str | None) -> None:
-    """Raises UnavailableError for any failed read or write, and UsageError for a foreign file."""
-    with translate_errors(), open_pages(path) as pages:
-        index = _RowIndex(pages)
-        for row in map(pages.read_row, index.metadata_positions):
-            with suppress(CorruptLogError), translate_errors():
-                match row:
-                    case [str(stored_id), checksum] if authority_id is not None:
-                        check_cluster_row(path, (stored_id, checksum), authority_id)
-                    case [bytes(identity), bytes()]:
-                        check_identity(path, identity, destination.identities)
-        for row in map(pages.read_row, index.metadata_positions):
-            _copy_metadata(row, destination)
-        for row in map(pages.read_row, index.head_positions):
-            _copy_dialogue(row, index, destination)
-        destination.commit()
+def copy_intact_records(
+    path: Path, pages: PageReader, destination: SqliteStore, authority_id: str | None
+) -> Iterator[None]:
+    """Yield after each page and each key of the file at `path`, which must not change.
+
+    Raises OSError for any failed read, and UsageError for a foreign file.
+    """
+    index = _RowIndex(pages)
+    yield from index.scan_pages()
+    for row in map(pages.read_row, index.metadata_positions):
+        with suppress(CorruptLogError), translate_errors():
+            match row:
+                case [str(stored_id), checksum] if authority_id is not None:
+                    check_cluster_row(path, (stored_id, checksum), authority_id)
+                case [bytes(identity), bytes()]:
+                    check_identity(path, identity, destination.identities)
+        yield
+    for row in map(pages.read_row, index.metadata_positions):
+        _copy_metadata(row, destination)
+        yield
+    for row in map(pages.read_row, index.head_positions):
+        _copy_dialogue(row, index, destination)
+        yield
+    destination.commit()
 
 
 class _RowIndex:
@@ -46,9 +54,12 @@ class _RowIndex:
     def __init__(self, pages: PageReader) -> None:
         self.head_positions, self.metadata_positions = array("q"), array("q")
         self._pages = pages
-        self._entry_positions, digest_prefixes = array("q"), array("q")
-        for page_number in range(1, pages.page_count + 1):
-            for position, row in pages.list_row_prefixes(page_number):
+        self._entry_positions = array("q")
+
+    def scan_pages(self) -> Iterator[None]:
+        digest_prefixes = array("q")
+        for page_number in range(1, self._pages.page_count + 1):
+            for position, row in self._pages.list_row_prefixes(page_number):
                 match row:
                     case [_, _, str(), _, _]:
                         self.head_positions.append(position)
@@ -57,6 +68,7 @@ class _RowIndex:
                         digest_prefixes.append(_get_digest_prefix(digest))
                     case [_] | [_, _]:
                         self.metadata_positions.append(position)
+            yield
         self._digest_prefixes = np.asarray(digest_prefixes)
         self._entry_order = self._digest_prefixes.argsort()
 

@@ -11,15 +11,15 @@ import logging
 import math
 import os
 import time
-from collections.abc import Callable, Generator, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import TaskSet, contain_failure
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import GetReport
-from stickymoe.turn_log.core.shard_map import NO_REPLICAS
+from stickymoe.turn_log.core.shard_map import BUCKETS_PER_SHARD, NO_REPLICAS, SHARD_COUNT
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -40,7 +40,6 @@ REPAIR_INTERVAL_S = 1.0
 # Fewer remaining buckets are copied in one step, so that a copy ends despite concurrent writes.
 BUCKETS_PER_COMMIT = 16
 KEYS_PER_COMMIT = 256
-READ_CHUNK_BYTES = 256 << 10
 EVICTION_CHUNK_BYTES = 16 << 20
 
 # Yields after each unit of work. A value other than 0 requests a pause of that many seconds.
@@ -55,6 +54,7 @@ class Scrubber:
         self._worker = worker
         self._log_file = log_file
         self._tasks = TaskSet()
+        self._copy_task: asyncio.Task[None] | None = None
         self._has_dismissed = False  # A report of damage, since the last complete scan.
         self.first_scan_ended = asyncio.Event()
 
@@ -92,7 +92,6 @@ class Scrubber:
 
     async def _repair_periodically(self) -> None:
         worker = self._worker
-        copy_task: asyncio.Task[None] | None = None
         logged_reason = None
         while True:
             await asyncio.sleep(REPAIR_INTERVAL_S)
@@ -106,8 +105,10 @@ class Scrubber:
                             logger.warning(
                                 "turn log salvage is deferred", extra={"reason": logged_reason}
                             )
-            elif worker.status.has_orphaned_entries and (copy_task is None or copy_task.done()):
-                copy_task = self._tasks.spawn_task(self._remove_orphaned_entries())
+            elif worker.status.has_orphaned_entries and (
+                self._copy_task is None or self._copy_task.done()
+            ):
+                self._copy_task = self._tasks.spawn_task(self._remove_orphaned_entries())
 
     async def _salvage_unless_restored(self) -> None:
         worker = self._worker
@@ -116,24 +117,35 @@ class Scrubber:
         def needs_salvage() -> bool:
             return bool(worker.structural_damage or damaged_keys & worker.store.damaged_keys)
 
-        def salvage_if_damaged() -> None:
-            if needs_salvage():
-                worker.salvage_file()
-
         await self._sync_damaged_shards()
         if not await worker.run_between_batches(needs_salvage):
             return
-        try:
-            await self._run_steps(self._confirm_damage, URGENT_DUTY_CYCLE, time.thread_time)
-        except UnavailableError:
-            await asyncio.sleep(SCAN_PAUSE_S)
-            raise
+        await self._run_steps(self._confirm_damage, URGENT_DUTY_CYCLE, time.thread_time)
         await self._sync_damaged_shards()
-        await worker.run_between_batches(salvage_if_damaged)
+        if not await worker.run_between_batches(needs_salvage):
+            return
+        if self._copy_task is not None:  # It uses the same second file.
+            self._copy_task.cancel()
+            await asyncio.wait([self._copy_task])
+        try:
+            await self._run_steps(self._salvage_store, URGENT_DUTY_CYCLE, time.thread_time)
+        except UnavailableError as error:
+            logger.warning("turn log salvage failed", extra={"reason": error.message})
+            await asyncio.sleep(SCAN_PAUSE_S)
+
+    def _salvage_store(self, store: SqliteStore) -> Steps:
+        try:
+            with translate_errors(), self._log_file.open_copy() as copy:
+                with _record_changes(store, range(SHARD_COUNT * BUCKETS_PER_SHARD)):
+                    with closing(self._log_file.salvage_open_store(store, copy)) as records:
+                        yield from (0 for _ in records)
+                    yield from _copy_recorded_changes(store, copy)
+                self._worker.install_copy(copy)
+        except CorruptLogError:  # For example, a damaged WAL allows no checkpoint.
+            self._worker.salvage_file()
 
     def _confirm_damage(self, store: SqliteStore) -> Steps:
         """SQLite reports a failed read as corruption, so one unconfirmed report is dismissed."""
-        yield from _check_file_is_readable(store)
         yield from _find_damaged_heads(store)
         if self._worker.structural_damage and not (store.damaged_shards or self._has_dismissed):
             self._worker.structural_damage, self._has_dismissed = None, True
@@ -241,14 +253,6 @@ def _verify_medium(store: SqliteStore) -> Steps:
     yield from verify_store(store)
 
 
-def _check_file_is_readable(store: SqliteStore) -> Steps:
-    """Raise the OSError that would stop a salvage, while the replica can still vote."""
-    offset = 0
-    while chunk := os.pread(store.reserve.fileno(), READ_CHUNK_BYTES, offset):
-        offset += len(chunk)
-        yield 0
-
-
 def _find_damaged_heads(store: SqliteStore) -> Steps:
     """Replace `store.damaged_shards`."""
     damaged_shards = set()
@@ -276,20 +280,45 @@ def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
 
     Steps double in size while writes outpace the copy, until one covers all remaining buckets.
     """
-    try:
-        for pause_s in _copy_different_buckets(source, copy):
+    with _record_changes(source):
+        find_buckets = partial(source.digests.find_different_buckets, copy.digests)
+        for pause_s in _copy_buckets(source, copy, find_buckets, REPAIR_INTERVAL_S):
             while source.uncopied_erasures:  # A deletion cannot wait for the next pass.
                 _copy_key(source, copy, source.uncopied_erasures.pop())
             copy.commit()
             yield pause_s
+
+
+def _copy_recorded_changes(source: SqliteStore, copy: SqliteStore) -> Steps:
+    """Skips the keys that are known to be damaged. New damage may be only a failed read."""
+
+    def find_buckets() -> set[int]:
+        return {bucket for bucket, keys in source.uncopied_keys.items() if keys}
+
+    damaged_keys = set(source.damaged_keys)
+    yield from _copy_buckets(source, copy, find_buckets, damage_pause_s=0)
+    if not source.damaged_keys <= damaged_keys:
+        raise UnavailableError("further entries were unreadable during the salvage")
+
+
+@contextmanager
+def _record_changes(source: SqliteStore, buckets: Iterable[int] = ()) -> Iterator[None]:
+    source.uncopied_keys = {bucket: set() for bucket in buckets}
+    try:
+        yield
     finally:
         source.uncopied_keys.clear()
         source.uncopied_erasures.clear()
 
 
-def _copy_different_buckets(source: SqliteStore, copy: SqliteStore) -> Steps:
+def _copy_buckets(
+    source: SqliteStore,
+    copy: SqliteStore,
+    find_buckets: Callable[[], set[int]],
+    damage_pause_s: float,
+) -> Steps:
     scale, previous_count = 1, math.inf
-    while buckets := source.digests.find_different_buckets(copy.digests):
+    while buckets := find_buckets():
         remaining_count = sum(len(source.uncopied_keys.get(bucket, ())) or 1 for bucket in buckets)
         if remaining_count >= max(scale * BUCKETS_PER_COMMIT, previous_count / 2):
             scale *= 2
@@ -305,8 +334,8 @@ def _copy_different_buckets(source: SqliteStore, copy: SqliteStore) -> Steps:
             if bucket_count % (scale * BUCKETS_PER_COMMIT) == 0:
                 step_key_count = 0
                 yield 0
-        if source.damaged_keys:
-            yield REPAIR_INTERVAL_S
+        if source.damaged_keys and damage_pause_s:
+            yield damage_pause_s
 
 
 def _take_uncopied_keys(source: SqliteStore, copy: SqliteStore, bucket: int) -> set[str]:

@@ -127,7 +127,7 @@ class SqliteDatabase:
         """Retry a failed disk, and refill part of the reserve. Returns whether work may remain."""
         with self._record_write_error():
             needs_rows = self.reserve.check_space()
-        if needs_rows or self.write_error or self._wal_has_erased_entries:
+        if needs_rows or self.write_error or self._needs_wal_reset():
             with self._write_rows():
                 self.connection.execute(f"PRAGMA user_version = {self.has_orphaned_entries:d}")
                 if needs_rows:
@@ -146,7 +146,7 @@ class SqliteDatabase:
         """
         with self._record_write_error():
             if not self.connection.in_transaction:
-                if self._wal_has_erased_entries:
+                if self._needs_wal_reset():
                     self.reset_wal()
                 self.connection.execute("BEGIN")
             self.reserve.provide_space(byte_count, floor)
@@ -175,12 +175,28 @@ class SqliteDatabase:
             self.write_error = None
         self._uncommitted_bytes = 0
         self._undo_actions.clear()
-        if self._wal_has_erased_entries:
+        if self._needs_wal_reset():
             with suppress(UnavailableError), self._record_write_error():
                 self.reset_wal()  # `maintain_files` retries it.
 
+    def _needs_wal_reset(self) -> bool:
+        is_allowed = self.reserve.allows_checkpoints or self.write_error is not None
+        return self._wal_has_erased_entries and is_allowed
+
+    @contextmanager
+    def suspend_checkpoints(self) -> Iterator[None]:
+        """Keep the database file constant, and all writes in the WAL, until `reset_wal`."""
+        self.reset_wal()
+        self.reserve.set_checkpoints(False)
+        try:
+            yield
+        finally:
+            self.reserve.set_checkpoints(True)
+
     def reset_wal(self) -> None:
         """Write every page of the WAL to the database file, sync that, and erase the WAL."""
+        if not self.reserve.allows_checkpoints:
+            self.reserve.set_checkpoints(True)
         [(is_blocked, _, _)] = self.connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
         assert not is_blocked, "no other connection can use the exclusively locked file"
         self._wal.erase_frames()

@@ -11,7 +11,6 @@ import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO
 
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 
@@ -35,12 +34,11 @@ Row = list[int | bytes | str | None]
 class PageReader:
     """A row's position is the offset of its cell in the database, with the WAL applied."""
 
-    def __init__(self, file: BinaryIO, wal: BinaryIO | None) -> None:
-        self._file = file
-        self._wal = wal
-        self._wal_offsets = _index_committed_frames(wal) if wal else {}
-        file_page_count = math.ceil(os.fstat(file.fileno()).st_size / PAGE_BYTES)
-        self.page_count = max([file_page_count, *self._wal_offsets])
+    def __init__(self, descriptor: int, wal_descriptor: int | None = None) -> None:
+        self._descriptor = descriptor
+        self._wal_pages = {} if wal_descriptor is None else _index_committed_frames(wal_descriptor)
+        file_page_count = math.ceil(os.fstat(descriptor).st_size / PAGE_BYTES)
+        self.page_count = max([file_page_count, *self._wal_pages])
 
     def list_row_prefixes(self, page_number: int) -> list[tuple[int, Row]]:
         """Return the position of each row of a page, and the part of the row that is on it."""
@@ -68,49 +66,47 @@ class PageReader:
         return _decode_row(b"".join(parts))
 
     def _read_page(self, page_number: int) -> bytes:
-        file, offset = self._file, (page_number - 1) * PAGE_BYTES
-        if self._wal and page_number in self._wal_offsets:
-            file, offset = self._wal, self._wal_offsets[page_number]
-        return _read_range(file, offset, PAGE_BYTES)
+        file_location = self._descriptor, (page_number - 1) * PAGE_BYTES
+        return _read_range(*self._wal_pages.get(page_number, file_location), PAGE_BYTES)
 
 
 @contextmanager
 def open_pages(path: Path) -> Iterator[PageReader]:
     """Never modifies the file or its WAL."""
     with ExitStack() as cleanup:
-        wal = None
+        wal_descriptor = None
         with suppress(FileNotFoundError):
-            wal = cleanup.enter_context(Path(f"{path}-wal").open("rb"))
-        yield PageReader(cleanup.enter_context(path.open("rb")), wal)
+            wal_descriptor = cleanup.enter_context(Path(f"{path}-wal").open("rb")).fileno()
+        yield PageReader(cleanup.enter_context(path.open("rb")).fileno(), wal_descriptor)
 
 
-def _read_range(file: BinaryIO, offset: int, byte_count: int) -> bytes:
-    """Bytes past the end of `file` are zeros. A short read can also precede an I/O error."""
+def _read_range(descriptor: int, offset: int, byte_count: int) -> bytes:
+    """Bytes past the end of the file are zeros. A short read can also precede an I/O error."""
     data = b""
     while len(data) < byte_count and (
-        chunk := os.pread(file.fileno(), byte_count - len(data), offset + len(data))
+        chunk := os.pread(descriptor, byte_count - len(data), offset + len(data))
     ):
         data += chunk
     return data.ljust(byte_count, b"\0")
 
 
-def _index_committed_frames(wal: BinaryIO) -> dict[int, int]:
-    """Return the offset in `wal` of each page's last committed version."""
-    header = _read_range(wal, 0, _WAL_HEADER_BYTES)
+def _index_committed_frames(descriptor: int) -> dict[int, tuple[int, int]]:
+    """Return `descriptor` and the offset of each page's last committed version in a WAL."""
+    header = _read_range(descriptor, 0, _WAL_HEADER_BYTES)
     word_format = ">II" if header[3] & 1 else "<II"
     first_sum, second_sum = struct.unpack(">II", header[24:])
-    committed: dict[int, int] = {}
-    uncommitted: dict[int, int] = {}
+    committed: dict[int, tuple[int, int]] = {}
+    uncommitted: dict[int, tuple[int, int]] = {}
     frame_bytes = _FRAME_HEADER.size + PAGE_BYTES
-    for offset in range(_WAL_HEADER_BYTES, os.fstat(wal.fileno()).st_size, frame_bytes):
-        frame = _read_range(wal, offset, frame_bytes)
+    for offset in range(_WAL_HEADER_BYTES, os.fstat(descriptor).st_size, frame_bytes):
+        frame = _read_range(descriptor, offset, frame_bytes)
         page_number, committed_page_count, salt, *checksum = _FRAME_HEADER.unpack_from(frame)
         for first, second in struct.iter_unpack(word_format, frame[:8] + frame[-PAGE_BYTES:]):
             first_sum = (first_sum + first + second_sum) & 0xFFFFFFFF
             second_sum = (second_sum + second + first_sum) & 0xFFFFFFFF
         if not page_number or salt != header[16:24] or checksum != [first_sum, second_sum]:
             break
-        uncommitted[page_number] = offset + _FRAME_HEADER.size
+        uncommitted[page_number] = descriptor, offset + _FRAME_HEADER.size
         if committed_page_count:
             committed |= uncommitted
             uncommitted.clear()
