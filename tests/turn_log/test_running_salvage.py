@@ -5,12 +5,13 @@ import os
 import sqlite3
 from pathlib import Path
 from threading import Event
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log import log_file, scrubber
+from stickymoe.turn_log.core.records import PURGED_HEAD
 from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 from stickymoe.turn_log.log_file import COPY_FILE_NAME, LOG_FILE_NAME, LogFile
@@ -123,6 +124,30 @@ async def test_deferred_salvage_is_reported_as_residue(cluster, caplog):
 
     await wait_until(lambda: "salvage is deferred" in caplog.text)
     assert damaged.log.get_statistics().has_residue
+
+
+async def test_deferred_salvage_blocks_a_restarted_peer_only_on_the_damaged_shard(
+    cluster, caplog, monkeypatch
+):
+    damaged, restarted, stopped = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    keys = [f"key-{index}" for index in range(100)]
+    keys = [key for key in keys if {damaged, restarted} <= {*cluster.get_replicas(key)}]
+    keys = [key for key in keys if stopped not in cluster.get_replicas(key)]
+    assert keys
+    await stopped.stop()
+    await damage_head(damaged)
+    await wait_until(lambda: "salvage is deferred" in caplog.text)
+
+    await restarted.wipe_disk()
+    for node in cluster.nodes:
+        if node.log:  # Only `restarted` may copy the following heads.
+            monkeypatch.setattr(node.log._synchronizer, "_try_pass", AsyncMock(return_value=None))
+    await damaged.run_on_store(lambda store: [store.put_head(key, PURGED_HEAD) for key in keys])
+    await restarted.start()
+
+    replica_sets, names = damaged.log.shard_map.shards.values(), {restarted.name, stopped.name}
+    expected = sum(names <= {*replicas.members} for replicas in replica_sets)
+    await wait_until(lambda: restarted.log.catching_up_shards == expected)
 
 
 @pytest.mark.parametrize(("owner", "name"), [(Path, "replace"), (log_file, "_sync_directory")])
