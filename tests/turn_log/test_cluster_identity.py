@@ -2,7 +2,7 @@
 
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -74,6 +74,20 @@ def test_upgraded_log_is_refused_by_the_previous_format(tmp_path, monkeypatch):
         patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
         released_file.open_store()
     assert_turn_is_readable(tmp_path, OWN_ID)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a log of format 1 does not name its cluster"
+)
+def test_log_that_an_earlier_release_of_another_cluster_wrote_is_refused(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
+        save_turn(tmp_path / "other", None)
+    log_file = save_turn(tmp_path / "own", OWN_ID)
+    shutil.copytree(tmp_path / "other", tmp_path / "own", dirs_exist_ok=True)
+
+    with suppress(UsageError), closing(log_file.open_store()) as store:
+        assert store.get_entries("key", 0) == []
 
 
 def test_copy_keeps_the_cluster(tmp_path):

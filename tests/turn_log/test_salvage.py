@@ -17,6 +17,7 @@ from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.bit_flips import flip_bit
+from tests.support.disks import read_file_bytes
 from tests.support.log_stores import SHARD_MAP, create_log_file, dump_logs, write_payload
 
 KEYS = [f"tenant/é-{index:03}" for index in range(200)] + ["long/" + "k" * 2000]
@@ -185,6 +186,22 @@ def test_salvage_with_a_read_error_keeps_the_file(log_file, expected, monkeypatc
         log_file.open_store()
 
     assert read_logs(log_file) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a deletion reaches the file only after the salvage"
+)
+def test_deletion_during_a_salvage_erases_its_text(log_file):
+    with closing(log_file.open_store()) as store, log_file.open_copy() as copy:
+        write_payload(store, "key", b"<secret>")
+        store.commit()
+        with closing(log_file.salvage_open_store(store, copy)) as steps:
+            next(steps)
+            store.put_head("key", PURGED_HEAD)
+            store.commit()
+            next(steps)
+
+            assert b"<secret>" not in read_file_bytes(log_file.path.parent)
 
 
 def test_second_quarantine_does_not_replace_an_unsalvaged_file(log_file, expected):
