@@ -1,0 +1,17 @@
+# Tombstones used up a full disk's reserve
+
+**Found.** A tester of the log sent about 2,500 deletions of dialogues that a full replica had never
+stored. Deletions of saved dialogues then failed, and two restarts stopped the cluster. The finder
+and the fix's author are models, so this account is model-labelled.
+
+**Cause.** Every write without a payload could use the whole reserve, although a new key's row is
+never freed.
+
+**Fix.** New keys must leave a quarter of the reserve. Catch-up treats one that does not fit as a
+missing head.
+
+**Cost.** Half-saved turns get 11/16 of the reserve instead of 12/16. With two full disks, deleting
+an id without a turn eventually gets 503.
+
+**Test.**
+`tests/turn_log/test_disk_faults.py::test_new_keys_leave_the_reserve_that_deletions_and_restarts_need`.
