@@ -8,6 +8,7 @@ import struct
 
 import pytest
 
+from stickymoe.experts import connector
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.engines import assert_matches_reference, create_request, start_engines
 
@@ -90,3 +91,14 @@ async def test_a_node_without_link_emulation_ignores_a_peers_delivery_time(tmp_p
     async with start_engines(tmp_path, create_topology(emulate_links=False)) as (member, node, _):
         response = await exchange_bytes(node, member.transport.config, frame)
     assert HEADER.unpack(response)[1] == 7
+
+
+async def test_connections_without_a_certificate_cannot_lock_out_a_member(tmp_path, monkeypatch):
+    monkeypatch.setattr(connector, "CHANNEL_COUNT", connector.OUTBOUND_CHANNEL_COUNT + 4)
+    monkeypatch.setattr(connector, "_MAX_PENDING_HANDSHAKES", 4)
+    async with start_engines(tmp_path) as (member, node, _), contextlib.AsyncExitStack() as stack:
+        address = node.transport.config.address
+        for _ in range(8):
+            _, writer = await asyncio.open_connection(address.host, address.expert_port)
+            stack.callback(writer.close)
+        assert await exchange_bytes(node, member.transport.config, PROBE_FRAME)

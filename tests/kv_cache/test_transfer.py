@@ -197,3 +197,12 @@ async def test_a_standby_copy_leaves_memory_once_it_is_saved(tmp_path):
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
         await wait_for_writes(target)
         assert target.get_usage().memory_used_bytes > 0
+
+
+async def test_a_standby_copy_survives_the_loss_of_an_attached_source(tmp_path):
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        await run_turn(target, "a", TOKEN_IDS[:600])
+        target.set_standby("a", True)
+        assert await transfer.attach_cache(SOURCE, "a")
+        transfer._transport.set_blocked_sites(["edge-1"])
+        assert await run_turn(target, "a", TOKEN_IDS) == 9000

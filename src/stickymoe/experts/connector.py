@@ -26,6 +26,7 @@ from stickymoe.transport.transport import Transport
 logger = logging.getLogger(__name__)
 
 _HANDSHAKE_TIMEOUT_S = 5.0
+_MAX_PENDING_HANDSHAKES = 1024
 _MAINTENANCE_INTERVAL_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
 _MAX_REDIAL_DELAY_S = 1.0
@@ -69,6 +70,7 @@ class Connector:
         self._handshaker = Handshaker(config, fingerprint)
         self._free_inbound_indices = list(range(OUTBOUND_CHANNEL_COUNT, CHANNEL_COUNT))
         self._attachments: dict[int, _Attachment] = {}
+        self._handshake_timeouts: dict[socket.socket, asyncio.Timeout] = {}
         self._tasks = TaskSet()
 
     def start(self) -> None:
@@ -98,23 +100,36 @@ class Connector:
                     logger.warning("expert listener failed", extra={"error": str(error)})
                     await asyncio.sleep(_MAX_REDIAL_DELAY_S)
                     continue
-                if self._free_inbound_indices:
-                    self._tasks.spawn_task(
-                        self._serve_channel(tcp_socket, self._free_inbound_indices.pop())
-                    )
-                else:
-                    tcp_socket.close()
+                self._tasks.spawn_task(self._serve_channel(tcp_socket))
+                await asyncio.sleep(0)  # Starts the task, which counts its handshake.
 
-    async def _serve_channel(self, tcp_socket: socket.socket, channel_index: int) -> None:
+    async def _authenticate_peer(self, tcp_socket: socket.socket) -> tuple[SSL.Connection, str]:
+        """End the oldest handshake if too many are pending, so that idle ones block no member."""
+        timeouts = self._handshake_timeouts
+        if len(timeouts) >= _MAX_PENDING_HANDSHAKES:
+            oldest_timeout = timeouts.pop(next(iter(timeouts)))
+            if not oldest_timeout.expired():
+                oldest_timeout.reschedule(0)
         try:
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-                session, node_name = await self._handshaker.perform_handshake(tcp_socket, True)
-            await self._attach_session(session, node_name, channel_index)
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S) as timeout:
+                timeouts[tcp_socket] = timeout
+                return await self._handshaker.perform_handshake(tcp_socket, True)
+        finally:
+            timeouts.pop(tcp_socket, None)
+
+    async def _serve_channel(self, tcp_socket: socket.socket) -> None:
+        channel_index = None
+        try:
+            session, node_name = await self._authenticate_peer(tcp_socket)
+            if self._free_inbound_indices:
+                channel_index = self._free_inbound_indices.pop()
+                await self._attach_session(session, node_name, channel_index)
         except (OSError, KeyError) as error:
             logger.info("expert connection refused", extra={"error": repr(error)})
         finally:
             tcp_socket.close()
-            self._free_inbound_indices.append(channel_index)
+            if channel_index is not None:
+                self._free_inbound_indices.append(channel_index)
 
     async def _redial_channel(self, node_name: str, channel_index: int) -> None:
         delay_s = _MIN_REDIAL_DELAY_S

@@ -71,7 +71,12 @@ class CacheTransfer:
             return False
 
     async def attach_cache(self, peer: str, key: str) -> bool:
-        """Load the cache `key` from `peer` during the next turn, instead of before it."""
+        """Load the cache `key` from `peer` during the next turn, instead of before it.
+
+        A standby copy is extended at once instead: replacing it would lose it if `peer` failed.
+        """
+        if (entry := self._manager.get_entry(key)) is not None and entry.is_standby:
+            return await self.fetch_cache(peer, key, is_standby=True)
         return await self._snapshots.attach_cache(peer, key)
 
     async def fetch_cache(self, peer: str, key: str, is_standby: bool = False) -> bool:
