@@ -21,4 +21,4 @@ the manual's command alone.
 uses `cp -a` still changes the owner.
 
 **Test.** `tests/cluster/test_node_file_updates.py`, which runs the manual's commands, and
-`tests/cluster/test_key_revocation.py::test_status_fails_until_a_failed_key_reload_is_repeated`.
+`tests/cluster/test_key_revocation.py::test_status_fails_until_the_node_has_retried_a_failed_key_reload`.

@@ -40,6 +40,7 @@ from stickymoe.turn_log.service import TurnLog
 # clients only once it is ready, or after this time.
 LISTEN_DELAY_LIMIT_S = 3.0
 READINESS_POLL_INTERVAL_S = 0.05
+KEY_RELOAD_RETRY_DELAY_S = 0.5
 # A collection pauses every stream for tens of milliseconds, and turns leave few cycles.
 GC_ALLOCATION_THRESHOLD = 50_000
 
@@ -99,6 +100,7 @@ class Node:
         self._server = HttpServer(transport, self._key_store, self._dialogues, self, routes)
         self._has_been_ready = False
         self._key_reload_error: str | None = None
+        self._key_reload_timer: asyncio.TimerHandle | None = None
 
     async def run(self, stop_event: asyncio.Event) -> None:
         """Components close in reverse order, so running turns finish on a working node."""
@@ -120,13 +122,19 @@ class Node:
                 background_task.result()
 
     def reload_keys(self) -> None:
+        """Retry until the file is read: after a transient error, a revoked key is still valid."""
+        if self._key_reload_timer is not None:
+            self._key_reload_timer.cancel()
         try:
             self._key_store.reload_keys()
             self._key_reload_error = None
             logger.info("API keys reloaded")
         except UsageError as error:
+            if str(error) != self._key_reload_error:
+                logger.error("API keys not reloaded", extra={"reason": str(error)})
             self._key_reload_error = str(error)
-            logger.error("API keys not reloaded", extra={"reason": str(error)})
+            loop = asyncio.get_running_loop()
+            self._key_reload_timer = loop.call_later(KEY_RELOAD_RETRY_DELAY_S, self.reload_keys)
 
     def is_ready(self) -> bool:
         """Return whether every expert has been reachable at some time since the start."""

@@ -112,7 +112,7 @@ def test_up_writes_the_admin_key_that_was_added_during_its_start(tmp_path):
         assert load_cluster_file(tmp_path).admin_key == admin_key
 
 
-async def test_status_fails_until_a_failed_key_reload_is_repeated(tmp_path):
+async def test_status_fails_until_the_node_has_retried_a_failed_key_reload(tmp_path):
     with run_cluster(tmp_path) as cluster:
         node = cluster.nodes[0]
         keys_file = Path(node.data_dir).with_name("api-keys.json")
@@ -122,7 +122,7 @@ async def test_status_fails_until_a_failed_key_reload_is_repeated(tmp_path):
         result = run_command("status", "--cluster", tmp_path)
         assert result.returncode == 1 and "previous API keys" in result.stdout
         reload_count = cluster.read_log(node.site).count("API keys reloaded")
-        add_key(tmp_path)
+        keys_file.write_bytes(cluster.local.directory.api_keys_file.read_bytes())  # No SIGHUP.
         await wait_until(
             lambda: cluster.read_log(node.site).count("API keys reloaded") > reload_count
         )

@@ -100,7 +100,7 @@ def _list_problems(status: NodeStatus) -> list[str]:
     if "shard_holders" not in status:
         problems.append("runs an earlier version than this command; see the changelog")
     if error := status.get("key_reload_error"):
-        problems.append(f"still accepts its previous API keys; fix this and send SIGHUP: {error}")
+        problems.append(f"still accepts its previous API keys: {error}")
     for operation, count in status.get("failure_counts", {}).items():
         problems.append(f"{count} failures of {operation!r} since its start; see its log")
     return problems
