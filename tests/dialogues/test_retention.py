@@ -207,3 +207,30 @@ async def test_one_fast_clock_deletes_nothing(cluster):
     node.set_isolated(True)
     with pytest.raises(UnavailableError):
         await node.dialogues.retention.delete_idle_dialogues(RETENTION_S)
+
+
+async def test_a_sweep_does_not_wait_for_one_deletion_at_a_time(cluster, monkeypatch):
+    node, delete_if_length = cluster.nodes[0], DialogueLog.delete_if_length
+    barrier = asyncio.Barrier(8)
+
+    async def delete_together(view, length):
+        await barrier.wait()
+        return await delete_if_length(view, length)
+
+    await asyncio.gather(*(node.put_turn(f"d{number}", 0) for number in range(barrier.parties)))
+    monkeypatch.setattr(DialogueLog, "delete_if_length", delete_together)
+    async with asyncio.timeout(30):
+        await node.dialogues.retention.delete_idle_dialogues(-1)
+    assert node.dialogues.retention.expired_count == barrier.parties
+
+
+async def test_the_replicas_share_the_expired_dialogues(cluster):
+    await asyncio.gather(*(cluster.nodes[0].put_turn(f"d{number}", 0) for number in range(30)))
+    for node in cluster.nodes:
+        async with asyncio.timeout(60):
+            while len([key async for key, _ in node.log.scan_last_payloads()]) < 30:
+                await asyncio.sleep(0.05)
+    for node in cluster.nodes:
+        await node.dialogues.retention.delete_idle_dialogues(-1, rank_delay_s=RETENTION_S)
+    counts = [node.dialogues.retention.expired_count for node in cluster.nodes]
+    assert sum(counts) == 30 and min(counts) > 0
