@@ -26,6 +26,9 @@ class CommittedLoad:
     def committed_tokens(self) -> int:
         return self.context_tokens + DIALOGUE_BASE_TOKENS * self.dialogue_count
 
+    def list_keys(self) -> list[str]:
+        return list(self._dialogues)
+
     def record(self, key: str, context_tokens: int, idle_s: float = 0.0) -> None:
         self.remove(key)
         self._dialogues[key] = (self._clock() - idle_s, context_tokens)

@@ -16,6 +16,7 @@ from stickymoe.dialogues.health import describe_outage
 from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.index_rebuild import IndexRebuilder
+from stickymoe.dialogues.moved_dialogues import MovedDialogueMonitor
 from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.retention import RetentionSweeper
 from stickymoe.dialogues.router import TurnRouter
@@ -69,6 +70,9 @@ class DialogueLayer:
             self.home, handovers, self.balancer, self.shedder, turn_log, transport
         )
         self._deleter = DialogueDeleter(self.home)
+        self._moved_dialogues = MovedDialogueMonitor(
+            config.name, self.balancer.committed_load, membership, turn_log
+        )
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
@@ -83,6 +87,8 @@ class DialogueLayer:
             tasks.create_task(self.balancer.publish_periodically())
             tasks.create_task(self._recovery.classify_caches())
             tasks.create_task(self._purger.purge_deleted_caches())
+            tasks.create_task(self._moved_dialogues.detect_pauses())
+            tasks.create_task(self._moved_dialogues.remove_moved_dialogues())
             tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self._rebuilder.rebuild_after_recoveries())
