@@ -30,10 +30,11 @@ from stickymoe.kv_cache.transfer import CacheTransfer
 from stickymoe.model.registry import load_model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.service import PlacementService
-from stickymoe.tasks import failure_counts, stop_on_failure
+from stickymoe.tasks import TaskSet, failure_counts, stop_on_failure
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.speed_monitor import CpuMeter, SpeedMonitor
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.bootstrap import create_missing_shard_map
 from stickymoe.turn_log.service import TurnLog
 
 # A node that has not yet heard from its peers would take over their dialogues, so it listens for
@@ -90,7 +91,9 @@ class Node:
             self._kv_cache,
         )
         routes = [
-            *ShardRoutes(self._key_store, config.topology, self._turn_log).list_routes(),
+            *ShardRoutes(
+                self._key_store, config.topology, model.config, self._turn_log
+            ).list_routes(),
             *ClusterRoutes(self._key_store, transport, self._create_report).list_routes(),
             *MetricsRoutes(
                 config.topology.model, self._create_snapshot, self._dialogues.service.statistics
@@ -109,6 +112,9 @@ class Node:
             background_task = asyncio.create_task(self._dialogues.run_background_tasks())
             background_task.add_done_callback(lambda _task: stop_event.set())
             stack.callback(background_task.cancel)
+            tasks = TaskSet()
+            stack.push_async_callback(tasks.cancel_tasks)
+            tasks.spawn_task(create_missing_shard_map(self._transport, self._turn_log))
             await self._wait_for_peers()
             await self._server.start()
             stack.push_async_callback(self._server.close)
@@ -165,6 +171,7 @@ class Node:
             "key_reload_error": self._key_reload_error,
             "retention_days": config.topology.retention_days,
             "unconnected_expert_nodes": self._placement.list_unconnected_nodes(),
+            "configured_nodes": [node.name for node in config.nodes],
             "shard_holders": sorted(self._turn_log.shard_map.locations),
             "cores": config.site.cores_per_node,
             "load": self._engine.get_load(),

@@ -6,16 +6,22 @@ from aiohttp import web
 
 from stickymoe.api.protocol import authenticate_admin, create_json_response, read_body
 from stickymoe.config.api_keys import KeyStore
-from stickymoe.config.topology import Topology
+from stickymoe.config.topology import MIN_SITE_COUNT, Topology
 from stickymoe.errors import InvalidRequestError, UsageError
+from stickymoe.model.config import ModelConfig
+from stickymoe.placement.groups import count_model_copies
 from stickymoe.schema import RebalanceRequest, ShardAssignment, decode_request
 from stickymoe.turn_log.service import TurnLog
 
 
 class ShardRoutes:
-    def __init__(self, key_store: KeyStore, topology: Topology, turn_log: TurnLog) -> None:
+    def __init__(
+        self, key_store: KeyStore, topology: Topology, model_config: ModelConfig, turn_log: TurnLog
+    ) -> None:
         self._key_store = key_store
         self._site_names = {site.name for site in topology.sites}
+        self._topology = topology
+        self._model_config = model_config
         self._turn_log = turn_log
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -34,6 +40,7 @@ class ShardRoutes:
         body = decode_request(await read_body(request), RebalanceRequest)
         if unknown_sites := {*body.retiring_sites, *body.lost_sites} - self._site_names:
             raise InvalidRequestError(f"unknown site {reprlib.repr(min(unknown_sites))}")
+        self._check_remaining_slots(body)
         try:
             status = await self._turn_log.rebalance_shards(
                 body.retiring_sites, body.lost_sites, body.accept_data_loss
@@ -41,3 +48,16 @@ class ShardRoutes:
         except UsageError as error:
             raise InvalidRequestError(str(error)) from None
         return create_json_response(status)
+
+    def _check_remaining_slots(self, body: RebalanceRequest) -> None:
+        """A lost site's experts are already gone, so only a retirement can be refused."""
+        retiring_names = sorted(set(body.retiring_sites).difference(body.lost_sites))
+        removed_names = {*body.retiring_sites, *body.lost_sites}
+        sites = [site for site in self._topology.sites if site.name not in removed_names]
+        if len(sites) < MIN_SITE_COUNT:  # `rebalance_shards` reports this.
+            return
+        if retiring_names and not count_model_copies(sites, self._model_config):
+            raise InvalidRequestError(
+                f"cannot retire {', '.join(retiring_names)}: the remaining sites have too few "
+                f"expert_slots for model {self._model_config.name!r}; raise them or add a site"
+            )

@@ -50,7 +50,15 @@ def plan_faults(
 
 
 def revert_faults_on_stop_signals() -> None:
-    """Map SIGTERM to SIGINT, which asyncio turns into a cancellation of the active faults."""
+    """Map SIGTERM and SIGHUP to SIGINT, on which asyncio cancels the active faults."""
+
+    def handle_hangup(*_: object) -> None:
+        # The shell and the kernel each send one, and a second SIGINT would abort the revert.
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+        signal.raise_signal(signal.SIGINT)
+
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # nohup ignores it.
+        signal.signal(signal.SIGHUP, handle_hangup)
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
 

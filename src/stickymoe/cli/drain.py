@@ -9,7 +9,7 @@ from rich.console import Console
 
 from stickymoe.cli.options import DEFAULT_CLUSTER_FILE, ClusterFileOption
 from stickymoe.config.cluster_file import load_cluster_file
-from stickymoe.errors import ServiceError, UsageError
+from stickymoe.errors import UsageError
 from stickymoe.schema import DrainStatus
 
 POLL_INTERVAL_S = 0.5
@@ -26,52 +26,38 @@ def drain_site(
     ] = 3600,
 ) -> None:
     """Move a site's dialogues and their caches to other sites, and wait until none is left."""
+    from stickymoe.cluster.drain_requests import request_drain
+
     cluster = load_cluster_file(cluster_file)
-    urls = [node.url for node in cluster.nodes if node.site == site]
-    if not urls:
+    nodes = [node for node in cluster.nodes if node.site == site]
+    if not nodes:
         site_names = ", ".join(dict.fromkeys(node.site for node in cluster.nodes))
         raise UsageError(f"unknown site {site!r}: expected one of {site_names}")
+    status, errors = asyncio.run(request_drain(nodes, cluster.admin_key, not cancel))
+    if len(errors) == len(nodes) or (cancel and errors):
+        raise UsageError(f"cannot change the drain state of {_format_errors(errors)}")
     if cancel:
-        asyncio.run(_set_draining(urls, cluster.admin_key, False))
         print(f"{site} accepts dialogues again")
         return
-    status = asyncio.run(_wait_until_drained(urls, cluster.admin_key, timeout_s))
-    state = "still draining" if status.remaining_dialogues else "drained"
-    print(f"{site} is {state}: {_format_progress(status)}")
-    raise typer.Exit(1 if status.remaining_dialogues else 0)
-
-
-async def _wait_until_drained(urls: list[str], admin_key: str, timeout_s: float) -> DrainStatus:
-    deadline = time.monotonic() + timeout_s
+    deadline, reported_names = time.monotonic() + timeout_s, set[str]()
     with Console(stderr=True).status("draining") as display:
-        while True:
-            # Repeating the request also covers a node that restarts meanwhile.
-            status = await _set_draining(urls, admin_key, True)
-            if status.remaining_dialogues == 0 or time.monotonic() >= deadline:
-                return status
+        while (status.remaining_dialogues or errors) and time.monotonic() < deadline:
+            if errors.keys() - reported_names:
+                typer.echo(f"waiting for {_format_errors(errors)}", err=True)
+            reported_names = set(errors)
             display.update(f"draining: {_format_progress(status)}")
-            await asyncio.sleep(POLL_INTERVAL_S)
+            time.sleep(POLL_INTERVAL_S)
+            # Repeating the request also covers a node that restarts meanwhile.
+            status, errors = asyncio.run(request_drain(nodes, cluster.admin_key, True))
+    is_drained = not (status.remaining_dialogues or errors)
+    print(f"{site} is {'drained' if is_drained else 'still draining'}: {_format_progress(status)}")
+    if errors:
+        print(f"No answer from {_format_errors(errors)}")
+    raise typer.Exit(0 if is_drained else 1)
 
 
-async def _set_draining(urls: list[str], admin_key: str, is_draining: bool) -> DrainStatus:
-    """Return the sum of the nodes' statuses."""
-    from stickymoe.client import ConnectionFailedError, NodeClient, create_session
-
-    try:
-        async with create_session() as session:
-            statuses = [
-                await NodeClient(session, url, admin_key).request_json(
-                    "PUT", "/admin/drain", DrainStatus, {"draining": is_draining}
-                )
-                for url in urls
-            ]
-    except (ConnectionFailedError, ServiceError) as error:
-        raise UsageError(f"cannot change the drain state: {error}") from error
-    return DrainStatus(
-        draining=is_draining,
-        remaining_dialogues=sum(status.remaining_dialogues for status in statuses),
-        moved_dialogues=sum(status.moved_dialogues for status in statuses),
-    )
+def _format_errors(errors: dict[str, str]) -> str:
+    return "; ".join(f"{name}: {error}" for name, error in errors.items())
 
 
 def _format_progress(status: DrainStatus) -> str:

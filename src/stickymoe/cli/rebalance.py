@@ -30,7 +30,12 @@ def run_rebalance(
     ] = False,
 ) -> None:
     """Spread the log shards evenly over the sites. Safe to interrupt and to run again."""
-    from stickymoe.cluster.site_changes import erase_caches, rebalance_shards
+    from stickymoe.cluster.drain_requests import request_drain
+    from stickymoe.cluster.site_changes import (
+        check_configured_nodes,
+        erase_caches,
+        rebalance_shards,
+    )
 
     if accept_data_loss and not lost_sites:
         raise UsageError("--accept-data-loss needs at least one --lost site")
@@ -38,7 +43,13 @@ def run_rebalance(
         tuple(retiring_sites or ()), tuple(lost_sites or ()), accept_data_loss
     )
     cluster = load_cluster_file(cluster_file)
+    if not lost_sites:  # A lost site must be replaced before any node restarts.
+        asyncio.run(check_configured_nodes(cluster))
     status = asyncio.run(rebalance_shards(cluster, request, typer.echo))
+    if not lost_sites:  # A node may have been down during the first check.
+        asyncio.run(check_configured_nodes(cluster))
+    unerased_nodes = [node for node in cluster.nodes if node.name in status.unerased_nodes]
+    asyncio.run(request_drain(unerased_nodes, cluster.admin_key, True))
     erased_sites = set(request.retiring_sites).difference(request.lost_sites)
     erased_nodes = [
         node

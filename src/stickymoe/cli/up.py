@@ -34,20 +34,26 @@ def run_cluster(
         open_local_cluster(topology, data_directory, base_port, os.sched_getaffinity(0)) as cluster,
     ):
         cluster.prepare_model()
-        typer.echo(f"Starting {len(cluster.nodes)} nodes")
+        _print_line(f"Starting {len(cluster.nodes)} nodes")
         cluster.start_cluster()
         _print_summary(cluster.description, cluster.directory.cluster_file)
         while True:
             time.sleep(EXIT_POLL_INTERVAL_S)
             for description in cluster.collect_exits(cluster.nodes):
-                typer.echo(description, err=True)
-    typer.echo("Stopped")
+                _print_line(description, err=True)
+    _print_line("Stopped")
+
+
+def _print_line(text: str, err: bool = False) -> None:
+    """A closed terminal or pipe, or a full output file, must not stop the nodes."""
+    with contextlib.suppress(OSError):
+        typer.echo(text, err=err)
 
 
 def _print_summary(cluster: ClusterFile, cluster_file: Path) -> None:
     name_width = max(len(node.name) for node in cluster.nodes)
     for node in cluster.nodes:
         affinity = f"CPU {','.join(map(str, node.cpu_ids))}" if node.cpu_ids else "not pinned"
-        typer.echo(f"  {node.name:{name_width}}  {node.url}  pid {node.pid}  {affinity}")
-    typer.echo(f"Ready. Keys are in {cluster_file}. Press Ctrl-C to stop.")
-    typer.echo(f"In another terminal: stickymoe chat --cluster {shlex.quote(str(cluster_file))}")
+        _print_line(f"  {node.name:{name_width}}  {node.url}  pid {node.pid}  {affinity}")
+    _print_line(f"Ready. Keys are in {cluster_file}. Press Ctrl-C to stop.")
+    _print_line(f"In another terminal: stickymoe chat --cluster {shlex.quote(str(cluster_file))}")

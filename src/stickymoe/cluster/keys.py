@@ -20,7 +20,7 @@ KEY_ID_LENGTH = 12
 KEYS_LOCK_TIMEOUT_S = 60.0
 
 
-class OperatorKeys(msgspec.Struct, kw_only=True):
+class OperatorKeys(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """The only keys kept in plaintext: those that cluster.json gives to the operator's tools."""
 
     api_key: str

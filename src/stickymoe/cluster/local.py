@@ -24,7 +24,7 @@ from stickymoe.cluster.manifest import update_manifest
 from stickymoe.cluster.preflight import check_capacity, check_ports
 from stickymoe.cluster.process import build_command, describe_exit, run_child, start_child
 from stickymoe.cluster.provision import provision_cluster, resolve_addresses
-from stickymoe.config.cluster_file import ClusterFile
+from stickymoe.config.cluster_file import ClusterFile, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
@@ -180,12 +180,14 @@ def open_local_cluster(
         for data_directory in directory.list_data_directories():
             with lock_directory(data_directory):  # Refuses a node that is still running.
                 pass
-        directory.cluster_file.unlink(missing_ok=True)
+        if not _is_written_by_init(directory.cluster_file):
+            directory.cluster_file.unlink(missing_ok=True)
         check_ports(resolve_addresses(topology, directory, base_port))
         model = load_model(topology.model)
         check_capacity(topology, model.config)
         with _release_reserved_space(directory), lock_keys(directory):
             update_manifest(directory, topology, model.fingerprint)
+            directory.cluster_file.unlink(missing_ok=True)
             description = provision_cluster(topology, directory, base_port, allowed_cpu_ids)
         cluster = LocalCluster(directory, description)
         try:
@@ -218,6 +220,14 @@ def _release_reserved_space(directory: ClusterDirectory) -> Iterator[None]:
         with contextlib.suppress(OSError):  # A partial write keeps what space there is.
             path.touch(mode=0o600)
             path.write_bytes(bytes(RESERVE_BYTES))
+
+
+def _is_written_by_init(cluster_file: Path) -> bool:
+    """Unlike the stale file of a killed `up`, such a file must outlast a refused `up`."""
+    try:
+        return any(node.pid is None for node in load_cluster_file(cluster_file).nodes)
+    except UsageError:
+        return False
 
 
 def _read_last_error(log_file: Path) -> str | None:

@@ -10,7 +10,7 @@ from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
 
 
-class SiteLayout(msgspec.Struct, frozen=True):
+class SiteLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The properties of a site that determine which nodes store each log shard."""
 
     zone: str
@@ -20,7 +20,7 @@ class SiteLayout(msgspec.Struct, frozen=True):
         return f"in zone {self.zone!r} with node_count = {self.node_count}"
 
 
-class Manifest(msgspec.Struct, kw_only=True):
+class Manifest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     version: Literal[1] = 1
     model: str
     fingerprint: str

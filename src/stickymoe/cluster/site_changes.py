@@ -39,6 +39,28 @@ async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str])
         )
 
 
+async def check_configured_nodes(cluster: ClusterFile) -> None:
+    """Raise UsageError if a running node's list of nodes differs from that of `cluster`."""
+    expected_names = {node.name for node in cluster.nodes}
+
+    async def fetch_difference(node: ClusterNode) -> set[str]:
+        client = NodeClient(session, node.url, cluster.admin_key, QUERY_TIMEOUT_S)
+        try:
+            status = await client.get_status()
+        except (ServiceError, ConnectionFailedError):
+            return set()
+        return expected_names ^ set(status.get("configured_nodes", expected_names))
+
+    async with create_session() as session:
+        differences = await asyncio.gather(*map(fetch_difference, cluster.nodes))
+    for node, names in zip(cluster.nodes, differences, strict=True):
+        if names:
+            raise UsageError(
+                f"node {node.name} and cluster.json disagree on whether {min(names)} is in the "
+                f"cluster: update the files of {node.name}, restart it, and run this command again"
+            )
+
+
 async def rebalance_shards(
     cluster: ClusterFile, request: RebalanceRequest, on_progress: Callable[[str], object]
 ) -> RebalanceStatus:

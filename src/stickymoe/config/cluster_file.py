@@ -11,7 +11,7 @@ from stickymoe.errors import UsageError
 CLUSTER_FILE_NAME = "cluster.json"
 
 
-class ClusterNode(msgspec.Struct, frozen=True, kw_only=True):
+class ClusterNode(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One node. `pid` is set only by `up`; empty `cpu_ids` means that the node is not pinned."""
 
     name: str
@@ -26,7 +26,7 @@ class ClusterNode(msgspec.Struct, frozen=True, kw_only=True):
     cpu_ids: tuple[int, ...] = ()
 
 
-class ClusterFile(msgspec.Struct, frozen=True, kw_only=True):
+class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     model: str
     api_key: str
     admin_key: str

@@ -1,0 +1,36 @@
+"""After a change of sites, a new shard map is created only if no node has one."""
+
+import asyncio
+
+import pytest
+
+from stickymoe.turn_log import bootstrap
+from tests.support.configs import create_node_configs, create_topology
+from tests.support.log_cluster import LogCluster
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("has_surviving_map", [False, True])
+async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_surviving_map):
+    created_maps, create_shard_map = [], bootstrap.create_shard_map
+
+    def record_creation(locations):
+        created_maps.append(create_shard_map(locations))
+        return created_maps[-1]
+
+    monkeypatch.setattr(bootstrap, "create_shard_map", record_creation)
+    monkeypatch.setattr(bootstrap, "POLL_INTERVAL_S", 0.05)
+    cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)))
+    first, second, last = cluster.nodes
+    try:
+        await asyncio.gather(first.start(is_joining=True), second.start(is_joining=True))
+        task = asyncio.create_task(bootstrap.create_missing_shard_map(first.transport, first.log))
+        await asyncio.wait([task], timeout=0.5)
+        assert not task.done() and not created_maps
+        await last.start(is_joining=not has_surviving_map)
+        await cluster.wait_until_caught_up()
+        await wait_until(task.done)
+        assert bool(created_maps) != has_surviving_map
+        await second.append_payloads("alice/d", [b"turn"])
+    finally:
+        await cluster.stop()
