@@ -1,7 +1,9 @@
 """A home that cannot serve a turn is replaced, and a node that cannot serve reports that."""
 
 import pytest
+from msgspec.structs import replace
 
+from stickymoe.config.policies import Policies
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.service import TurnLog
 from tests.support.configs import create_nearest_home_topology, create_topology
@@ -50,6 +52,19 @@ async def test_a_fenced_home_is_replaced(cluster, monkeypatch):
     monkeypatch.setattr(TurnLog, "is_fenced", property(lambda log: log is home.log))
     assert (await entry.put_turn("d", 1)).home != home.site
     await verify_history(entry, "d", 2)
+
+
+async def test_nodes_with_different_selection_policies_agree_on_a_home(cluster):
+    entry, home, _ = cluster.nodes
+    await entry.stop()
+    topology = replace(entry.config.topology, policies=Policies(home_selection="per_turn"))
+    entry.config = replace(entry.config, topology=topology)
+    await entry.start()
+    await cluster.wait_until_converged()
+    for number in range(20):
+        await home.put_turn(f"d{number}", 0)
+        await entry.put_turn(f"d{number}", 1)
+        await verify_history(entry, f"d{number}", 2)
 
 
 async def test_only_an_isolated_node_reports_an_outage(cluster):

@@ -152,6 +152,8 @@ class TurnRouter:
             hint = outcome.home
             if hint is None:
                 call = call.exclude_node(node)
+            elif not self._balancer.can_follow_hint(hint, call.excluded_nodes):
+                call = call.exclude_node(hint)  # `node` has another `home_selection` policy.
         raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
 
     def _get_cached_hint(self, key: str) -> str | None:
