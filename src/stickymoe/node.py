@@ -50,7 +50,7 @@ logger = logging.getLogger(__name__)
 
 class Node:
     def __init__(self, config: NodeConfig) -> None:
-        model = load_model(config.topology.model)
+        model = load_model(config.topology.model, config.model_revision or None)
         self._config = config
         self._context_limit = model.config.get_context_limit(config.topology.max_context_tokens)
         self._key_store = KeyStore(config.api_keys_file)

@@ -11,7 +11,7 @@ from stickymoe.cluster.addresses import DEFAULT_BASE_PORT, assign_addresses
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.keys import lock_keys
 from stickymoe.cluster.locks import lock_directory
-from stickymoe.cluster.manifest import update_manifest
+from stickymoe.cluster.manifest import read_model_revision, update_manifest
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.config.node_config import HttpsConfig
@@ -38,19 +38,21 @@ def initialize_cluster(
     from stickymoe.cluster.preflight import check_capacity
     from stickymoe.cluster.provision import provision_cluster, resolve_addresses
     from stickymoe.cluster.site_changes import check_shard_holders
-    from stickymoe.model.registry import load_model
+    from stickymoe.model.registry import load_model, resolve_revision
 
     https = _create_https_config(https_certificate, https_key)
     topology = load_topology(topology_file, model_name)
     node_names = [address.name for address in assign_addresses(topology, base_port)]
-    model = load_model(topology.model)
-    check_capacity(topology, model.config)
     directory = ClusterDirectory(data_directory)
+    revision = read_model_revision(directory, topology.model)
+    model = load_model(topology.model, revision)
+    revision = revision or resolve_revision(topology.model)
+    check_capacity(topology, model.config)
     with lock_directory(directory.root), lock_keys(directory):
         _refuse_local_cluster(directory)
         if change_sites:
             asyncio.run(check_shard_holders(load_cluster_file(directory.root), node_names))
-        update_manifest(directory, topology, model.fingerprint, change_sites)
+        update_manifest(directory, topology, model.fingerprint, change_sites, revision)
         cluster = provision_cluster(topology, directory, base_port, https=https)
         write_json_file(directory.cluster_file, cluster)
     print(

@@ -20,7 +20,7 @@ from stickymoe.cluster.addresses import remove_hosts
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.keys import load_operator_keys, lock_keys
 from stickymoe.cluster.locks import find_lock_owner, lock_directory, signal_lock_owner
-from stickymoe.cluster.manifest import update_manifest
+from stickymoe.cluster.manifest import read_model_revision, update_manifest
 from stickymoe.cluster.preflight import check_capacity, check_ports
 from stickymoe.cluster.process import build_command, describe_exit, run_child, start_child
 from stickymoe.cluster.provision import provision_cluster, resolve_addresses
@@ -28,7 +28,7 @@ from stickymoe.config.cluster_file import ClusterFile, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
-from stickymoe.model.registry import load_model
+from stickymoe.model.registry import load_model, resolve_revision
 
 READY_TIMEOUT_S = 600.0
 CATCH_UP_TIMEOUT_S = 30.0
@@ -183,10 +183,12 @@ def open_local_cluster(
         if not _is_written_by_init(directory.cluster_file):
             directory.cluster_file.unlink(missing_ok=True)
         check_ports(resolve_addresses(topology, directory, base_port))
-        model = load_model(topology.model)
+        revision = read_model_revision(directory, topology.model)
+        model = load_model(topology.model, revision)
+        revision = revision or resolve_revision(topology.model)
         check_capacity(topology, model.config)
         with _release_reserved_space(directory), lock_keys(directory):
-            update_manifest(directory, topology, model.fingerprint)
+            update_manifest(directory, topology, model.fingerprint, model_revision=revision)
             directory.cluster_file.unlink(missing_ok=True)
             description = provision_cluster(topology, directory, base_port, allowed_cpu_ids)
         cluster = LocalCluster(directory, description)

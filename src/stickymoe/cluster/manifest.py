@@ -23,6 +23,7 @@ class SiteLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Manifest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     version: Literal[1] = 1
     model: str
+    model_revision: str | None = None
     fingerprint: str
     sites: dict[str, SiteLayout]
     has_changed_sites: bool = False
@@ -34,12 +35,24 @@ def has_changed_sites(directory: ClusterDirectory) -> bool:
     return manifest is not None and manifest.has_changed_sites
 
 
+def read_model_revision(directory: ClusterDirectory, model_name: str) -> str | None:
+    """Return the Hugging Face commit of `model_name` that the cluster uses, if it is recorded."""
+    manifest = _load_manifest(directory)
+    return manifest.model_revision if manifest and manifest.model == model_name else None
+
+
 def update_manifest(
-    directory: ClusterDirectory, topology: Topology, fingerprint: str, change_sites: bool = False
+    directory: ClusterDirectory,
+    topology: Topology,
+    fingerprint: str,
+    change_sites: bool = False,
+    model_revision: str | None = None,
 ) -> None:
     """Write the manifest. Raises UsageError if it is incompatible with the existing one."""
     sites = {site.name: SiteLayout(site.zone, site.node_count) for site in topology.sites}
-    manifest = Manifest(model=topology.model, fingerprint=fingerprint, sites=sites)
+    manifest = Manifest(
+        model=topology.model, model_revision=model_revision, fingerprint=fingerprint, sites=sites
+    )
     saved = _load_manifest(directory) or manifest
     if saved.fingerprint != fingerprint:
         raise UsageError(

@@ -2,24 +2,37 @@
 
 from collections.abc import Collection
 
+from msgspec import UNSET
+
 from stickymoe.cluster import credentials
 from stickymoe.cluster.addresses import assign_addresses, assign_cpus
 from stickymoe.cluster.directory import API_KEYS_FILE_NAME, ClusterDirectory
 from stickymoe.cluster.keys import KeyEditor, create_initial_keys
-from stickymoe.cluster.manifest import has_changed_sites
+from stickymoe.cluster.manifest import has_changed_sites, read_model_revision
 from stickymoe.cluster.process import build_command
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.config.files import write_json_file, write_private_file
 from stickymoe.config.node_config import HttpsConfig, NodeAddress, NodeConfig, load_node_config
 from stickymoe.config.topology import Topology
+from stickymoe.errors import UsageError
 
 
 def resolve_addresses(
     topology: Topology, directory: ClusterDirectory, base_port: int
 ) -> tuple[NodeAddress, ...]:
-    """Return the nodes' addresses. After a change of sites, existing nodes keep their ports."""
-    config_files = directory.list_config_files() if has_changed_sites(directory) else []
-    retained = [load_node_config(path).address for path in config_files]
+    """Return the nodes' addresses. Existing nodes keep their ports.
+
+    Until the sites change, another `base_port` or an unusable node.json reassigns all ports.
+    """
+    must_retain = has_changed_sites(directory)
+    try:
+        retained = [load_node_config(path).address for path in directory.list_config_files()]
+    except UsageError:
+        if must_retain:
+            raise
+        retained = []
+    if not must_retain and min((node.http_port for node in retained), default=0) != base_port:
+        retained = []
     return assign_addresses(topology, base_port, retained)
 
 
@@ -33,6 +46,7 @@ def provision_cluster(
     """Write `nodes/<name>/` for every node and return the contents of cluster.json."""
     addresses = resolve_addresses(topology, directory, base_port)
     is_joining = has_changed_sites(directory)
+    model_revision = read_model_revision(directory, topology.model)
     if not directory.operator_keys_file.exists() and not directory.list_config_files():
         _create_secrets(directory)
     operator_keys = KeyEditor(directory).operator_keys
@@ -50,6 +64,7 @@ def provision_cluster(
             https=https,
             cpu_ids=cpu_ids,
             is_joining=is_joining,
+            model_revision=model_revision or UNSET,
             nodes=addresses,
             topology=topology,
         )

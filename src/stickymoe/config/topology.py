@@ -1,7 +1,9 @@
 """The topology file: sites, their limits, and the links between them."""
 
+import ipaddress
 import itertools
 import math
+import re
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal
@@ -11,6 +13,7 @@ from msgspec import Meta
 
 from stickymoe.config.files import load_file
 from stickymoe.config.policies import Policies
+from stickymoe.errors import UsageError
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
 
 MIN_SITE_COUNT = 3
@@ -43,6 +46,16 @@ class Site(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
                 f"site {self.name!r} has node_count = {self.node_count} "
                 f"but lists {len(self.hosts)} hosts"
             )
+
+
+def _is_valid_host(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        labels = host.removesuffix(".").split(".")
+        has_valid_labels = all(re.fullmatch(r"[\w-]{1,63}", label) for label in labels)
+        return has_valid_labels and not labels[-1].isdigit()
+    return True
 
 
 class Link(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -146,6 +159,12 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 def load_topology(path: Path | str = DEFAULT_TOPOLOGY_PATH, model: str | None = None) -> Topology:
     """Load a topology file; `model` overrides the file's model. Raises UsageError."""
     topology = load_file(Path(path), Topology, "toml")
+    for site in topology.sites:
+        if host := next(itertools.filterfalse(_is_valid_host, site.hosts), None):
+            raise UsageError(
+                f"{path}: site {site.name!r} has the host {host!r}: "
+                "expected an IP address or a DNS name, without a port"
+            )
     base_directory = Path(path).parent if model is None else Path()
     model = topology.model if model is None else model
     # Nodes run in any working directory, so a local checkpoint needs an absolute path.

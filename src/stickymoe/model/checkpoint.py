@@ -15,13 +15,13 @@ from stickymoe.model.checkpoint_weights import CheckpointWeights
 from stickymoe.model.model import Model, compute_fingerprint
 
 
-def load_checkpoint(name: str) -> Model:
+def load_checkpoint(name: str, revision: str | None = None) -> Model:
     """Load a directory or repository. Its configuration is checked before any weights download.
 
     The fingerprint depends on file contents only, so nodes may keep the files at different paths.
     """
-    read_checkpoint_config(fetch_files(name, METADATA_PATTERNS), name)
-    directory = fetch_files(name, METADATA_PATTERNS + WEIGHT_PATTERNS)
+    read_checkpoint_config(fetch_files(name, METADATA_PATTERNS, revision), name)
+    directory = fetch_files(name, METADATA_PATTERNS + WEIGHT_PATTERNS, revision)
     checkpoint, config = read_checkpoint_config(directory, name)
     framings = CHAT_FRAMINGS[checkpoint.model_type]
     tokenizer_file = directory / "tokenizer.json"

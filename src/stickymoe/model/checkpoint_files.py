@@ -1,5 +1,6 @@
 """Locates, downloads, hashes and verifies the files of a checkpoint."""
 
+import contextlib
 import hashlib
 import re
 from functools import partial
@@ -38,7 +39,7 @@ def read_json_file(path: Path, content_type: type[T]) -> T:
         raise UsageError(f"{path}: {error}") from error
 
 
-def fetch_files(model_name: str, patterns: list[str]) -> Path:
+def fetch_files(model_name: str, patterns: list[str], revision: str | None = None) -> Path:
     """Return the directory `model_name`, or else a Hugging Face snapshot with the matching files.
 
     A complete cached snapshot is used without a network request, so a restart keeps the revision.
@@ -48,10 +49,8 @@ def fetch_files(model_name: str, patterns: list[str]) -> Path:
         if model_name and (directory := Path(model_name).expanduser()).is_dir():
             return directory
         download = partial(snapshot_download, model_name, allow_patterns=patterns)
-        try:
-            revision = Path(download(local_files_only=True)).name
-        except OSError:
-            revision = None
+        with contextlib.suppress(OSError):
+            revision = revision or Path(download(local_files_only=True)).name
         # A snapshot without a cached file listing is returned above even if it is incomplete.
         directory = Path(download(revision=revision))
     except Exception as error:  # The errors of the hub and its HTTP client have no common base.
@@ -63,6 +62,12 @@ def fetch_files(model_name: str, patterns: list[str]) -> Path:
         for path in filter(_is_damaged_download, directory.glob(pattern)):
             _download_again(model_name, path)
     return directory
+
+
+def fetch_revision(model_name: str) -> str | None:
+    """Return the commit that `fetch_files` uses by default, or None for a directory."""
+    is_directory = Path(model_name).expanduser().is_dir()
+    return None if is_directory else fetch_files(model_name, METADATA_PATTERNS).name
 
 
 def list_weight_files(directory: Path) -> list[Path]:

@@ -6,7 +6,7 @@ from stickymoe.model.model import Model, compute_fingerprint
 from stickymoe.model.synthetic import SYNTHETIC_MODELS, SyntheticWeights
 from stickymoe.model.tokenizer import ByteTokenizer
 
-__all__ = ["Model", "create_synthetic_model", "load_model"]
+__all__ = ["Model", "create_synthetic_model", "load_model", "resolve_revision"]
 
 
 def create_synthetic_model(weights: SyntheticWeights) -> Model:
@@ -15,14 +15,24 @@ def create_synthetic_model(weights: SyntheticWeights) -> Model:
     return Model(weights.config, ByteTokenizer(), compute_fingerprint(fields), weights)
 
 
-def load_model(name: str) -> Model:
+def load_model(name: str, revision: str | None = None) -> Model:
     """Load a synthetic model, a checkpoint directory, or a Hugging Face repository.
 
     A repository is downloaded on first use. Weights are produced only when they are requested.
+    Without `revision`, a repository's cached commit is used, or else its latest.
     """
     if name in SYNTHETIC_MODELS:
         return create_synthetic_model(SYNTHETIC_MODELS[name])
     # Deferred: nodes that serve a synthetic model never import the Hugging Face libraries.
     from stickymoe.model.checkpoint import load_checkpoint
 
-    return load_checkpoint(name)
+    return load_checkpoint(name, revision)
+
+
+def resolve_revision(name: str) -> str | None:
+    """Return the commit that `load_model(name)` uses, if `name` is a Hugging Face repository."""
+    if name in SYNTHETIC_MODELS:
+        return None
+    from stickymoe.model.checkpoint_files import fetch_revision
+
+    return fetch_revision(name)
