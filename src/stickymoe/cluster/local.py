@@ -73,7 +73,9 @@ class LocalCluster:
         self.write_cluster_file()
 
     def write_cluster_file(self) -> None:
-        with lock_keys(self.directory), _release_reserved_space(self.directory):
+        with lock_keys(self.directory), contextlib.ExitStack() as stack:
+            if self.directory.reserve_file.exists():  # A directory of `init` must not get one.
+                stack.enter_context(_release_reserved_space(self.directory))
             write_json_file(self.directory.cluster_file, self.description)
 
     def start_nodes(self, names: Iterable[str]) -> None:
