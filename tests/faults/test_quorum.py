@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import random
 
+import pytest
+
 from benchmarks.audit.clients import DialogueClient
 from benchmarks.audit.injector import PARTITION_ACTIONS, FaultInjector
 from benchmarks.audit.record import Fault
@@ -45,7 +47,8 @@ async def test_node_without_a_quorum_answers_unavailable_until_the_fault_ends(tm
             assert (await client.run_turn(request)).outcome == "ok", fault
 
 
-async def test_replica_that_lost_a_turn_forms_no_quorum_with_one_that_missed_it(tmp_path):
+@pytest.mark.parametrize("action", ["wipe", "old_disk"])
+async def test_replica_that_lost_a_turn_forms_no_quorum_with_one_that_missed_it(tmp_path, action):
     async with run_audited_dialogue(tmp_path) as (injector, client):
         cluster = injector.cluster
         await client.run_turn()
@@ -54,7 +57,7 @@ async def test_replica_that_lost_a_turn_forms_no_quorum_with_one_that_missed_it(
         client.entry_node = "edge-1-0"
         saved = await client.run_turn()
         cluster.pause("edge-1")
-        async with hold_fault(injector, "old_disk", "edge-2"):
+        async with hold_fault(injector, action, "edge-2"):
             await cluster.block("edge-3", [])
 
         client.entry_node = "edge-3-0"

@@ -7,6 +7,8 @@ from collections.abc import Callable, Mapping
 from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, cast
 
+from msgspec.structs import replace
+
 from stickymoe.errors import ServiceError, UnavailableError
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc import Method
@@ -17,6 +19,7 @@ from stickymoe.turn_log.core.messages import (
     Accept,
     Fetch,
     ReadEntries,
+    Register,
     Request,
     ResponseT,
 )
@@ -24,6 +27,7 @@ from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.process_order import ProcessOrder
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
@@ -53,6 +57,7 @@ class NodeEnvironment:
         self._recovery_version = UNKNOWN_SHARD_MAP, 0
         self.tasks = TaskSet()
         self.transfers = TransferLimiter()
+        self.process_order = ProcessOrder(transport)
 
     @property
     def shard_map(self) -> ShardMap:
@@ -85,6 +90,9 @@ class NodeEnvironment:
         return await self._worker.run_job(lambda replica: function(replica, *arguments))
 
     async def call(self, node: str, request: Request[ResponseT]) -> ResponseT:
+        if isinstance(request, Register):
+            register = replace(request, uptime_s=self.process_order.get_uptime_s())
+            return cast(ResponseT, await self._send_request(node, register, is_large=False))
         if isinstance(request, ReadEntries) or (
             isinstance(request, Accept) and count_payload_bytes(request.entries) > READ_PAGE_BYTES
         ):

@@ -290,11 +290,6 @@ class TurnLog:
             await asyncio.sleep(min(SCAN_PAGE_INTERVAL_S, page_s))
             start_s = time.monotonic()
 
-    def can_reach_quorum(self, key: str) -> bool:
-        """Return whether this node considers a majority of the replicas of `key` alive."""
-        members = self.shard_map.get_members(key)
-        return 2 * sum(map(self._membership.is_alive, members)) > len(members)
-
     async def find_home(self, key: str) -> str | None:
         """Return the nearest replica's home hint, which may be stale. Never raises."""
         members = sorted(self.shard_map.get_members(key), key=self._get_distance)
@@ -366,7 +361,17 @@ class TurnLog:
     async def _handle_request(self, peer: str, request: Request[Any]) -> Any:
         if isinstance(request, Register):
             self._synchronizer.handle_registration(peer, request.incarnation)
+            if await self._is_replaced(request):
+                unregistered = replace(request, generations={})
+                response = await self._environment.call(self._environment.name, unregistered)
+                return replace(response, is_replaced=True)
         return await self._environment.call(self._environment.name, request)
+
+    async def _is_replaced(self, request: Register) -> bool:
+        """Only a request with a token can raise a fence."""
+        order = self._environment.process_order
+        has_token = request.fence_token is not None
+        return has_token and await order.has_later_process(request.node, request.uptime_s)
 
     def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
         if is_alive:

@@ -47,6 +47,7 @@ class Synchronizer:
         self._list_other_nodes = list_other_nodes
         self._pending: dict[str, _PendingSync] = {}
         self._seen_incarnations: dict[str, int] = {}
+        self._has_synced = False
 
     async def start(self) -> None:
         """Return once this node and each reachable peer have caught up from each other.
@@ -112,6 +113,7 @@ class Synchronizer:
                 sync.is_requested = False
                 sync.retry_now.clear()
                 error = await self._try_pass(peer)
+                self._has_synced |= error is None
                 is_awaited = await self._request_awaited_syncs(peer)
                 if error is None and not is_awaited:
                     continue
@@ -144,9 +146,14 @@ class Synchronizer:
             return None
         return "the pass raised an unexpected error"
 
+    def _may_miss_maps(self) -> bool:
+        """A node without shards has no peers, and those of an old disk may all be gone."""
+        peers = set(self._worker.status.peers)
+        return not (peers and self._has_synced and peers.issubset(self._list_other_nodes()))
+
     async def _fetch_shard_map(self) -> None:
-        """A node without shards has no peers, so it follows the map of random nodes."""
-        nodes = self._list_other_nodes()
+        """Follow the map of random nodes. Each peer has its own passes."""
+        nodes = [node for node in self._list_other_nodes() if node not in self._worker.status.peers]
         seeds = random.sample(nodes, min(len(nodes), SEED_NODE_COUNT))
         await asyncio.gather(*map(self._try_pass, seeds))
 
@@ -157,5 +164,5 @@ class Synchronizer:
             await asyncio.sleep(min(REPAIR_INTERVAL_S, MAX_REPAIR_CYCLE_S / peer_count))
             if peers := self._worker.status.peers:
                 self.request_sync(peers[round_index % len(peers)])
-            else:
+            if self._may_miss_maps():
                 await self._fetch_shard_map()

@@ -18,6 +18,7 @@ from stickymoe.turn_log.core.messages import (
     Prepare,
     Purge,
     Read,
+    Register,
     Registration,
 )
 from stickymoe.turn_log.core.proposer import Proposer
@@ -108,6 +109,10 @@ class SteppedCluster(SimulatedCluster):
         with self.hold_messages(message_type, destination) as deliveries:
             task = self.scheduler.spawn_task(self.sync_node(node, peer))
             await self.scheduler.sleep(REQUEST_TIME_MS)
+            if deliveries and getattr(deliveries[0].args[-1], "required_token", None):
+                deliveries.pop()()  # The registration itself follows this exchange.
+            if not deliveries:
+                await self.scheduler.sleep(REQUEST_TIME_MS)
 
         async def finish_sync():
             assert not task.ended.is_done, "the script outlasted the call's timeout"
@@ -201,6 +206,36 @@ async def lose_disk_after_sync_with_learner(cluster):
         cluster.restart_node("a")
         await cluster.sync_node("a", "d")
     await cluster.wipe_and_sync("a", "bcbcd")
+    assert not cluster.processes["a"].replica.is_fenced, "the node's only process is fenced"
+
+
+async def _raise_round_without_peers(cluster):
+    with cluster.hold_messages(Register, "b"):
+        for _ in range(3):
+            cluster.restart_node("a")
+            await cluster.sync_node("a", "b")
+
+
+@register_race("raise_fence_without_token", violation="only process is fenced")
+async def deliver_registration_of_dead_process(cluster):
+    await _raise_round_without_peers(cluster)
+    with cluster.hold_messages(Register, "b") as deliveries:
+        cluster.processes["a"].spawn_task(cluster.sync_node("a", "b"))
+        await cluster.scheduler.sleep(REQUEST_TIME_MS)
+    await cluster.wipe_and_sync("a", "bc")
+    deliveries[0]()
+    await cluster.sync_node("a", "b")
+    assert not cluster.processes["a"].replica.is_fenced, "the node's only process is fenced"
+
+
+@register_race("merge_response_without_token", violation="only process is fenced")
+async def deliver_response_of_dead_process(cluster):
+    await _raise_round_without_peers(cluster)
+    cluster.restart_node("b")
+    finish_sync = await cluster.start_delayed_sync("b", "a", Registration, "b")
+    await cluster.wipe_and_sync("a", "bc")
+    await finish_sync()
+    await cluster.sync_node("a", "b")
     assert not cluster.processes["a"].replica.is_fenced, "the node's only process is fenced"
 
 

@@ -361,6 +361,17 @@ def record_copied_accept(original, self, key, head, state):
     original(self, key, replace(head, promised=head.accepted), state)
 
 
+@register_mutation(Replica, "_may_raise_fences")
+def raise_fence_without_token(original, self, peer, generations, fence_token):
+    return True
+
+
+@register_mutation(Replica, "merge_fences")
+def merge_response_without_token(original, self, session, reports):
+    token = self._compute_fence_token(session.peer)
+    original(self, replace(session, peer_fence_token=token), reports)
+
+
 @register_mutation(Process, "remember_shard_map")
 def use_only_stored_map(original, self, shard_map):
     pass

@@ -122,8 +122,6 @@ class Schedule:
         await self._stop_duplicate()
         for node in cluster.nodes:
             cluster.crash_node(node)
-        # A delayed registration of a process whose disk is gone would fence its successor.
-        await self.scheduler.sleep(3 * CALL_TIMEOUT_MS)
         self._restart_cluster(None)
         await self.scheduler.sleep(CALL_TIMEOUT_MS)
         if self.has_operators:

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from contextlib import suppress
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
@@ -51,7 +52,14 @@ async def _register_at_peer(
     for _ in range(MAX_REGISTER_ATTEMPTS):
         session = await environment.run_on_replica(Replica.begin_sync, peer, has_other_fences)
         response = await environment.call(peer, session.request)
-        if response.map_version != session.shard_map.version:
+        if response.required_token is not None:
+            request = replace(session.request, fence_token=response.required_token)
+            response = await environment.call(peer, request)
+        if response.is_replaced:
+            await environment.run_on_replica(Replica.mark_fenced)
+        elif response.required_token is not None:
+            continue
+        elif response.map_version != session.shard_map.version:
             await exchange_maps(environment, peer)
         elif response.reports:
             await environment.run_on_replica(Replica.merge_fences, session, response.reports)

@@ -87,10 +87,17 @@ class Registration(Record, frozen=True):
     reports: dict[int, ShardReport]
     shard_digests: dict[int, int]
     damaged_shards: set[int]
+    required_token: int | None = None
+    """The generations were not registered. Repeat the request with this `fence_token`."""
+    is_replaced: bool = False
+    """A process that started later answers at the caller's address."""
 
 
 class Register(Request[Registration], frozen=True):
-    """Begin a sync, and durably raise the fence of `node` in each shard of `generations`."""
+    """Begin a sync, and durably raise the fence of `node` in each shard of `generations`.
+
+    `fence_token` makes that a compare-and-swap, which a dead process's delayed request fails.
+    """
 
     node: str
     incarnation: int
@@ -98,6 +105,8 @@ class Register(Request[Registration], frozen=True):
     map_version: int
     fence_digest: int
     generations: dict[int, Generation]
+    fence_token: int | None = None
+    uptime_s: float = 0.0
 
 
 class SyncScope(Record, frozen=True):

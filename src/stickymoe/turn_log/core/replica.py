@@ -10,6 +10,7 @@ from xxhash import xxh3_64_intdigest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import acceptor, messages, ranges
 from stickymoe.turn_log.core.accept_order import AcceptOrder
+from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.records import Head, Record
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
@@ -25,6 +26,7 @@ class SyncSession(Record, frozen=True):
     request: messages.Register
     shard_digests: dict[int, int]
     damaged_keys: list[str]
+    peer_fence_token: int
 
 
 class Replica:
@@ -138,10 +140,17 @@ class Replica:
             ),
             self._get_shared_digests(peer),
             sorted(key for key in self.store.damaged_keys if get_shard(key) in shared_shards),
+            self._compute_fence_token(peer),
         )
+
+    def mark_fenced(self) -> None:
+        self.is_fenced = True
 
     def merge_fences(self, session: SyncSession, reports: dict[int, ShardReport]) -> None:
         self._check_session(session, reports)
+        generations = {shard: report.generation for shard, report in reports.items()}
+        if not self._may_raise_fences(session.peer, generations, session.peer_fence_token):
+            raise UnavailableError(f"another process of {session.peer} registered during a sync")
         for shard, report in reports.items():
             self.shards[shard].merge_peer_fences(report.fences)
         self._commit_fences()
@@ -200,6 +209,21 @@ class Replica:
         fences = [self.shards[shard].fences for shard in self._shared_shards.get(peer, ())]
         return xxh3_64_intdigest(msgspec.msgpack.encode(fences, order="deterministic"))
 
+    def _compute_fence_token(self, peer: str) -> int:
+        fences = [
+            self.shards[shard].fences.get(peer) for shard in self._shared_shards.get(peer, ())
+        ]
+        return xxh3_64_intdigest(msgspec.msgpack.encode((self.incarnation, fences)))
+
+    def _may_raise_fences(
+        self, peer: str, generations: Mapping[int, Generation], fence_token: int | None
+    ) -> bool:
+        """A message from before the last change of a peer's fence may be a dead process's."""
+        return fence_token == self._compute_fence_token(peer) or not any(
+            self.shards[shard].would_raise_fence(peer, generation)
+            for shard, generation in generations.items()
+        )
+
     def handle_request(self, request: Request[ResponseT]) -> ResponseT:
         return cast(ResponseT, self._dispatch_request(request))
 
@@ -254,12 +278,15 @@ class Replica:
 
     def _register_peer(self, request: messages.Register) -> messages.Registration:
         self._check_cluster_id(request.cluster_id)
-        map_version, reports = self.store.shard_map.version, {}
+        map_version, reports, required_token = self.store.shard_map.version, {}, None
         if request.generations and request.map_version == map_version:
-            for shard, generation in request.generations.items():
-                self.shards[shard].merge_peer_fences({request.node: generation})
-                reports[shard] = self.shards[shard].create_report()
-            self._commit_fences()
+            if self._may_raise_fences(request.node, request.generations, request.fence_token):
+                for shard, generation in request.generations.items():
+                    self.shards[shard].merge_peer_fences({request.node: generation})
+                    reports[shard] = self.shards[shard].create_report()
+                self._commit_fences()
+            else:
+                required_token = self._compute_fence_token(request.node)
         return messages.Registration(
             map_version,
             self.incarnation,
@@ -267,6 +294,7 @@ class Replica:
             reports,
             self._get_shared_digests(request.node),
             self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys)),
+            required_token,
         )
 
     def _cast_vote(self, request: messages.VoteRequest) -> Vote:

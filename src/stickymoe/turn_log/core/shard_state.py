@@ -74,6 +74,9 @@ class ShardState:
         if self.role is Role.LEARNER and self._name in replicas.sources:
             self._join_sources()
 
+    def would_raise_fence(self, node: str, generation: Generation) -> bool:
+        return self.role is not Role.LEARNER and generation > self.fences.get(node, NO_GENERATION)
+
     def merge_peer_fences(self, fences: Fences) -> None:
         """No catch-up reads a learner, so a dead process's fence there would hit its successor."""
         if self.role is not Role.LEARNER:
