@@ -239,6 +239,23 @@ async def deliver_response_of_dead_process(cluster):
     assert not cluster.processes["a"].replica.is_fenced, "the node's only process is fenced"
 
 
+@register_race("trust_disk_that_one_voter_confirms")
+async def restore_backup_beside_replaced_process(cluster):
+    """The restored a and the old b have exactly their states of a's restart while c is down."""
+    cluster.crash_node("a")
+    backup_index = len(cluster.disk_images["a"]) - 1
+    old_process = await cluster.replace_process("b", "")
+    old_image = old_process.store.durable_image
+    cluster.start_node("a")
+    for node in "abab":
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    await cluster.save_turn_on("abc")
+    assert old_process.store.durable_image is old_image
+    cluster.restart_node("a", backup_index)
+    cluster.network.old_routes = {("a", "b")}
+    await cluster.sync_node("a", "b")
+
+
 @register_race("ignore_epochs_in_votes")
 async def propose_in_sealed_epoch(cluster):
     await cluster.copy_to_learner()

@@ -372,6 +372,13 @@ def merge_response_without_token(original, self, session, reports):
     original(self, replace(session, peer_fence_token=token), reports)
 
 
+@register_mutation(ShardState, "record_sync")
+def trust_disk_that_one_voter_confirms(original, self, node, source, missing):
+    original(self, node, source, missing)
+    if self.role is Role.CATCHING_UP and source.role is Role.VOTER and node in self._merged_sources:
+        self.role = Role.VOTER
+
+
 @register_mutation(Process, "remember_shard_map")
 def use_only_stored_map(original, self, shard_map):
     pass

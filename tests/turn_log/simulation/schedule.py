@@ -232,10 +232,12 @@ class Schedule:
     def _start_duplicate(self, node):
         """Start `node` on another disk while its process runs, and choose who reaches which."""
         network = self.cluster.network
-        if node in network.processes and not network.old_processes and self._may_lose_writes(node):
+        is_single = node in network.processes and node not in network.old_processes
+        if is_single and self._may_lose_writes(node):
             self.cluster.detach_process(node)
             self._replace_disk(node)
             self.counts["duplicates"] += 1
+            self.counts["duplicates beside another"] += len(network.old_processes) > 1
         routes = itertools.product(self.cluster.nodes, network.old_processes)
         network.old_routes = {route for route in routes if self.rng.random() < 0.3}
 
