@@ -9,7 +9,7 @@ import asyncio
 import hashlib
 import itertools
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
@@ -21,6 +21,7 @@ from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
 from stickymoe.dialogues.request_claims import ClaimLog, Position, build_claim_key
+from stickymoe.dialogues.suffix_index import SuffixIndex, compute_suffix_digests
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -47,6 +48,9 @@ class History:
         return build_prompt_key(
             self.tenant.name, self.user_keys, self.system, earlier, last.message
         )
+
+    def compute_suffix_digests(self) -> list[bytes]:
+        return compute_suffix_digests(self.user_keys, self.system, self.exchanges)
 
     def create_cipher(self) -> AESSIV:
         """Return a cipher whose key is known only to someone who has the whole text."""
@@ -132,6 +136,7 @@ class HistoryIndex:
     def __init__(self, turn_log: TurnLog) -> None:
         self._turn_log = turn_log
         self._prompt_logs = PromptLogs(turn_log)
+        self._suffixes = SuffixIndex(turn_log)
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES)
         self._latest_dialogue_ids = LruCache[str](LATEST_DIALOGUE_CAPACITY)
@@ -147,10 +152,14 @@ class HistoryIndex:
         if not history.exchanges:
             return HistoryRecord(history)
         logs = self._open_logs(history)
-        if logs.decode_record().shared_entry is None:
-            await asyncio.gather(logs.view.read(), logs.prompt_log.read_entries())
-            self._retain_view(logs.key, logs.view)
-        return logs.decode_record()
+        if (record := logs.decode_record()).shared_entry is not None:
+            return record
+        request_tags = await self._read_logs(logs)
+        record = logs.decode_record()
+        # Another conversation's client may have trimmed or stripped its history to this one.
+        return (
+            replace(record, is_exclusive=False) if request_tags - {record.request_tag} else record
+        )
 
     def list_alternative_turns(self, history: History) -> list[Position]:
         """Return turns that replied to the last message of `history`, as of `read_record`."""
@@ -169,8 +178,7 @@ class HistoryIndex:
 
     async def refresh_logs(self, history: History) -> None:
         """Afterwards, `add_turn` for a recorded turn needs neither a ballot nor disk space."""
-        logs = self._open_logs(history)
-        await asyncio.gather(logs.view.read(), logs.prompt_log.read_entries())
+        await self._read_logs(self._open_logs(history))
 
     async def add_turn(
         self, history: History, position: Position, read_prefix: PrefixReader, request_tag: str = ""
@@ -178,8 +186,13 @@ class HistoryIndex:
         """Record that the conversation of `position` has received `history`."""
         logs = self._open_logs(history)
         self._latest_dialogue_ids.put(logs.key, position.dialogue_id)
+        writes = []
         if position not in logs.prompt_log.find_turns(logs.key):
-            await logs.prompt_log.add_reply(logs.key, position, request_tag)
+            writes.append(logs.prompt_log.add_reply(logs.key, position, request_tag))
+        if request_tag:
+            digests = history.compute_suffix_digests()
+            writes.append(self._suffixes.add_turn(history.tenant.name, digests, request_tag))
+        await asyncio.gather(*writes)
         while (record := logs.decode_record()).shared_entry is None and record.turns != (position,):
             index, prefix = len(logs.view.payloads), SavedPrefix()
             entry: Position | SharedEntry = position
@@ -210,6 +223,17 @@ class HistoryIndex:
         homes = await asyncio.gather(*map(self._turn_log.find_home, keys))
         live_id = next(itertools.compress(dialogue_ids, homes), None)
         return SavedPrefix(exchanges, live_id, entry.token_count)
+
+    async def _read_logs(self, logs: _HistoryLogs) -> set[str]:
+        """Update `logs`, and return the request tags of the turns that end like their history."""
+        tenant_name, digests = logs.history.tenant.name, logs.history.compute_suffix_digests()
+        request_tags, _, _ = await asyncio.gather(
+            self._suffixes.read_request_tags(tenant_name, digests),
+            logs.view.read(),
+            logs.prompt_log.read_entries(),
+        )
+        self._retain_view(logs.key, logs.view)
+        return request_tags
 
     def _open_logs(self, history: History) -> _HistoryLogs:
         key = history.build_key()

@@ -1,0 +1,82 @@
+"""Finds the turns whose history equals a given one after a client has trimmed or stripped it.
+
+The index is a trie over a history's exchanges, last first. A turn joins the first log on its path
+that is not full, with the digests of all its suffixes. So most turns need one write and one read.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.record_keys import build_record_key, compute_digest
+from stickymoe.lru import LruCache
+from stickymoe.schema import Exchange
+from stickymoe.turn_log.service import DialogueLog, TurnLog
+
+# These three values are part of the stored format.
+MAX_ENTRY_COUNT = 4
+MAX_SUFFIX_EXCHANGES = 16
+DIGEST_BYTES = 8
+VIEW_CACHE_CAPACITY = 1024
+
+
+class _SuffixEntry(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    request_tag: str
+    digests: list[bytes]
+
+
+_decode_entry = msgspec.msgpack.Decoder(_SuffixEntry).decode
+
+
+def compute_suffix_digests(
+    user_keys: tuple[str, ...], system: str | None, exchanges: Sequence[Exchange]
+) -> list[bytes]:
+    """Return the digests of the last exchange, the last two, and so on."""
+    digest, digests = compute_digest(user_keys, system), []
+    for exchange in reversed(exchanges[-MAX_SUFFIX_EXCHANGES:]):
+        digest = compute_digest(digest, exchange.message, exchange.reply.strip())
+        digests.append(bytes.fromhex(digest)[:DIGEST_BYTES])
+    return digests
+
+
+class SuffixIndex:
+    """Each method raises UnavailableError without a quorum."""
+
+    def __init__(self, turn_log: TurnLog) -> None:
+        self._turn_log = turn_log
+        self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
+
+    async def add_turn(self, tenant_name: str, digests: list[bytes], request_tag: str) -> None:
+        entry = _SuffixEntry(request_tag, digests)
+        for digest in digests:
+            view = self._open_view(tenant_name, digest)
+            while len(view.payloads) < MAX_ENTRY_COUNT and entry not in _list_entries(view):
+                await propose_entry(view, len(view.payloads), entry)
+            if entry in _list_entries(view):
+                return
+
+    async def read_request_tags(self, tenant_name: str, digests: list[bytes]) -> set[str]:
+        """Return turns whose history ends like `digests`: all, or at least `MAX_ENTRY_COUNT`."""
+        request_tags: set[str] = set()
+        for digest in digests:
+            view = self._open_view(tenant_name, digest)
+            if len(view.payloads) < MAX_ENTRY_COUNT:
+                await view.read()
+            entries = _list_entries(view)
+            request_tags.update(
+                entry.request_tag for entry in entries if digests[-1] in entry.digests
+            )
+            if len(entries) < MAX_ENTRY_COUNT:
+                break
+        return request_tags
+
+    def _open_view(self, tenant_name: str, digest: bytes) -> DialogueLog:
+        key = build_record_key(tenant_name, "suffix-v1", digest)
+        view = self._views.get(key) or self._turn_log.open_dialogue(key)
+        self._views.put(key, view)
+        return view
+
+
+def _list_entries(view: DialogueLog) -> list[_SuffixEntry]:
+    return list(map(_decode_entry, view.payloads))
