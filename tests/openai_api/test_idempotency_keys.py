@@ -230,3 +230,16 @@ async def test_attempt_at_a_second_home_and_its_retry_save_one_turn(
     turns = (await old_home.client.get_dialogue(first.dialogue_id)).turns
     dialogues = (await old_home.client.list_dialogues(PageQuery("ann"))).data
     assert (len(turns), len(dialogues)) == ((2, 1) if is_proposed else (1, 2))
+
+
+async def test_retry_joins_its_turn_after_another_conversation_repeats_the_history(cluster, sender):
+    first = await sender.send(cluster.nodes[0], HELLO)
+    messages = build_messages("hello", first.text, "next")
+    cluster.configure_engines(token_limit=50)
+    original = asyncio.create_task(sender.send(cluster.nodes[0], messages, 100, KEY))
+    await wait_until(lambda: cluster.count_generations() == 2)
+    await sender.send(cluster.nodes[2], HELLO)
+    retry = asyncio.create_task(sender.send(cluster.nodes[1], messages, 100, KEY))
+    await wait_until_held(cluster)
+    cluster.configure_engines(token_limit=math.inf)
+    assert (await original, (await retry).index) == (await retry, 1)

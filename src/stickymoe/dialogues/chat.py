@@ -310,7 +310,7 @@ class ChatService:
             may_wait=claim.may_be_proposed or claim.position is None,
             # A streamed retry with the same key can join an unstreamed turn.
             needs_stream_entry=call.stream is not None or bool(call.idempotency_key),
-            previous_request_tag=context.last_request_tag if position.index else None,
+            previous_request_tag=claim.previous_request_tag if position.index else None,
             may_start=may_start,
             claim_key=claim_key,
             saved_reply_count=len(turn.prefix.exchanges) + turn.has_stripped_reply,
@@ -371,7 +371,14 @@ def _create_claim(call: ChatCall, context: _Context) -> Claim:
         input_digest = _compute_input_digest(call, context)
         request_digest = compute_digest(input_digest, call.user_keys, call.needs_fresh_seed)
     request_id = create_request_id(call.user_keys)
-    return Claim(request_digest, request_id, position, attempt_id=request_id, may_be_proposed=False)
+    return Claim(
+        request_digest,
+        request_id,
+        position,
+        attempt_id=request_id,
+        may_be_proposed=False,
+        previous_request_tag=context.last_request_tag,
+    )
 
 
 def _check_digest(call: ChatCall, claim: Claim, request_digest: str) -> None:

@@ -56,6 +56,8 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, tag=1):
     is_released: bool = False
     may_be_proposed: bool = True
     """If False, the turn can never be saved at `position` without another update of the claim."""
+    previous_request_tag: str | None = None
+    """Identifies the turn before `position`. A retry may no longer find it by its history."""
 
     def get_turn_position(self) -> Position:
         return self.position or Position(self.request_id, 0)
