@@ -551,6 +551,25 @@ async def fill_two_disks_during_append(cluster):
     await cluster.checker.run_delete(home)
 
 
+@register_race("always_read_from_all_members", violation="unavailable")
+async def accept_turn_that_fits_on_one_disk(cluster):
+    home = cluster.create_proposer()
+    await cluster.checker.run_take_over(home, "e")
+    for node in "bc":
+        cluster.processes[node].store.disk_state = DiskState.NO_PAYLOAD_SPACE
+    with suppress(UnavailableError):
+        await cluster.checker.run_append(home)
+    process = cluster.processes["e"]
+    broadcast = process.broadcast
+
+    async def receive_vote_of_a_first(requests, _is_sufficient):
+        return sorted(await broadcast(requests, lambda _: False), key=lambda vote: vote.node)
+
+    process.broadcast = receive_vote_of_a_first
+    await cluster.assert_available()
+    await cluster.checker.run_delete(home)
+
+
 @register_race("vote_on_missing_keys", "catch_up_needs_space", violation="saved turn|unavailable")
 async def restore_old_disk_without_space(cluster):
     await cluster.save_turn_on("ac")

@@ -384,6 +384,12 @@ def use_only_stored_map(original, self, shard_map):
     pass
 
 
+@register_mutation(Proposer, "_send_to_members")
+def always_read_from_all_members(original, self, request):
+    self._skipped_member = None
+    return original(self, request)
+
+
 @register_mutation(Replica, "_can_vote")
 def refuse_all_writes_when_full(original, self, state, request):
     return original(self, state, replace(request, needs_space=True))

@@ -18,6 +18,7 @@ from stickymoe.turn_log.core.records import (
     create_entry,
     get_last_digest,
 )
+from stickymoe.turn_log.core.shard_map import exclude_nodes
 
 MAX_ATTEMPTS = 8
 # Applies while a quorum answers, but has promised a competing ballot.
@@ -42,6 +43,9 @@ class Proposer:
         self.reset_count = 0  # How often a data loss has invalidated `entries`.
         self.reader = EntryReader(environment, key, self.recovery_epoch)
         self._has_quorum = False
+        # The only holder of an entry that fits on no other disk. The next attempt reads the others.
+        self._sole_holder: str | None = None
+        self._skipped_member: str | None = None
         self._environment = environment
         self._key = key
         self._needs_space = needs_space
@@ -89,6 +93,7 @@ class Proposer:
                 break
             if attempt > 1:
                 await self._environment.back_off(min(attempt, MAX_ATTEMPTS))
+            self._skipped_member, self._sole_holder = self._sole_holder, None
             try:
                 if self.recovery_epoch != self.get_current_recovery_epoch():
                     raise HistoryLostError
@@ -178,6 +183,8 @@ class Proposer:
             return False
         if is_decided(quorum) or await self._try_accept(ballot or latest.head.accepted, entries):
             return await self._try_adopt(entries)
+        if not self._has_quorum and any(vote.is_full for vote in quorum):
+            self._sole_holder = latest.node
         return False
 
     async def _try_accept(
@@ -221,6 +228,7 @@ class Proposer:
 
     async def _send_to_members(self, request: VoteRequest) -> Quorum | None:
         members = self._environment.shard_map.get_members(self._key)
+        members = exclude_nodes(members, [self._skipped_member])
         return await self._send_requests(dict.fromkeys(members, request))
 
     async def _send_requests(self, requests: dict[str, VoteRequest]) -> Quorum | None:
