@@ -36,15 +36,28 @@ async def test_replicas_complete_an_interrupted_deletion(cluster, monkeypatch, r
     await wait_until(lambda: all(b"confidential" not in n.read_disk_bytes() for n in cluster.nodes))
 
 
+def erase_nothing(_replica):
+    time.sleep(0.01)
+    return True
+
+
+async def test_erasure_does_not_suspend_repair(cluster, monkeypatch):
+    former_holder, client, _ = cluster.get_replicas(KEY)
+    await client.append_payloads(KEY, [b"moved"])
+    await former_holder.wait_until_stored(KEY, [b"moved"])
+    monkeypatch.setattr(Replica, "erase_moved_shards", erase_nothing)
+    await rebalance_until_complete(client, lost_sites=[former_holder.site])
+    fetch_map = AsyncMock()
+
+    monkeypatch.setattr(former_holder.log._synchronizer, "_fetch_shard_map", fetch_map)
+
+    await wait_until(lambda: fetch_map.await_count >= 5)
+
+
 async def test_deletion_overtakes_the_erasure_at_a_former_holder(cluster, monkeypatch):
     former_holder, client, _ = cluster.get_replicas(KEY)
     await client.append_payloads(KEY, [b"confidential"])
     await former_holder.wait_until_stored(KEY, [b"confidential"])
-
-    def erase_nothing(_replica):
-        time.sleep(0.01)
-        return True
-
     monkeypatch.setattr(Replica, "erase_moved_shards", erase_nothing)
     await rebalance_until_complete(client, lost_sites=[former_holder.site])
     assert b"confidential" in former_holder.read_disk_bytes()

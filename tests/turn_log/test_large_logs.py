@@ -5,10 +5,11 @@ import asyncio
 import pytest
 
 from stickymoe.errors import BusyError
-from stickymoe.turn_log import service, transfer_limiter
-from stickymoe.turn_log.core.messages import ReadEntries, Vote
+from stickymoe.turn_log import node_environment, service, transfer_limiter
+from stickymoe.turn_log.core.messages import Accept, Fetch, ListHeads, ReadEntries, Vote
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import count_payload_bytes
+from stickymoe.turn_log.node_environment import NodeEnvironment
 from tests.support.waiting import wait_until
 
 KEY = "tenant/dialogue"
@@ -96,3 +97,34 @@ async def test_large_read_beyond_the_limit_gets_busy(reader, monkeypatch):
     with pytest.raises(BusyError, match="reads of large dialogues") as error:
         await reader.node.read_dialogue(KEY)
     assert error.value.status == 429
+
+
+async def test_large_accept_that_no_quorum_needs_is_cancelled(cluster, monkeypatch):
+    home, _, slow = cluster.get_replicas(KEY)
+    call_stream, endless_transfer = home.transport.call_stream, asyncio.Future()
+
+    def call_or_hang(peer, method, request, on_item):
+        is_held = peer == slow.name and isinstance(request, Accept)
+        return endless_transfer if is_held else call_stream(peer, method, request, on_item)
+
+    monkeypatch.setattr(home.transport, "call_stream", call_or_hang)
+    await home.append_payloads(KEY, [2 * PAYLOADS[0]])
+
+    await wait_until(endless_transfer.cancelled)
+
+
+async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch):
+    node = cluster.get_replicas(KEY)[0]
+    await store_payloads(cluster)
+    await node.wipe_disk()
+    call = NodeEnvironment.call
+
+    async def serve_slowly(environment, name, request):
+        if name == environment.name and isinstance(request, ListHeads | Fetch):
+            await asyncio.sleep(node_environment.CALL_TIMEOUT_S + 0.1)
+        return await call(environment, name, request)
+
+    monkeypatch.setattr(NodeEnvironment, "call", serve_slowly)
+    await node.start()
+
+    await node.wait_until_stored(KEY, PAYLOADS)

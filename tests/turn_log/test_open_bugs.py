@@ -1,11 +1,15 @@
 """Expected failures. Each reason names the journal entry that explains why it has no fix."""
 
 from contextlib import suppress
+from itertools import product
 
 import pytest
 
 from stickymoe.errors import UnavailableError
-from tests.turn_log.simulation.membership_races import SteppedCluster
+from stickymoe.turn_log.core import shard_map
+from stickymoe.turn_log.core.messages import HeadPage
+from stickymoe.turn_log.core.records import PURGED_HEAD
+from tests.turn_log.simulation.membership_races import KEYS, SteppedCluster
 
 
 @pytest.mark.xfail(
@@ -38,3 +42,25 @@ def test_old_processes_of_two_replaced_nodes_save_no_second_turn():
             assert not is_saved, "one index has two saved turns"
 
     SteppedCluster().run_script(replace_two_nodes)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-catch-up-lists-buckets.md"
+)
+def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):
+    old_key_count, get_key_hash = 2000, shard_map.xxh3_64_intdigest
+    monkeypatch.setattr(
+        shard_map, "xxh3_64_intdigest", lambda key: get_key_hash(key.rpartition(b":")[2])
+    )
+
+    async def miss_one_turn(cluster):
+        for node, index in product("abc", range(old_key_count)):
+            cluster.processes[node].store.put_head(f"{index}:{KEYS[0]}", PURGED_HEAD)
+        await cluster.save_turn_on("ab")
+        responses = []
+        cluster.network.response_callbacks.append(lambda *call: responses.append(call[-1]))
+        await cluster.sync_node("c", "a")
+        head_count = sum(len(page.heads) for page in responses if isinstance(page, HeadPage))
+        assert head_count < old_key_count / 2
+
+    SteppedCluster().run_script(miss_one_turn)

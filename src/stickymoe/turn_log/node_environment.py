@@ -5,7 +5,7 @@ import random
 import time
 from collections.abc import Callable, Mapping
 from contextlib import AbstractAsyncContextManager, suppress
-from typing import Any, cast
+from typing import Any, TypeGuard, cast
 
 from msgspec.structs import replace
 
@@ -18,10 +18,13 @@ from stickymoe.turn_log.core.messages import (
     RESPONSE_TYPES,
     Accept,
     Fetch,
+    ListHeads,
+    ListShard,
     ReadEntries,
     Register,
     Request,
     ResponseT,
+    VoteRequest,
 )
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
@@ -93,17 +96,17 @@ class NodeEnvironment:
         if isinstance(request, Register):
             register = replace(request, uptime_s=self.process_order.get_uptime_s())
             return cast(ResponseT, await self._send_request(node, register, is_large=False))
-        if isinstance(request, ReadEntries) or (
-            isinstance(request, Accept) and count_payload_bytes(request.entries) > READ_PAGE_BYTES
-        ):
+        if _is_transfer(request):
             async with self.transfers.limit_calls(node, request.key):
                 return cast(ResponseT, await self._send_request(node, request, is_large=True))
-        return await self._send_request(node, request, is_large=isinstance(request, Fetch))
+        return await self._send_request(
+            node, request, is_large=isinstance(request, Fetch | ListHeads | ListShard)
+        )
 
     async def _send_request(
         self, node: str, request: Request[ResponseT], is_large: bool
     ) -> ResponseT:
-        """The time of a large call depends on the link, so it fails only if `node` does."""
+        """The time of a large call depends on link and disk, so it fails only if `node` does."""
         if node == self.name:
             return await self._worker.run_job(lambda replica: replica.handle_request(request))
         method: Method[Any, ResponseT] = METHODS[type(request)]
@@ -127,7 +130,19 @@ class NodeEnvironment:
             with suppress(UnavailableError):
                 responses.append(await self.call(node, requests[node]))
 
-        calls = {self.tasks.spawn_task(collect_response(node)) for node in requests}
-        while calls and not is_sufficient(responses):
-            _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        nodes = {self.tasks.spawn_task(collect_response(node)): node for node in requests}
+        calls = set(nodes)
+        try:
+            while calls and not is_sufficient(responses):
+                _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for call in calls:
+                if _is_transfer(requests[nodes[call]]):  # Repair finishes it with one copy.
+                    call.get_loop().call_later(CALL_TIMEOUT_S, call.cancel)
         return list(responses)
+
+
+def _is_transfer(request: Request[Any]) -> TypeGuard[VoteRequest]:
+    return isinstance(request, ReadEntries) or (
+        isinstance(request, Accept) and count_payload_bytes(request.entries) > READ_PAGE_BYTES
+    )
