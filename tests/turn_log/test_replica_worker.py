@@ -47,11 +47,14 @@ async def test_stalled_disk_fails_every_job_and_is_reported_until_it_resumes(
     worker, disk_resumed, monkeypatch
 ):
     worker.on_purge = Mock()
+    started = threading.Event()
+    jobs = [purge_key, lambda _: started.set(), lambda _: disk_resumed.wait(), *[read_head] * 300]
+    calls = asyncio.gather(*map(worker.run_job, jobs), return_exceptions=True)
+    await wait_until(started.is_set)
     with monkeypatch.context() as patch:
         patch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
-        jobs = [purge_key, lambda _: disk_resumed.wait(), *[read_head] * 300]
         async with asyncio.timeout(WAIT_TIMEOUT_S):
-            outcomes = await asyncio.gather(*map(worker.run_job, jobs), return_exceptions=True)
+            outcomes = await calls
     assert {type(outcome) for outcome in outcomes} == {UnavailableError}
     assert worker.get_statistics(0).disk_state == "disk failed"
     with pytest.raises(UnavailableError, match="no progress"):
@@ -89,6 +92,19 @@ async def test_pause_of_the_process_is_not_a_stall(monkeypatch):
     resumed.set()
 
     assert await call
+    await thread.close()
+
+
+async def test_stall_ends_although_its_function_never_started(disk_resumed, monkeypatch):
+    thread = disk_thread.DiskThread("test")
+    thread._executor.submit(disk_resumed.wait)  # As if the thread got no CPU time.
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
+        await thread.run_function(Mock())
+
+    disk_resumed.set()
+
+    await wait_until(lambda: thread.stall_error is None)
     await thread.close()
 
 

@@ -58,6 +58,7 @@ async def test_damaged_head_is_repaired_while_a_site_without_its_shard_is_down(c
 
     await wait_until(lambda: get_status(damaged).incarnation != generation.incarnation)
     await wait_until_repaired(damaged)
+    await damaged.wait_until_stored(KEY, [])
     assert b"<first>" not in damaged.read_disk_bytes()
     assert await get_generation(damaged, KEY) > generation
     assert (await damaged.append_payloads(other_key, [b"second"])).payloads == [b"first", b"second"]
@@ -106,6 +107,7 @@ async def test_truncated_wal_of_a_running_node_is_salvaged(cluster):
     worker, incarnation = damaged.log._worker, get_status(damaged).incarnation
 
     def truncate_wal():
+        worker.store.reset_wal()
         write_payload(worker.store, KEY, b"lost")
         worker.store.commit()
         os.truncate(damaged.config.data_dir / f"{LOG_FILE_NAME}-wal", 100)

@@ -61,6 +61,7 @@ class DiskThread:
                     progress_count, idle_poll_count = self._progress_count, 0
                 elif idle_poll_count == _POLLS_PER_TIMEOUT:
                     self._stalled_at_count = progress_count
+                    self.submit_function(lambda: None)  # Cancelled functions cannot end the stall.
                 self.check_progress()
         finally:
             future.cancel()
