@@ -1,5 +1,6 @@
 """`previous_response_id`, `instructions`, retrieval and the SDK's stream helpers."""
 
+import asyncio
 import math
 
 import openai
@@ -100,3 +101,25 @@ async def test_sdk_resumes_a_stream_after_any_event(cluster):
                 received = [*events[:count], *[event async for event in resumed]]
             assert "".join(getattr(event, "delta", "") for event in received) == "é🙂 ENx ok"
             assert received[-1].type == "response.completed"
+
+
+async def test_replay_is_framed_like_a_live_stream(cluster):
+    cluster.configure_engines(forced_reply="a\u2028b".encode())
+    node = cluster.nodes[0]
+    saved = await TurnSender("responses", is_streamed=False).send(node, "hello")
+
+    async def read_body(method, version):
+        address = node.config.address
+        reader, writer = await asyncio.open_connection(address.host, address.http_port)
+        writer.write(
+            f"{method} /v1/responses/{saved.id}?stream=true HTTP/{version}\r\nHost: node\r\n"
+            "Authorization: Bearer alice\r\nConnection: close\r\n\r\n".encode()
+        )
+        headers, _, body = (await reader.read()).partition(b"\r\n\r\n")
+        writer.close()
+        assert b" 200 " in headers
+        return body
+
+    body = await read_body("GET", "1.0")
+    assert body.isascii() and body.endswith(b"\r\n0\r\n\r\n")
+    assert await read_body("HEAD", "1.1") == b""

@@ -13,7 +13,12 @@ from stickymoe.api.openai.chat_completions import ChatEncoder, ChatRequest
 from stickymoe.api.openai.parameters import decode_parameters
 from stickymoe.api.openai.reply_writer import ReplyWriter, build_position_headers
 from stickymoe.api.openai.responses import ResponseEncoder, ResponseRequest, parse_response_id
-from stickymoe.api.protocol import authenticate_tenant, create_json_response, read_body
+from stickymoe.api.protocol import (
+    authenticate_tenant,
+    create_json_response,
+    read_body,
+    send_chunked_headers,
+)
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.layer import DialogueLayer
@@ -115,14 +120,17 @@ async def _send_replay(
 ) -> web.StreamResponse:
     """Send one delta per character, since a resuming client skips whole events by their number."""
     response = web.StreamResponse(headers=event_stream.HEADERS | headers)
+    if request.method == "HEAD":
+        return response
+    await send_chunked_headers(request, response)
     with contextlib.suppress(ConnectionError):
-        await response.prepare(request)
         await response.write(encoder.encode_start())
         for start in range(0, len(event.reply), REPLAY_BATCH_CHARACTERS):
             characters = event.reply[start : start + REPLAY_BATCH_CHARACTERS]
-            await response.write(b"".join(map(encoder.encode_text, characters)))
+            events = b"".join(map(encoder.encode_text, characters))
+            await response.write(event_stream.escape_line_separators(events))
             await asyncio.sleep(0)  # `write` yields only when the socket's buffer is full.
-        await response.write_eof(encoder.encode_end(event))
+        await response.write_eof(event_stream.escape_line_separators(encoder.encode_end(event)))
     return response
 
 
