@@ -281,7 +281,9 @@ class Home:
                 f"index={call.index} is out of order: the next index is {len(view.payloads)}"
             )
         # A draining node serves the dialogues that it has yet to move, and no others.
-        has_state = self._views.get(call.key) or self._caches.has_primary_cache(call.key)
+        has_state = self._views.get(call.key) or (
+            view.payloads and self._caches.has_primary_cache(call.key)
+        )
         if not has_state and self._balancer.is_declining(call.excluded_nodes):
             return Redirect(None)
         if is_hinted_home:
