@@ -2,6 +2,7 @@
 
 A dialogue joins the first bucket on its hash's path that is not full. So no log grows without
 bound, a full bucket is never written again, and the writes for a busy user spread over many logs.
+Homes forward each write to one replica of its bucket, so that their ballots do not compete.
 """
 
 import asyncio
@@ -15,14 +16,21 @@ import msgspec
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.record_keys import build_record_key, compute_digest
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import RetryableError, UnavailableError
 from stickymoe.lru import LruCache
+from stickymoe.transport.membership import Membership
+from stickymoe.transport.rpc import Method
+from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 # Both values are part of the stored format.
 BUCKET_CAPACITY = 32
 PATH_DIGITS = "01234567"
 VIEW_CACHE_CAPACITY = 1024
+FORWARD_TIMEOUT_S = 2.0
+
+# Takes a user key, a bucket path and a dialogue id. Returns False if the bucket is full.
+INSERT_ID = Method("dialogues.insert_user_dialogue", tuple[str, str, str], bool)
 
 # Dialogue ids, or the number of leading dialogues in the bucket that are known to be deleted.
 _decode_entry = msgspec.msgpack.Decoder(list[str] | int).decode
@@ -65,6 +73,12 @@ class UserIndex:
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
         self._pending_ids: list[tuple[DialogueLog, str]] = []
+        self._peers: tuple[Transport, Membership] | None = None
+
+    def connect_peers(self, transport: Transport, membership: Membership) -> None:
+        """Forward writes, and serve those of other nodes. Call it before `transport.start()`."""
+        self._peers = transport, membership
+        transport.register(INSERT_ID, self._serve_insertion)
 
     async def add_dialogue(self, user_keys: Iterable[str], dialogue_key: str) -> None:
         """Idempotent. A turn may be saved only after this returns."""
@@ -99,13 +113,41 @@ class UserIndex:
 
     async def _insert_id(self, user_key: str, dialogue_id: str) -> None:
         remaining_hash = int(compute_digest(dialogue_id), 16)
-        bucket = self._open_shared_bucket(user_key, "")
+        path = ""
+        while not (
+            await self._forward_insertion(user_key, path, dialogue_id)
+            or await self._insert_into_bucket(user_key, path, dialogue_id)
+        ):
+            remaining_hash, digit = divmod(remaining_hash, len(PATH_DIGITS))
+            path += PATH_DIGITS[digit]
+
+    async def _forward_insertion(self, user_key: str, path: str, dialogue_id: str) -> bool:
+        """Return whether another node has put `dialogue_id` in the bucket."""
+        bucket = self._open_shared_bucket(user_key, path)
+        if self._peers is None or len(bucket.list_dialogue_ids()) >= BUCKET_CAPACITY:
+            return False
+        transport, membership = self._peers
+        members = self._turn_log.shard_map.get_members(user_key + path)
+        writer = next(filter(membership.is_available, members), transport.config.name)
+        if writer != transport.config.name:
+            with contextlib.suppress(RetryableError):
+                request = user_key, path, dialogue_id
+                if await transport.call(writer, INSERT_ID, request, FORWARD_TIMEOUT_S):
+                    return True
+                await bucket.view.read()  # Learns without a ballot that the bucket is full.
+        return False
+
+    async def _serve_insertion(self, _peer: str, request: tuple[str, str, str]) -> bool:
+        return await self._insert_into_bucket(*request)
+
+    async def _insert_into_bucket(self, user_key: str, path: str, dialogue_id: str) -> bool:
+        """Returns False if the bucket is full."""
+        bucket = self._open_shared_bucket(user_key, path)
         while dialogue_id not in (dialogue_ids := bucket.list_dialogue_ids()):
-            if len(dialogue_ids) < BUCKET_CAPACITY:
-                await self._propose_pending_ids(bucket, dialogue_id)
-            else:
-                remaining_hash, digit = divmod(remaining_hash, len(PATH_DIGITS))
-                bucket = self._open_shared_bucket(user_key, bucket.path + PATH_DIGITS[digit])
+            if len(dialogue_ids) >= BUCKET_CAPACITY:
+                return False
+            await self._propose_pending_ids(bucket, dialogue_id)
+        return True
 
     async def _propose_pending_ids(self, bucket: Bucket, dialogue_id: str) -> None:
         """Propose one entry for all of this node's turns that wait for `bucket`."""
