@@ -5,9 +5,10 @@ transcript and the draft.
 
 **Cause.** A rejected key removed only itself from the tab.
 
-**Fix.** The page clears the transcript and withholds the draft. Both return only if the next key can read the
-dialogue, so a key rotation keeps them.
+**Fix.** The page clears the transcript and withholds the draft. Both return only if the next key is the same
+tenant's. The first attempt took the ability to read the dialogue as the only proof. A tester showed that this
+discarded a first message after a key rotation, so `GET /v1/models` now names the tenant by a digest.
 
-**Cost.** A draft is discarded if its dialogue has no saved turn to prove the tenant with.
+**Cost.** One response header.
 
 **Test.** `tests/cluster/test_page.py::test_a_rejected_keys_text_is_shown_only_to_its_tenant`, in Chromium.

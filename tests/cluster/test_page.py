@@ -323,11 +323,23 @@ async def test_a_rejected_keys_text_is_shown_only_to_its_tenant(
     await expect(page.locator("#key-error")).to_contain_text("does not belong to a tenant")
     if not is_same_tenant:
         await page.route("**/v1/dialogues/*", read_as_other_tenant)
+        headers = {"X-Tenant-Digest": "other"}
+        await page.route("**/v1/models", lambda route: route.fulfill(headers=headers))
     await sign_in(page, "API key", cluster.api_key)
     await expect(page.get_by_role("button", name="Send")).to_be_enabled()
     assert await page.locator(".message").all_text_contents() == ["private turn"] * is_same_tenant
     assert await page.get_by_label("Message").input_value() == "private draft" * is_same_tenant
     assert ("private" in await page.evaluate("JSON.stringify(sessionStorage)")) == is_same_tenant
+
+
+async def test_a_first_message_survives_a_key_rotation(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    while "tenantDigest" not in await page.evaluate("sessionStorage.dialogue"):
+        await asyncio.sleep(0.05)
+    await reject_key_at_next_turn(page, "first")
+    await sign_in(page, "API key", cluster.api_key)
+    await expect(page.get_by_role("button", name="Send")).to_be_enabled()
+    assert await page.get_by_label("Message").input_value() == "first"
 
 
 async def test_text_that_equals_another_tabs_turn_is_kept(cluster, page):

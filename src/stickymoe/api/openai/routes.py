@@ -22,6 +22,7 @@ from stickymoe.api.protocol import (
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.dialogues.request_claims import get_request_tag
 from stickymoe.dialogues.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
@@ -53,8 +54,11 @@ class OpenAiRoutes:
         ]
 
     async def _list_models(self, request: web.Request) -> web.Response:
-        authenticate_tenant(request, self._key_store)
-        return create_json_response({"object": "list", "data": [self._model_description]})
+        tenant = authenticate_tenant(request, self._key_store)
+        response = create_json_response({"object": "list", "data": [self._model_description]})
+        # The page keeps unsaved text across a key change only if this is unchanged.
+        response.headers["X-Tenant-Digest"] = compute_digest(tenant.name)
+        return response
 
     async def _get_model(self, request: web.Request) -> web.Response:
         authenticate_tenant(request, self._key_store)

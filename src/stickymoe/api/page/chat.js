@@ -37,13 +37,18 @@ export function openChat(newSession) {
 async function checkKey() {
   const { key } = session;
   try {
-    await sendRequest("GET", "v1/models", key);
+    const tenantDigest = await fetchTenantDigest(key);
+    if (key === session.key) updateDialogue({ tenantDigest });
   } catch (error) {
     if (error.code === "unauthorized" && key === session.key) rejectKey(error);
   }
 }
 
-/** The next key may be another tenant's, so it gets the text only if it can read the dialogue. */
+async function fetchTenantDigest(key, signal) {
+  return (await sendRequest("GET", "v1/models", key, signal)).headers.get("X-Tenant-Digest");
+}
+
+/** Hide all text until the next key has proved to be the same tenant's. */
 function rejectKey(error) {
   isHistoryLoaded = false;
   showSavedTurns([]);
@@ -96,8 +101,14 @@ async function loadHistory(signal) {
   showState({ isBusy: true });
   const turns = await fetchTurns(signal);
   if (dialogue.wasKeyRejected) {
-    if (turns.length === 0) return startDialogue();
+    const tenantDigest = await runWithSilenceTimeout(signal, (requestSignal) =>
+      fetchTenantDigest(session.key, requestSignal),
+    );
+    const isSameTenant = turns.length > 0 || (tenantDigest && tenantDigest === dialogue.tenantDigest);
+    updateDialogue({ tenantDigest });
+    if (!isSameTenant) return startDialogue();
     releaseDraft();
+    if (turns.length === 0) return startDialogue();
   }
   // Each request has a random seed, which tells this tab's turn from another's with equal text.
   const nextTurn = turns[dialogue.turnCount];

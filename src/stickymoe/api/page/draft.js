@@ -64,5 +64,6 @@ maxTokensInput.addEventListener("input", () => {
   sessionStorage.setItem("max_tokens", maxTokensInput.value);
 });
 window.addEventListener("beforeunload", (event) => {
-  if (getUnsavedText()) event.preventDefault(); // Closing the tab deletes its session storage.
+  // Closing the tab deletes its session storage.
+  if (getUnsavedText() || sessionStorage.getItem(WITHHELD_DRAFT_ITEM)) event.preventDefault();
 });
