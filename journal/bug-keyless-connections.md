@@ -10,7 +10,11 @@ half of the descriptors free. The oldest connection is closed first. The peak wa
 header limit was rejected, because it bounds no total. The key is checked when the headers are parsed, since a
 burst of valid large bodies would fill the budget before any handler ran.
 
-**Cost.** One more key hash per request. A node keeps at most 16,384 idle connections.
+A tester then showed that TLS handshakes were not counted, since the event loop hides a connection until its
+handshake ends. `TlsHandshake` now counts it from the accept.
+
+**Cost.** With HTTPS, a node keeps at most 4,096 idle or handshaking connections.
+ One more key hash per request. A node keeps at most 16,384 idle connections.
 
 **Test.** `tests/api/test_framing.py::test_unfinished_headers_share_one_budget` and
 `test_idle_connections_leave_half_of_the_file_descriptors`.

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import resource
-from typing import Any
+from typing import Any, Protocol
 
 from aiohttp import StreamReader, web
 from aiohttp.http import HttpProcessingError, RawRequestMessage
@@ -16,25 +16,31 @@ from stickymoe.errors import InvalidRequestError
 MAX_UNAUTHENTICATED_BYTES = 64 << 20
 # What a connection counts as while it has no authenticated request.
 MIN_CONNECTION_BYTES = 4 << 10
+MIN_TLS_CONNECTION_BYTES = 16 << 10
 # Keep-alive ends after this many unauthenticated bytes, so that probes never fill the budget.
 MAX_KEEP_ALIVE_BYTES = 64 << 10
 
 logger = logging.getLogger(__name__)
 
 
+class _Connection(Protocol):
+    transport: asyncio.Transport | None
+
+
 class UnauthenticatedBudget:
     """Bounds the bytes that connections have received since their last authenticated request."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_tls: bool) -> None:
         # Idle connections get at most half of the file descriptors.
         max_file_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._connection_bytes = max(
-            MIN_CONNECTION_BYTES, 2 * MAX_UNAUTHENTICATED_BYTES // max_file_count
+            MIN_TLS_CONNECTION_BYTES if has_tls else MIN_CONNECTION_BYTES,
+            2 * MAX_UNAUTHENTICATED_BYTES // max_file_count,
         )
-        self.byte_counts: dict[web.RequestHandler, int] = {}
+        self.byte_counts: dict[_Connection, int] = {}
         self._total_bytes = 0
 
-    def add_bytes(self, connection: web.RequestHandler, byte_count: int) -> None:
+    def add_bytes(self, connection: _Connection, byte_count: int) -> None:
         """Abort the connections that were counted first, until the total is within the limit."""
         if connection not in self.byte_counts:
             self._total_bytes += self._connection_bytes
@@ -46,7 +52,7 @@ class UnauthenticatedBudget:
             if oldest_connection.transport is not None:
                 oldest_connection.transport.abort()
 
-    def release_bytes(self, connection: web.RequestHandler) -> None:
+    def release_bytes(self, connection: _Connection) -> None:
         if connection in self.byte_counts:
             self._total_bytes -= self._connection_bytes + self.byte_counts.pop(connection)
 

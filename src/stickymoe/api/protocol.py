@@ -116,7 +116,7 @@ async def check_expectation(
 ) -> web.StreamResponse:
     """Wraps the application, because aiohttp handles `Expect` before any middleware."""
     expectation = request.headers.get("Expect", "")
-    if expectation.lower() in ("", "100-continue"):
+    if expectation.lower() in ("", "100-continue") or request.version < HttpVersion11:
         return await handler(request)
     response = create_error_response(InvalidRequestError(f"unknown Expect={expectation[:200]!a}"))
     response.set_status(web.HTTPExpectationFailed.status_code)

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
 
@@ -15,10 +15,12 @@ from stickymoe.api.http_connection import HttpConnection, UnauthenticatedBudget
 from stickymoe.api.openai.routes import OpenAiRoutes
 from stickymoe.api.protocol import check_expectation, convert_errors, create_json_response
 from stickymoe.api.request_limiter import create_request_limiter
+from stickymoe.api.tls_handshake import TlsHandshake
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.tasks import TaskSet
 from stickymoe.transport.resolver import create_listeners
 from stickymoe.transport.transport import Transport
 
@@ -49,6 +51,7 @@ class HttpServer:
         self._dialogues = dialogues
         self._node = node
         self._key_store = key_store
+        self._handshakes = TaskSet()
         self._servers: list[asyncio.Server] = []
         routes = [
             *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
@@ -73,19 +76,22 @@ class HttpServer:
         server, loop = self._runner.server, asyncio.get_running_loop()
         assert server is not None
         server.request_handler = partial(check_expectation, server.request_handler)
-        create_connection = partial(
+        budget = UnauthenticatedBudget(has_tls=self._ssl_context is not None)
+        create_connection: Callable[[], asyncio.Protocol] = partial(
             HttpConnection,
             server,
             self._key_store,
-            UnauthenticatedBudget(),
+            budget,
             loop=loop,
             access_log=None,
             keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
         )
-        self._servers = [
-            await loop.create_server(
-                create_connection, sock=listener, ssl=self._ssl_context, backlog=LISTEN_BACKLOG
+        if self._ssl_context is not None:
+            create_connection = partial(
+                TlsHandshake, self._ssl_context, create_connection, budget, self._handshakes
             )
+        self._servers = [
+            await loop.create_server(create_connection, sock=listener, backlog=LISTEN_BACKLOG)
             for listener in listeners
         ]
 
@@ -93,6 +99,7 @@ class HttpServer:
         """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
         for server in self._servers:
             server.close()
+        await self._handshakes.cancel_tasks()
         await asyncio.gather(
             self._dialogues.home.finish_running_turns(SHUTDOWN_TIMEOUT_S), self._runner.cleanup()
         )
