@@ -10,6 +10,11 @@ repeated the refused request without limit.
 sends one recomputation at a time to each target, so that a long drain does not refuse itself. The
 reproduction now drains in 62 s.
 
+**A second stall.** The overload audit then had a drain that exceeded 180 s. Its logs do not show why.
+By reading, a move held one of four slots while it slept between failed copies or waited for an
+overloaded target's recomputation, and the first fix made that also block copies to the target. Such
+a move now frees its slot, and that recomputation ends after 60 s.
+
 **Rejected.** Giving up at the first refusal: one long prompt would cost every cache.
 
 **Cost.** Such a dialogue's next turn is a rebuild.

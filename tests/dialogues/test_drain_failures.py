@@ -64,3 +64,28 @@ async def test_one_unreadable_dialogue_does_not_end_the_recovery_of_caches(clust
     await node.stop()
     await node.start({"alice/invalid": [1], "alice/unsaved": [1]})
     await wait_until(lambda: not node.engine.caches)
+
+
+def start_drain_to_overloaded_targets(cluster, source, monkeypatch):
+    async def fail_copy(_peer, _key):
+        return False
+
+    monkeypatch.setattr(CopyCosts, "is_copy_faster", lambda *_: True)
+    monkeypatch.setattr(source.copier, "send_cache", fail_copy)
+    cluster.configure_engines(token_limit=0)
+    source.dialogues.drainer.set_draining(True)
+
+
+async def test_slow_recomputations_after_failed_copies_delay_no_other_move(cluster, monkeypatch):
+    source, dialogue_count = cluster.nodes[0], 2 * drain.MAX_CONCURRENT_MOVES
+    for index in range(dialogue_count):
+        await source.put_turn(f"d{index}", 0)
+    start_drain_to_overloaded_targets(cluster, source, monkeypatch)
+    await wait_until(lambda: cluster.count_generations() == 2 * dialogue_count)
+
+
+async def test_a_recomputation_after_failed_copies_has_a_time_limit(cluster, monkeypatch):
+    source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
+    monkeypatch.setattr(drain, "RECOMPUTE_RETRY_TIMEOUT_S", 0.1)
+    start_drain_to_overloaded_targets(cluster, source, monkeypatch)
+    await wait_until(lambda: source.dialogues.drainer.get_status().moved_dialogues == 1)

@@ -1,10 +1,12 @@
 """Moves a draining node's dialogues, with their KV caches, to other homes in the background."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
 from collections import defaultdict
+from collections.abc import AsyncIterator
 
 import msgspec
 
@@ -27,7 +29,8 @@ MAX_CONCURRENT_MOVES = 4
 # this many, the target computes what it lacks, or adopts the dialogue without it.
 MAX_COPY_ATTEMPTS = 3
 # A target recomputes only while it has no other background prefill, which may be never. This long
-# after its first failed recomputation, a dialogue moves without its cache.
+# after its first failed recomputation, a dialogue moves without its cache. A recomputation that
+# replaces failed copies also ends after this time, because its target is probably overloaded.
 RECOMPUTE_RETRY_TIMEOUT_S = 60.0
 
 logger = logging.getLogger(__name__)
@@ -134,25 +137,35 @@ class Drainer:
         has_cache = self._caches.has_primary_cache(key)
         is_copy_faster = self._costs.is_copy_faster(target, count_context_tokens(view.payloads))
         is_overdue = time.monotonic() > self._recompute_deadlines_s.get(key, math.inf)
-        if not has_cache or (is_copy_faster and await self._copy_cache(key, target)) or is_overdue:
-            await request_adoption(recomputes_cache=False)
-            return
-        try:
-            async with self._copy_locks[target]:  # The target would refuse a second recomputation.
-                await request_adoption(recomputes_cache=True)
-        except ServiceError as error:
-            deadline_s = time.monotonic() + RECOMPUTE_RETRY_TIMEOUT_S
-            self._recompute_deadlines_s.setdefault(key, deadline_s)
-            if not (is_copy_faster and isinstance(error, BusyError)):
+        if has_cache and not (is_copy_faster or is_overdue):
+            try:
+                async with self._copy_locks[target]:  # It would refuse a second recomputation.
+                    return await request_adoption(recomputes_cache=True)
+            except ServiceError:
+                deadline_s = time.monotonic() + RECOMPUTE_RETRY_TIMEOUT_S
+                self._recompute_deadlines_s.setdefault(key, deadline_s)
                 raise
-            await request_adoption(recomputes_cache=False)  # It had no memory for the copy either.
+        if has_cache and is_copy_faster and not await self._copy_cache(key, target):
+            with contextlib.suppress(ServiceError, TimeoutError):
+                async with self._admit_another_move(), asyncio.timeout(RECOMPUTE_RETRY_TIMEOUT_S):
+                    return await request_adoption(recomputes_cache=True)
+        return await request_adoption(recomputes_cache=False)
+
+    @contextlib.asynccontextmanager
+    async def _admit_another_move(self) -> AsyncIterator[None]:
+        self._move_semaphore.release()
+        try:
+            yield
+        finally:
+            await self._move_semaphore.acquire()
 
     async def _copy_cache(self, key: str, target: str) -> bool:
         for _ in range(MAX_COPY_ATTEMPTS):
             async with self._copy_locks[target]:  # One copy fills a link, and leases all it needs.
                 if await self._copier.send_cache(target, key):
                     return True
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            async with self._admit_another_move():
+                await asyncio.sleep(RETRY_INTERVAL_S)
         return False
 
     async def _adopt_dialogue(self, peer: str, request: AdoptRequest, _send: ItemCallback) -> None:
