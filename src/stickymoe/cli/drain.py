@@ -33,13 +33,18 @@ def drain_site(
     if not nodes:
         site_names = ", ".join(dict.fromkeys(node.site for node in cluster.nodes))
         raise UsageError(f"unknown site {site!r}: expected one of {site_names}")
-    status, errors = asyncio.run(request_drain(nodes, cluster.admin_key, not cancel))
-    if len(errors) == len(nodes) or (cancel and errors):
+    deadline, reported_names = time.monotonic() + timeout_s, set[str]()
+
+    def send_requests() -> tuple[DrainStatus, dict[str, str]]:
+        remaining_s = deadline - time.monotonic()
+        return asyncio.run(request_drain(nodes, cluster.admin_key, not cancel, remaining_s))
+
+    status, errors = send_requests()
+    if (len(errors) == len(nodes) and time.monotonic() < deadline) or (cancel and errors):
         raise UsageError(f"cannot change the drain state of {_format_errors(errors)}")
     if cancel:
         print(f"{site} accepts dialogues again")
         return
-    deadline, reported_names = time.monotonic() + timeout_s, set[str]()
     with Console(stderr=True).status("draining") as display:
         while (status.remaining_dialogues or errors) and time.monotonic() < deadline:
             if errors.keys() - reported_names:
@@ -48,7 +53,7 @@ def drain_site(
             display.update(f"draining: {_format_progress(status)}")
             time.sleep(POLL_INTERVAL_S)
             # Repeating the request also covers a node that restarts meanwhile.
-            status, errors = asyncio.run(request_drain(nodes, cluster.admin_key, True))
+            status, errors = send_requests()
     is_drained = not (status.remaining_dialogues or errors)
     print(f"{site} is {'drained' if is_drained else 'still draining'}: {_format_progress(status)}")
     if errors:

@@ -32,7 +32,7 @@ def run_rebalance(
     """Spread the log shards evenly over the sites. Safe to interrupt and to run again."""
     from stickymoe.cluster.drain_requests import request_drain
     from stickymoe.cluster.site_changes import (
-        check_configured_nodes,
+        check_rebalance_targets,
         erase_caches,
         rebalance_shards,
     )
@@ -44,10 +44,10 @@ def run_rebalance(
     )
     cluster = load_cluster_file(cluster_file)
     if not lost_sites:  # A lost site must be replaced before any node restarts.
-        asyncio.run(check_configured_nodes(cluster))
+        asyncio.run(check_rebalance_targets(cluster, request.retiring_sites))
     status = asyncio.run(rebalance_shards(cluster, request, typer.echo))
     if not lost_sites:  # A node may have been down during the first check.
-        asyncio.run(check_configured_nodes(cluster))
+        asyncio.run(check_rebalance_targets(cluster, request.retiring_sites))
     unerased_nodes = [node for node in cluster.nodes if node.name in status.unerased_nodes]
     asyncio.run(request_drain(unerased_nodes, cluster.admin_key, True))
     erased_sites = set(request.retiring_sites).difference(request.lost_sites)

@@ -8,19 +8,23 @@ from stickymoe.config.cluster_file import ClusterNode
 from stickymoe.errors import RetryableError, ServiceError, UsageError
 from stickymoe.schema import DrainStatus
 
+MIN_TIMEOUT_S, MAX_TIMEOUT_S = 5.0, 30.0
+
 
 async def request_drain(
-    nodes: Collection[ClusterNode], admin_key: str, is_draining: bool
+    nodes: Collection[ClusterNode], admin_key: str, is_draining: bool, timeout_s: float = 0.0
 ) -> tuple[DrainStatus, dict[str, str]]:
     """Return the sum of the answers, and the error of each node that gave none.
 
     Raises UsageError if a node refuses the request, but only after all have received it.
     """
+    body = {"draining": is_draining}
+    timeout_s = min(max(timeout_s, MIN_TIMEOUT_S), MAX_TIMEOUT_S)
     statuses: list[DrainStatus] = []
     errors: dict[str, Exception] = {}
 
     async def send_request(node: ClusterNode) -> None:
-        client, body = NodeClient(session, node.url, admin_key), {"draining": is_draining}
+        client = NodeClient(session, node.url, admin_key, timeout_s)
         try:
             statuses.append(await client.request_json("PUT", "/admin/drain", DrainStatus, body))
         except (ConnectionFailedError, ServiceError) as error:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Callable, Collection
+from typing import Any
 
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
@@ -39,25 +40,32 @@ async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str])
         )
 
 
-async def check_configured_nodes(cluster: ClusterFile) -> None:
-    """Raise UsageError if a running node's list of nodes differs from that of `cluster`."""
+async def check_rebalance_targets(cluster: ClusterFile, retiring_sites: Collection[str]) -> None:
+    """Raise UsageError for a node with another list of nodes, or an omitted retired site."""
     expected_names = {node.name for node in cluster.nodes}
 
-    async def fetch_difference(node: ClusterNode) -> set[str]:
+    async def fetch_status(node: ClusterNode) -> dict[str, Any]:
         client = NodeClient(session, node.url, cluster.admin_key, QUERY_TIMEOUT_S)
         try:
-            status = await client.get_status()
+            return await client.get_status()
         except (ServiceError, ConnectionFailedError):
-            return set()
-        return expected_names ^ set(status.get("configured_nodes", expected_names))
+            return {}
 
     async with create_session() as session:
-        differences = await asyncio.gather(*map(fetch_difference, cluster.nodes))
-    for node, names in zip(cluster.nodes, differences, strict=True):
-        if names:
+        statuses = await asyncio.gather(*map(fetch_status, cluster.nodes))
+    for node, status in zip(cluster.nodes, statuses, strict=True):
+        if "configured_nodes" not in status:
+            continue
+        if names := expected_names ^ set(status["configured_nodes"]):
             raise UsageError(
                 f"node {node.name} and cluster.json disagree on whether {min(names)} is in the "
                 f"cluster: update the files of {node.name}, restart it, and run this command again"
+            )
+        is_retired = status["drain"]["draining"] and node.name not in status["shard_holders"]
+        if is_retired and retiring_sites and node.site not in retiring_sites:
+            raise UsageError(
+                f"this would move log shards back to the retired site {node.site}: add "
+                f"--retire {node.site}, or take it back with `stickymoe drain {node.site} --cancel`"
             )
 
 

@@ -1,5 +1,6 @@
 """Reading and atomic writing of configuration files."""
 
+import contextlib
 import json
 import os
 import re
@@ -52,10 +53,15 @@ def _describe_syntax_error(error: Exception, text: str) -> str:
 
 
 def write_private_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically with `content`, with mode 0600."""
+    """Replace `path` atomically with `content`, with mode 0600.
+
+    It keeps its owner, so that a node can still read a file that root has rewritten.
+    """
     with tempfile.NamedTemporaryFile(
         dir=path.parent, prefix=f".{path.name}.", delete=False
     ) as file:
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            os.fchown(file.fileno(), path.stat().st_uid, -1)
         file.write(content)
         file.flush()
         os.fsync(file.fileno())

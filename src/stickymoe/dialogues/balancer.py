@@ -128,7 +128,9 @@ class HomeBalancer:
         if self._policy == "per_turn":
             return selection.select_replacement_home(f"{key}/{index}", reports)
         if self._policy == "nearest":
-            return min(reports, key=lambda node: (self._rtts_ms[node], node != self._config.name))
+            nodes = sorted(reports, key=lambda n: (self._rtts_ms[n], n != self._config.name))
+            # This baseline ignores the SLO, but not coverage or a drain.
+            return max(nodes, key=lambda node: replace(reports[node], meets_slo=True).eligibility)
         if index > 0:
             return selection.select_replacement_home(key, reports)
         return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
