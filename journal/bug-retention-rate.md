@@ -16,4 +16,5 @@ cannot read.
 **Cost.** A sweep uses the log's thread for up to half of the time. Its duration still grows with
 the number of keys, tombstones included.
 
-**Test.** The last two tests of `tests/dialogues/test_retention.py`.
+**Test.** The last three tests of `tests/dialogues/test_retention.py`. The last one is expected to
+fail: skipping tombstones needs an index, and so a new log format.

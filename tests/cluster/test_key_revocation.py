@@ -87,6 +87,16 @@ def test_one_unusable_node_directory_does_not_keep_a_key_at_the_others(tmp_path)
     assert list_accepting_nodes(configs, key) == []
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's files")
+def test_a_keys_command_of_root_keeps_the_owner_of_each_file(tmp_path):
+    paths = [config.api_keys_file for config in create_node_configs(tmp_path)]
+    paths += [tmp_path / "cluster.json", tmp_path / "secrets" / "api-keys.json"]
+    for path in paths:
+        os.chown(path, 1000, -1)
+    add_key(tmp_path)
+    assert {path.stat().st_uid for path in paths} == {1000}
+
+
 async def test_init_does_not_copy_the_keys_during_a_keys_command(tmp_path):
     config = create_node_configs(tmp_path)[0]
     config.api_keys_file.unlink()

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 
@@ -116,6 +117,8 @@ async def test_a_site_change_is_checked_and_its_cluster_can_start_empty(tmp_path
             await client.put_turn("d", 0, TurnRequest(message="hello", max_tokens=2))
         assert_usage_error(run_rebalance("--retire=edge-1"), "edge-1", "expert_slots")
         assert (await cluster.get_status("edge-2"))["shard_map_version"] == 0
+        assert run_rebalance("--retire=edge-4").returncode == 0
+        assert_usage_error(run_rebalance("--retire=edge-3"), "retired site edge-4")
 
 
 async def test_up_keeps_its_nodes_when_its_output_is_closed(tmp_path):
@@ -164,6 +167,13 @@ async def test_drain_reaches_the_other_nodes_of_a_site_and_outlasts_a_restart(tm
         await wait_until(is_draining, TIMEOUT_S)
         await stopped.start()
         assert (await drain).returncode == 0
+
+
+def test_drain_times_out_on_a_node_that_never_answers(tmp_path):
+    address = create_node_configs(tmp_path)[0].address
+    with socket.create_server((address.host, address.http_port)):
+        result = run_command("drain", address.site, "--cluster", tmp_path, "--timeout=1")
+    assert result.returncode == 1 and f"No answer from {address.name}" in result.stdout
 
 
 @pytest.mark.parametrize(("handler", "expected_output"), [("SIG_DFL", "1"), ("SIG_IGN", "0")])

@@ -67,6 +67,28 @@ async def test_nodes_with_different_selection_policies_agree_on_a_home(cluster):
         await verify_history(entry, f"d{number}", 2)
 
 
+async def test_the_nearest_policy_skips_a_draining_site(tmp_path):
+    async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(3)) as cluster:
+        entry = cluster.nodes[0]
+        entry.dialogues.drainer.set_draining(True)
+        assert (await entry.put_turn("d", 0, max_tokens=1)).home != entry.site
+        assert not entry.engine.requests
+
+
+async def test_a_draining_node_declines_a_new_dialogue_that_has_a_cache(cluster, monkeypatch):
+    """A stale report selects it, and the turn's prefill ends before the quorum read."""
+    node = cluster.nodes[0]
+    balancer, select_home = node.dialogues.balancer, node.dialogues.balancer.select_home
+
+    def select_local_first(key, index, excluded_nodes):
+        return select_home(key, index, excluded_nodes) if excluded_nodes else node.config.name
+
+    monkeypatch.setattr(balancer, "select_home", select_local_first)
+    monkeypatch.setattr(node.caches, "has_primary_cache", lambda _key: True)
+    balancer.set_draining(True)
+    assert (await node.put_turn("d", 0)).home != node.site
+
+
 async def test_only_an_isolated_node_reports_an_outage(cluster):
     isolated, peer, _ = cluster.nodes
     isolated.set_isolated(True)

@@ -234,3 +234,22 @@ async def test_the_replicas_share_the_expired_dialogues(cluster):
         await node.dialogues.retention.delete_idle_dialogues(-1, rank_delay_s=RETENTION_S)
     counts = [node.dialogues.retention.expired_count for node in cluster.nodes]
     assert sum(counts) == 30 and min(counts) > 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sweep reads every key, so it slows with age"
+)
+async def test_a_sweep_does_not_read_purged_dialogues(cluster, monkeypatch):
+    node, scanned_keys = cluster.nodes[0], []
+    list_last_entries = node.log._worker.list_last_entries
+
+    async def record_page(after_id):
+        page = await list_last_entries(after_id)
+        scanned_keys.extend(key for _, key, _ in page)
+        return page
+
+    await cluster.nodes[2].stop()  # The purge's quorum then includes `node`.
+    await node.client.delete_dialogue("d")
+    monkeypatch.setattr(node.log._worker, "list_last_entries", record_page)
+    await node.dialogues.retention.delete_idle_dialogues(RETENTION_S)
+    assert "alice/d" not in scanned_keys
