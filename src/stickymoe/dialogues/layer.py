@@ -61,6 +61,7 @@ class DialogueLayer:
         self.home = Home(
             config, codec, engine, caches, copier, turn_log, self.balancer, standby, clock, tasks
         )
+        self.home.user_index.connect_peers(transport, membership)
         watches = WatchClient(transport, membership, lambda: turn_log.shard_map, self.home.purge)
         self._purger = CachePurger(self.home, caches, watches, turn_log)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)

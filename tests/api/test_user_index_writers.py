@@ -1,0 +1,39 @@
+"""Homes do not compete for the log of an end user's bucket."""
+
+from stickymoe.dialogues import user_index
+from stickymoe.dialogues.user_index import build_user_keys
+from stickymoe.errors import UnavailableError
+from stickymoe.transport.membership import Membership
+
+USER_KEYS = build_user_keys("alice", ["ann"])
+
+
+async def add_and_check_dialogues(nodes):
+    for node in nodes:
+        await node.dialogues.home.user_index.add_dialogue(USER_KEYS, f"alice/{node.site}")
+    (bucket,) = await anext(node.dialogues.home.user_index.read_buckets(*USER_KEYS))
+    assert bucket.list_dialogue_ids() == [node.site for node in nodes]
+
+
+async def test_one_node_proposes_for_all_homes(cluster, monkeypatch):
+    views, propose_entry = set(), user_index.propose_entry
+
+    async def record_view(view, index, entry):
+        views.add(view)
+        await propose_entry(view, index, entry)
+
+    monkeypatch.setattr(user_index, "propose_entry", record_view)
+    monkeypatch.setattr(user_index, "FORWARD_TIMEOUT_S", 60)
+    monkeypatch.setattr(Membership, "is_available", lambda *_: True)
+    await add_and_check_dialogues(cluster.nodes)
+    assert len(views) == 1
+
+
+async def test_home_proposes_itself_if_that_node_fails(cluster, monkeypatch):
+    async def raise_unavailable(*_arguments):
+        raise UnavailableError("no quorum")
+
+    name = next(iter(cluster.nodes[0].log.shard_map.get_members(*USER_KEYS)))
+    writer = next(node for node in cluster.nodes if node.config.name == name)
+    monkeypatch.setattr(writer.dialogues.home.user_index, "_insert_into_bucket", raise_unavailable)
+    await add_and_check_dialogues([node for node in cluster.nodes if node is not writer])
