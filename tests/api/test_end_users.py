@@ -240,3 +240,12 @@ async def test_invalid_query_is_refused_by_name(cluster):
             assert response.status == 400
             assert fragment in (await response.json())["error"]["message"]
     assert await list_ids(node.client, "ann") == ["d"]
+
+
+async def test_id_in_a_bucket_and_its_descendant_is_listed_once(cluster, small_buckets):
+    node = cluster.nodes[0]
+    dialogue_ids = await create_dialogues(cluster, "d", 2)
+    (user_key,) = build_user_keys("alice", ["ann"])
+    await user_index.propose_entry(node.log.open_dialogue(user_key + "0"), 0, dialogue_ids)
+    for limit in (1, 100):
+        assert sorted(await list_ids(node.client, "ann", limit)) == dialogue_ids

@@ -62,13 +62,16 @@ class EndUserService:
         (user_key,) = build_user_keys(tenant.name, [user])
         start_path, start_index = _parse_cursor(after)
         start = get_bucket_order(start_path), start_index
+        # A bucket that was rebuilt after a data loss may repeat the ids of its descendants.
+        earlier_ids: set[str] = set()
         async for buckets in self._home.user_index.read_buckets(user_key, start_path):
             entries = [
                 (dialogue_id, f"b{bucket.path}-{index}")
                 for bucket in buckets
                 for index, dialogue_id in bucket.list_unerased_entries()
-                if (get_bucket_order(bucket.path), index) > start
+                if (get_bucket_order(bucket.path), index) > start and dialogue_id not in earlier_ids
             ]
+            earlier_ids.update(*(bucket.list_dialogue_ids() for bucket in buckets))
             for offset in range(0, len(entries), MAX_CONCURRENT_DIALOGUES):
                 batch = entries[offset : offset + MAX_CONCURRENT_DIALOGUES]
                 checks = (self._has_user(tenant, user_key, dialogue_id) for dialogue_id, _ in batch)
