@@ -9,7 +9,8 @@ code that tells clients not to retry.
 
 **Fix.** It ends with `unavailable`, and its retry branches.
 
-**Cost.** That reply is still generated twice.
+**Still open.** The first stream fails, and its reply is generated twice. Its ids name a slot that
+another request won, so it cannot complete under them. An expected failure shows this.
 
 **Tests.** `tests/openai_api/test_interrupted_turns.py`:
 `test_stream_that_loses_its_slot_gets_a_retryable_error`.

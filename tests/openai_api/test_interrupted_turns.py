@@ -130,14 +130,31 @@ async def test_branch_inherits_no_end_user_through_a_common_value(cluster, sende
     assert (await get_transcript(node, branch.dialogue_id))[2:] == ["next", branch.text]
 
 
+async def get_error_code_after_losing_the_slot(cluster, sender, monkeypatch):
+    create_record = Home._create_record
+
+    async def lose_slot(home, turn, *arguments):
+        if turn.call.index:
+            raise TurnConflictError("a second home has saved another request")
+        return await create_record(home, turn, *arguments)
+
+    monkeypatch.setattr(Home, "_create_record", lose_slot)
+    first = await sender.send(cluster.nodes[0], "hello")
+    try:
+        await sender.send(cluster.nodes[0], "next", previous_response_id=first.id)
+    except openai.APIError as error:
+        return error.code
+
+
 async def test_stream_that_loses_its_slot_gets_a_retryable_error(
     cluster, streaming_sender, monkeypatch
 ):
-    async def raise_conflict(*_arguments):
-        raise TurnConflictError("a second home has saved another request")
+    code = await get_error_code_after_losing_the_slot(cluster, streaming_sender, monkeypatch)
+    assert code == "unavailable"
 
-    first = await streaming_sender.send(cluster.nodes[0], "hello")
-    monkeypatch.setattr(Home, "_create_record", raise_conflict)
-    with pytest.raises(openai.APIError) as error:
-        await streaming_sender.send(cluster.nodes[0], "next", previous_response_id=first.id)
-    assert error.value.code == "unavailable"
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stream cannot branch after its ids are sent"
+)
+async def test_stream_that_loses_its_slot_completes(cluster, streaming_sender, monkeypatch):
+    assert not await get_error_code_after_losing_the_slot(cluster, streaming_sender, monkeypatch)

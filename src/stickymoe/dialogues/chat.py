@@ -7,6 +7,7 @@ Only a retry with the same idempotency key joins or replays a turn.
 
 import asyncio
 import contextlib
+import dataclasses
 import reprlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -23,11 +24,13 @@ from stickymoe.dialogues.branches import (
     TurnPlan,
     remove_context,
 )
-from stickymoe.dialogues.history_index import History, HistoryIndex
+from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord
+from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
 from stickymoe.dialogues.records import decode_context, decode_record
 from stickymoe.dialogues.request_claims import (
+    REQUEST_ID_PATTERN,
     Claim,
     ClaimLog,
     Position,
@@ -103,6 +106,7 @@ class ChatService:
         self._dialogues = dialogues
         self._index = index
         self._branches = BranchBuilder(dialogues, index)
+        self._rebuilt_version = 0
 
     async def continue_history(self, call: ChatCall) -> CompleteEvent:
         """Run a turn whose `system` and `history` are its whole context."""
@@ -111,6 +115,38 @@ class ChatService:
     async def continue_turn(self, call: ChatCall, previous: PreviousTurn) -> CompleteEvent:
         """Run a turn whose `history`, if any, follows `previous`. Raises NotFoundError."""
         return await self._run_within_limits(call, previous)
+
+    async def reindex_dialogue(self, key: str) -> None:
+        """Record each history that the dialogue has returned, after a data loss. Idempotent."""
+        tenant_name, _, dialogue_id = key.partition("/")
+        if not REQUEST_ID_PATTERN.fullmatch(dialogue_id):
+            return
+        tenant = Tenant(name=tenant_name)
+        if not (payloads := await self._dialogues.read_payloads(tenant, dialogue_id)):
+            return
+        system, exchanges = decode_context(payloads)
+        imported_count = len(exchanges) - len(payloads)
+        for index, payload in enumerate(payloads):
+            if not (origin := decode_record(payload).origin).request_id:
+                continue
+            returned = exchanges[: imported_count + index + 1]
+            history = History(tenant, origin.user_keys, system, returned)
+            position, request_tag = Position(dialogue_id, index), get_request_tag(origin.request_id)
+            await self._index.refresh_logs(history)
+            await self._index.add_turn(history, position, self._branches.read_prefix, request_tag)
+
+    async def _read_record(self, history: History) -> HistoryRecord:
+        """After a data loss, no history is exclusive until every dialogue is indexed again."""
+        turn_log = self._index.turn_log
+        if self._rebuilt_version != turn_log.get_recovery_version():
+            progress = RebuildProgress(turn_log)
+            with contextlib.suppress(UnavailableError):
+                if not await progress.read_pending_shards():
+                    self._rebuilt_version = progress.version
+        rebuilt_version = self._rebuilt_version
+        record = await self._index.read_record(history)
+        is_complete = rebuilt_version == turn_log.get_recovery_version()
+        return record if is_complete else dataclasses.replace(record, is_exclusive=False)
 
     async def _run_within_limits(
         self, call: ChatCall, previous: PreviousTurn | None
@@ -138,7 +174,7 @@ class ChatService:
     ) -> _Context:
         sent = call.build_history(call.turn_input)
         if previous is None:
-            record = await self._index.read_record(sent)
+            record = await self._read_record(sent)
             last_turn = record.first_turn if record.is_exclusive else None
             build_branch = partial(self._branches.import_history, call.turn_input, record)
             return _Context(None, last_turn, record.request_tag, build_branch, sink)

@@ -134,7 +134,7 @@ class HistoryIndex:
     """Each method raises UnavailableError without a quorum."""
 
     def __init__(self, turn_log: TurnLog) -> None:
-        self._turn_log = turn_log
+        self.turn_log = turn_log
         self._prompt_logs = PromptLogs(turn_log)
         self._suffixes = SuffixIndex(turn_log)
         # Writers that share a view do not preempt each other's ballots.
@@ -145,7 +145,7 @@ class HistoryIndex:
         if not idempotency_key:
             return ClaimLog(None)
         key = build_claim_key(tenant.name, idempotency_key)
-        return ClaimLog(self._turn_log.open_dialogue(key))
+        return ClaimLog(self.turn_log.open_dialogue(key))
 
     async def read_record(self, history: History) -> HistoryRecord:
         """Read linearizably. Only a shared record is final, and so needs no round trip."""
@@ -220,7 +220,7 @@ class HistoryIndex:
         keys = (
             build_dialogue_key(history.tenant.name, dialogue_id) for dialogue_id in dialogue_ids
         )
-        homes = await asyncio.gather(*map(self._turn_log.find_home, keys))
+        homes = await asyncio.gather(*map(self.turn_log.find_home, keys))
         live_id = next(itertools.compress(dialogue_ids, homes), None)
         return SavedPrefix(exchanges, live_id, entry.token_count)
 
@@ -237,7 +237,7 @@ class HistoryIndex:
 
     def _open_logs(self, history: History) -> _HistoryLogs:
         key = history.build_key()
-        view = self._views.get(key) or self._turn_log.open_dialogue(key)
+        view = self._views.get(key) or self.turn_log.open_dialogue(key)
         self._retain_view(key, view)
         return _HistoryLogs(
             history, key, view, self._prompt_logs.open_log(history.build_prompt_key())
