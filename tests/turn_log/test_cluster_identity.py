@@ -1,8 +1,8 @@
 """A log belongs to the cluster that wrote it, whatever the names of its sites."""
 
 import shutil
-import sqlite3
 from contextlib import closing, suppress
+from pathlib import Path
 
 import pytest
 
@@ -107,11 +107,20 @@ def test_damaged_authority_id_is_not_another_cluster(tmp_path):
     assert_only_owner_opens(tmp_path)
 
 
-def test_documented_statement_moves_a_log_to_a_new_authority(tmp_path):
-    with closing(sqlite3.connect(save_turn(tmp_path, OTHER_ID).path)) as connection:
-        connection.execute("DROP TABLE cluster")
+@pytest.mark.parametrize("has_damaged_header", [False, True])
+def test_file_that_the_error_names_moves_a_log_to_a_new_authority(tmp_path, has_damaged_header):
+    log_file = save_turn(tmp_path, OTHER_ID)
+    if has_damaged_header:
+        flip_bit(log_file.path, 0)
+    (tmp_path / "accept-authority-unrelated").touch()
+    with pytest.raises(UsageError, match="create the empty file") as refusal:
+        create_bound_file(tmp_path, OWN_ID).open_store()
+    acceptance_path = Path(str(refusal.value).partition("create the empty file ")[2])
+
+    acceptance_path.touch()
 
     assert_turn_is_readable(tmp_path, OWN_ID)
+    assert not acceptance_path.exists()
     assert_only_owner_opens(tmp_path)
 
 

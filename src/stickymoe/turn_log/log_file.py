@@ -10,6 +10,7 @@ from pathlib import Path
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.log_identity import get_acceptance_path
 from stickymoe.turn_log.salvage import copy_intact_records
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import PageReader, open_pages
@@ -154,6 +155,8 @@ class LogFile:
                 self._salvage_file(store)
             if authority_id is not None and not is_bound:
                 store.commit_cluster(authority_id)
+            for path in self.path.parent.glob(get_acceptance_path(self.path, "*").name):
+                path.unlink()
             with suppress(UnavailableError):  # Reads work without it.
                 store.maintain_files()
             store.roll_back()

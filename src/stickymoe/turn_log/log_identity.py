@@ -23,15 +23,22 @@ def encode_cluster_row(authority_id: str) -> tuple[str, int]:
     return authority_id, zlib.crc32(authority_id.encode())
 
 
+def get_acceptance_path(log_path: Path, previous_id: object) -> Path:
+    """The operator creates this file to move a log from `previous_id` to the node's authority."""
+    return log_path.with_name(f"accept-authority-{previous_id}")
+
+
 def check_cluster_row(path: Path, row: tuple[object, object], authority_id: str) -> None:
     """Raise UsageError if `row` names another cluster, and CorruptLogError if it is damaged."""
     if row != encode_cluster_row(str(row[0])):
         raise CorruptLogError("the row of table cluster does not match its checksum")
-    if row[0] != authority_id:
+    acceptance_path = get_acceptance_path(path, row[0])
+    if row[0] != authority_id and not acceptance_path.exists():
         raise UsageError(
             f"turn log {path} belongs to another cluster: it was written under the certificate "
             f"authority {row[0]}, but this node's is {authority_id}; "
-            "use this node's own data directory, or an empty one"
+            "use this node's own data directory, or, if it is that and you have replaced the "
+            f"cluster's authority, keep the data and create the empty file {acceptance_path}"
         )
 
 

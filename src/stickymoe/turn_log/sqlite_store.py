@@ -102,20 +102,23 @@ class SqliteStore(SqliteDatabase):
         self._prepare_writes()
 
     def check_cluster(self, authority_id: str) -> bool:
-        """Return whether the file names a cluster. Raises UsageError if that is another one."""
+        """Return whether the file names `authority_id`. Raises UsageError for a foreign one."""
         if not self.connection.execute("PRAGMA table_info(cluster)").fetchall():
             return False
         match self.connection.execute("SELECT authority_id, checksum FROM cluster").fetchall():
             case [row]:
                 check_cluster_row(self._path, row, authority_id)
-                return True
+                return bool(row[0] == authority_id)
         raise CorruptLogError("the row of table cluster is missing")
 
     def commit_cluster(self, authority_id: str) -> None:
-        """Bind a new file, or one that an earlier release wrote, to a cluster."""
+        """Bind a new file, or one of an earlier release or authority, to a cluster."""
         row = encode_cluster_row(authority_id)
         with self._write_rows():
-            self.connection.execute("CREATE TABLE cluster (authority_id TEXT, checksum INTEGER)")
+            self.connection.execute(
+                "CREATE TABLE IF NOT EXISTS cluster (authority_id TEXT, checksum INTEGER)"
+            )
+            self.connection.execute("DELETE FROM cluster")
             self.connection.execute("INSERT INTO cluster VALUES (?, ?)", row)
         self.commit_shard_map(self.shard_map)  # Raises the format version in the same transaction.
 
