@@ -128,3 +128,25 @@ async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch):
     await node.start()
 
     await node.wait_until_stored(KEY, PAYLOADS)
+
+
+async def test_pages_come_from_the_voter_with_the_faster_link(cluster, reader, monkeypatch):
+    thin = cluster.get_replicas(KEY)[0]
+    reader.node.transport.get_link_state(thin.site).ns_per_byte *= 100
+    environment, page_sources = reader.node.log._environment, set()
+    broadcast, call = environment.broadcast, environment.call
+
+    async def receive_thin_vote_first(requests, _is_sufficient):
+        votes = await broadcast(requests, lambda _: False)
+        return sorted(votes, key=lambda vote: vote.node != thin.name)
+
+    def record_source(node, request):
+        if isinstance(request, ReadEntries):
+            page_sources.add(node)
+        return call(node, request)
+
+    monkeypatch.setattr(environment, "broadcast", receive_thin_vote_first)
+    monkeypatch.setattr(environment, "call", record_source)
+
+    assert (await reader.node.read_dialogue(KEY)).payloads == PAYLOADS
+    assert thin.name not in page_sources

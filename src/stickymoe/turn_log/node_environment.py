@@ -80,6 +80,12 @@ class NodeEnvironment:
     def limit_large_reads(self, key: str) -> AbstractAsyncContextManager[None]:
         return self.transfers.limit_large_reads(key)
 
+    def estimate_page_time(self, node: str) -> float:
+        if node == self.name:
+            return 0.0
+        link = self._transport.get_link_state(self._transport.config.get_node(node).site)
+        return (link.rtt_ns + READ_PAGE_BYTES * link.ns_per_byte) / 1e9
+
     def create_ballot(self, minimum_round: int) -> Ballot:
         # The clock lets a first prepare outbid an unknown earlier ballot. Skew costs one retry.
         return self._ballots.create_ballot(max(minimum_round, time.time_ns() // 1000))

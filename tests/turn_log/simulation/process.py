@@ -111,6 +111,9 @@ class Process:
         if shard_map.version > self.shard_map.version:
             self._remembered_map = shard_map
 
+    def estimate_page_time(self, node):
+        return float(node != self.name)
+
     def limit_large_reads(self, key):
         return nullcontext()
 

@@ -39,8 +39,7 @@ class EntryReader:
             raise HistoryLostError
         if latest.entries:
             return _extend_chain(known, list(latest.entries))
-        name = self._environment.name
-        sources = sorted((vote.node for vote in quorum), key=lambda node: node != name)
+        sources = sorted((vote.node for vote in quorum), key=self._environment.estimate_page_time)
         entries = max(known, self.decided_entries, key=len)
         byte_count, is_large = 0, False
         async with AsyncExitStack() as stack:

@@ -26,6 +26,9 @@ class Environment(Protocol):
     def limit_large_reads(self, key: str) -> AbstractAsyncContextManager[None]:
         """Bound the number of large logs that are being read. Entering may raise BusyError."""
 
+    def estimate_page_time(self, node: str) -> float:
+        """Return the expected seconds for one full page of entries from `node`."""
+
     def create_ballot(self, minimum_round: int) -> Ballot:
         """Return a ballot that no proposer has used."""
 
