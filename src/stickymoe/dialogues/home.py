@@ -297,7 +297,7 @@ class Home:
         await view.take_over()
         self._retain_view(call.key, view)
         # A home that is stopping, or cannot save turns, still serves its caches.
-        if lost_home is not None and self._balancer.is_available(lost_home):
+        if lost_home is not None and view.payloads and self._balancer.is_available(lost_home):
             await self._copier.attach_cache(lost_home, call.key)
         return self._find_saved_turn(call, view)
 
