@@ -12,6 +12,8 @@ receiver as proof of the sender.
 exclusive only if no other turn's history ends like it. A log keyed by the last exchange alone would
 have made every conversation branch after a common "Thanks".
 
+**What failed.** The first version hashed the system message too. A tester trimmed that as well.
+
 **Still open.** Any other rewrite that gives exactly another conversation's history, such as a
 truncated reply or a removed middle exchange. So do a trim of turns that an earlier release saved,
 and a trim of a stream that never finished. No complete fix exists: the rewritten request equals the

@@ -114,3 +114,12 @@ async def test_stripped_reply_does_not_continue_an_equal_conversation(cluster, s
 async def test_rewritten_reply_does_not_continue_an_equal_conversation(cluster):
     sender = TurnSender("chat", is_streamed=False)
     assert await send_edited_reply(cluster, sender, b"no") == ["hello", "yes"]
+
+
+async def test_history_without_its_system_message_continues_no_other(cluster, streaming_sender):
+    node = cluster.nodes[0]
+    cluster.configure_engines(forced_reply=b"yes")
+    for system in ("Be brief.", None):
+        other = await streaming_sender.send(node, build_messages("hello", system=system))
+    await streaming_sender.send(node, build_messages("hello", "yes", "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]

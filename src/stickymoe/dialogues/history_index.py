@@ -50,7 +50,7 @@ class History:
         )
 
     def compute_suffix_digests(self) -> list[bytes]:
-        return compute_suffix_digests(self.user_keys, self.system, self.exchanges)
+        return compute_suffix_digests(self.user_keys, self.exchanges)
 
     def create_cipher(self) -> AESSIV:
         """Return a cipher whose key is known only to someone who has the whole text."""

@@ -30,10 +30,13 @@ _decode_entry = msgspec.msgpack.Decoder(_SuffixEntry).decode
 
 
 def compute_suffix_digests(
-    user_keys: tuple[str, ...], system: str | None, exchanges: Sequence[Exchange]
+    user_keys: tuple[str, ...], exchanges: Sequence[Exchange]
 ) -> list[bytes]:
-    """Return the digests of the last exchange, the last two, and so on."""
-    digest, digests = compute_digest(user_keys, system), []
+    """Return the digests of the last exchange, the last two, and so on.
+
+    They omit the system message, which a client may trim too.
+    """
+    digest, digests = compute_digest(user_keys), []
     for exchange in reversed(exchanges[-MAX_SUFFIX_EXCHANGES:]):
         digest = compute_digest(digest, exchange.message, exchange.reply.strip())
         digests.append(bytes.fromhex(digest)[:DIGEST_BYTES])
