@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts, LocalCaches
@@ -75,7 +75,7 @@ class DialogueLayer:
             config.name, self.balancer.committed_load, membership, turn_log
         )
         self.retention = RetentionSweeper(turn_log, clock, transport)
-        self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
+        self._rebuilder = IndexRebuilder(config.name, turn_log, self._reindex_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
         self.drainer = Drainer(
@@ -115,3 +115,7 @@ class DialogueLayer:
             "outage": self.describe_outage(),
             "drain": self.drainer.get_status(),
         }
+
+    async def _reindex_dialogue(self, user_keys: Iterable[str], key: str) -> None:
+        await self.home.user_index.add_dialogue(user_keys, key)
+        await self.chat_service.reindex_dialogue(key)
