@@ -1,16 +1,20 @@
 """Checks `complete` events and deletions against the log files of stopped nodes."""
 
 import contextlib
+import math
 import re
 import shutil
 import tempfile
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 
+from benchmarks.audit.openai_checker import OPENAI_METHODS
 from benchmarks.audit.record import Finding, Operation
 from stickymoe.bench.history import MIN_SAVED_SITES
 from stickymoe.dialogues.records import decode_record
+from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
@@ -27,11 +31,31 @@ class SiteDisk:
     turns: set[tuple[str, int, str, str]] = field(default_factory=set)
     damaged_keys: set[str] = field(default_factory=set)
     keys_with_text: set[str] = field(default_factory=set)
+    shard_maps: list[ShardMap] = field(default_factory=list)
+
+    @cached_property
+    def _turns_without_digests(self) -> set[tuple[str, int, str]]:
+        return {turn[:3] for turn in self.turns}
 
     def has_turn(self, operation: Operation) -> bool:
         event = operation.event
         assert event is not None
-        return (operation.dialogue_key, event.index, event.reply, event.state_digest) in self.turns
+        turn = operation.dialogue_key, event.index, event.reply
+        if operation.method in OPENAI_METHODS:  # Their responses have no state digest.
+            return turn in self._turns_without_digests
+        return (*turn, event.state_digest) in self.turns
+
+    def has_shard_moved(self, site: str, dialogue_key: str) -> bool:
+        """Return whether a map on this disk shows that `site` has not always held the key."""
+        return not all(
+            any(
+                shard_map.locations[node].site == site and replicas.get_join_version(node) <= 0
+                for node in replicas.holders
+            )
+            for shard_map in self.shard_maps
+            for replicas in [shard_map.get_replicas(dialogue_key)]
+            if shard_map.version > 0
+        )
 
 
 def read_site_disk(
@@ -64,6 +88,7 @@ def _read_log_file(
         contextlib.closing(SqliteStore(path)) as store,
     ):
         store.load_metadata(fingerprint)
+        disk.shard_maps.append(store.shard_map)
         for dialogue_key in dialogue_keys:
             _read_dialogue(store, dialogue_key, disk)
 
@@ -103,12 +128,22 @@ def list_deleted_keys(operations: Iterable[Operation]) -> set[str]:
 
 
 def check_site_disk(
-    site: str, disk: SiteDisk, completions: Iterable[Operation], was_corrupted: bool
+    site: str,
+    disk: SiteDisk,
+    completions: Iterable[Operation],
+    was_corrupted: bool,
+    rebalance_end_s: float = -math.inf,
 ) -> Iterator[Finding]:
-    """A site holds each turn whose `saved_on` names it, except in records that a fault damaged."""
+    """A site holds each turn whose `saved_on` names it, except in records that a fault damaged.
+
+    A request from before `rebalance_end_s` may also name a site whose shard has since moved.
+    """
     for item in completions:
-        is_exempt = was_corrupted and item.dialogue_key in disk.damaged_keys
-        if item.event and site in item.event.saved_on and not (disk.has_turn(item) or is_exempt):
+        if not item.event or site not in item.event.saved_on or disk.has_turn(item):
+            continue
+        is_damaged = was_corrupted and item.dialogue_key in disk.damaged_keys
+        has_moved = item.start_s < rebalance_end_s and disk.has_shard_moved(site, item.dialogue_key)
+        if not (is_damaged or has_moved):
             detail = f"index={item.index} has saved_on={item.event.saved_on}, but is not at {site}"
             yield Finding("not_durable", item.dialogue_key, detail)
 
@@ -117,14 +152,14 @@ def check_all_disks(
     disks: Mapping[str, SiteDisk],
     operations: Sequence[Operation],
     corrupted_sites: Collection[str],
-    has_moved_shards: bool = False,
+    rebalance_end_s: float = -math.inf,
 ) -> Iterator[Finding]:
     """Check a stopped cluster whose nodes had all caught up after the last operation."""
     completions = list_completions(operations)
     deleted_keys = list_deleted_keys(operations)
     for site, disk in disks.items():
-        if not has_moved_shards:
-            yield from check_site_disk(site, disk, completions, site in corrupted_sites)
+        was_corrupted = site in corrupted_sites
+        yield from check_site_disk(site, disk, completions, was_corrupted, rebalance_end_s)
         for dialogue_key in deleted_keys & disk.keys_with_text:
             yield Finding("not_purged", dialogue_key, f"deleted text is in a log file at {site}")
     yield from check_copy_counts(disks, completions)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import resource
 import shutil
@@ -46,7 +47,7 @@ class FaultInjector:
         self.faults: list[Fault] = []
         self.findings: list[Finding] = []
         self.corrupted_sites: set[str] = set()
-        self.has_moved_shards = False  # Once true, `saved_on` may name a former replica.
+        self.rebalance_end_s = -math.inf
         self.proxy = proxy
         self._operations = operations
         self._rng = rng
@@ -125,12 +126,12 @@ class FaultInjector:
         )
 
     def _check_recent_turns(self, site: str) -> None:
-        if self.has_moved_shards:
-            return
         start_s, self._disk_check_times_s[site] = self._disk_check_times_s[site], time.monotonic()
         completions = [item for item in list_completions(self._operations) if item.end_s >= start_s]
         disk = self.read_disk(site, completions)
-        self.findings += check_site_disk(site, disk, completions, site in self.corrupted_sites)
+        self.findings += check_site_disk(
+            site, disk, completions, site in self.corrupted_sites, self.rebalance_end_s
+        )
 
     def _damage_disks(self, site: str, action: str) -> None:
         for directory in self.list_data_directories(site):

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import json
+import math
 import re
 import time
 from collections.abc import Collection, Iterator
+from datetime import datetime
 from typing import Any
 
 from benchmarks.audit.record import Fault, Finding
@@ -15,9 +17,11 @@ from stickymoe.config.topology import Site
 from tests.support.cluster import RunningCluster
 
 IDLE_TIMEOUT_S = 30.0
+ERROR_DELAY_S = 10.0
+CLOCK_TOLERANCE_S = 1.0
 ERROR_LEVELS = ("error", "critical")
 CORRUPTION_MESSAGE = "turn log is corrupt"
-# The start of each error message that a site may log if a fault with that action has hit it.
+# The start of each error message that a site may log during a fault with that action.
 EXPECTED_ERRORS = (
     ("corrupt_log", CORRUPTION_MESSAGE),
     ("damage_entries", CORRUPTION_MESSAGE),
@@ -64,8 +68,7 @@ def check_expert_limits(site: Site, status: dict[str, Any]) -> Iterator[Finding]
 def check_node_logs(cluster: RunningCluster, faults: Collection[Fault] = ()) -> Iterator[Finding]:
     """Report messages, keys and errors. The API turns an unexpected exception into a 503."""
     for site in cluster.sites:
-        actions = {fault.action for fault in faults if site in fault.sites}
-        expected_prefixes = tuple(prefix for action, prefix in EXPECTED_ERRORS if action in actions)
+        site_faults = [fault for fault in faults if site in fault.sites]
         for line in cluster.read_log(site).splitlines():
             if (
                 MESSAGE_TEXT_PATTERN.search(line)
@@ -75,6 +78,18 @@ def check_node_logs(cluster: RunningCluster, faults: Collection[Fault] = ()) -> 
                 yield Finding("logged_secret", site, line)
             with contextlib.suppress(ValueError):  # A full disk truncates lines.
                 entry = json.loads(line)
-                is_expected = entry["message"].startswith(expected_prefixes)
-                if entry["level"] in ERROR_LEVELS and not is_expected:
+                if entry["level"] in ERROR_LEVELS and not _is_expected_error(entry, site_faults):
                     yield Finding("logged_error", site, line)
+
+
+def _is_expected_error(entry: dict[str, Any], faults: Collection[Fault]) -> bool:
+    """Damage stays latent until it is read, so only its error may follow the fault by long."""
+    time_s = datetime.fromisoformat(entry["time"]).timestamp() - time.time() + time.monotonic()
+    return any(
+        fault.action == action
+        and entry["message"].startswith(prefix)
+        and fault.start_s - CLOCK_TOLERANCE_S <= time_s
+        and (prefix == CORRUPTION_MESSAGE or time_s <= (fault.end_s or math.inf) + ERROR_DELAY_S)
+        for action, prefix in EXPECTED_ERRORS
+        for fault in faults
+    )

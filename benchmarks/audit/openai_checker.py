@@ -41,6 +41,7 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
     unnamed_ids = _list_unnamed_ids(operations)
     findings = [
         *_check_idempotency_keys(list(attempts_by_request.values())),
+        *_check_unkeyed_copies(attempts_by_request.values()),
         *_check_fresh_seeds(posts, histories),
         *(finding for item in posts for finding in _check_attempt(item, histories)),
     ]
@@ -96,6 +97,18 @@ def _check_idempotency_keys(requests: Sequence[Sequence[Operation]]) -> Iterator
         # A client itself reports a request whose retries time out.
         if not (positions or has_key_conflict or last.outcome in RETRYABLE_OUTCOMES):
             yield Finding("rejected", last.node, f"{last.outcome}: {last.error_message}")
+
+
+def _check_unkeyed_copies(requests: Iterable[Sequence[Operation]]) -> Iterator[Finding]:
+    """Equal requests with a fixed seed have equal replies, also in dialogues that no GET saw."""
+    for attempts in requests:
+        copies = [
+            item
+            for item in attempts
+            if item.event and not (item.idempotency_key or item.has_fresh_seed)
+        ]
+        if len(replies := {item.event.reply for item in copies}) > 1:
+            yield Finding("wrong", copies[-1].dialogue_key, f"a repeated request has {replies=}")
 
 
 def _check_fresh_seeds(posts: Sequence[Operation], histories: Histories) -> Iterator[Finding]:

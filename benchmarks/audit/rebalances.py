@@ -5,7 +5,9 @@ returns every site to the shard map.
 """
 
 import asyncio
+import math
 import random
+import time
 from collections.abc import Sequence
 from functools import partial
 
@@ -70,7 +72,7 @@ def plan_lost_site_rounds(rng: random.Random) -> list[list[Fault]]:
 class RebalanceRound(ProbeRound):
     async def run_faults(self, faults: Sequence[Fault]) -> None:
         fault, second_fault = faults[0], faults[-1]
-        self.injector.has_moved_shards = True
+        self.injector.rebalance_end_s = math.inf
         sites = self._choose_replica_sites()
         probes = await self.start_probes(PROBE_COUNT)
         with self.record_fault(fault, sites[0]):
@@ -101,6 +103,7 @@ class RebalanceRound(ProbeRound):
             await self.check_dialogues_are_readable("after a rebalance")
             await self.check_nodes_are_ready("after a rebalance")
             await self.check_deletions(f"after {fault.action}")
+        self.injector.rebalance_end_s = time.monotonic()
 
     def _choose_replica_sites(self) -> list[str]:
         """Return three sites that are likely to share shards: those of distinct zones first."""
@@ -159,8 +162,6 @@ class RebalanceRound(ProbeRound):
             name: await asyncio.to_thread(injector.read_disk, name, completions)
             for name in crash.sites
         }
-        for disk in disks.values():  # An OpenAI response has no state digest.
-            disk.turns |= {(key, index, reply, "") for key, index, reply, _ in disk.turns}
         injector.findings += check_copy_counts(disks, completions)
         self.coverage["turns counted on disks during a rebalance"] += len(completions)
         await injector.revert_fault(crash)

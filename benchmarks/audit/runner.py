@@ -144,7 +144,7 @@ async def audit_local_cluster(
         completions = list_completions(operations)
         disks = {site: injector.read_disk(site, completions) for site in cluster.sites}
         findings += check_all_disks(
-            disks, operations, injector.corrupted_sites, injector.has_moved_shards
+            disks, operations, injector.corrupted_sites, injector.rebalance_end_s
         )
         findings += check_node_logs(cluster, injector.faults)
         coverage.update(count_log_messages(cluster))

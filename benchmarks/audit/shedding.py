@@ -40,7 +40,6 @@ def plan_shedding_rounds(rng: random.Random) -> list[list[Fault]]:
 
 class SheddingRound(ProbeRound):
     async def run_faults(self, faults: Sequence[Fault]) -> None:
-        """A missing detection is no violation, because the peers may be starved too."""
         slowdown, *second_faults = faults
         probe, site = await self.start_probe()
         slowdown.sites, slowdown.dialogue_id = (site,), probe.dialogue_id
@@ -54,6 +53,9 @@ class SheddingRound(ProbeRound):
             if is_slow:
                 await self._check_slow_entry(probe, site)
                 self._check_relayed_stream(await attempt, site)
+            else:
+                detail = f"/health is not 503 after {DETECTION_TIMEOUT_S:g} s of starvation"
+                self.add_finding("not_shed", site, detail)
             await attempt
             await probe.run_turn(request)
             event = (await probe.run_turn()).event

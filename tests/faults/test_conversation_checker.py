@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.purge import check_purge, find_kv_chunks, read_kv_chunks
 from benchmarks.audit.record import Operation
 from stickymoe.schema import Exchange, Usage
@@ -209,3 +210,11 @@ def test_kv_is_found_in_another_spill_file_but_padding_is_not(tmp_path):
     assert not find_kv_chunks(nodes, chunks, 0)
     path.write_bytes(rng.randbytes(1024) + kv[1024:])
     assert len(find_kv_chunks(nodes, chunks, 0)) == 0.75 * len(chunks) > 0
+
+
+def test_copies_of_an_unkeyed_request_are_compared_although_no_get_saw_them():
+    post, copy = create_post("a", "d", FIRST), create_post("a", "e", FIRST)
+    other_reply = replace(create_post("a", "e", replace(FIRST, seed=3)), request=post.request)
+    deletions = [item for name in "de" for item in (create_deletion(name), create_read(name))]
+    assert not convert_posts([post, copy, *deletions])[1]
+    assert [item.kind for item in convert_posts([post, other_reply, *deletions])[1]] == ["wrong"]
