@@ -148,3 +148,15 @@ def test_a_thread_that_holds_the_gil_does_not_lower_the_speed():
     stop_event.set()
     thread.join()
     assert busy_speed > idle_speed / speed_monitor.PEER_SPEED_RATIO
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the speed check needs answers from two peers"
+)
+async def test_node_that_is_too_starved_to_keep_its_connections_becomes_slow(cluster):
+    meters, views, _ = cluster
+    views[0]._transport.set_blocked_sites(["edge-2", "edge-3", "edge-4"])
+    await wait_until(lambda: not any(views[0].is_alive(f"edge-{index}-0") for index in (2, 3, 4)))
+    meters[0].speed = 0.05
+    await meters[0].wait_for_probes(CHECK_COUNT)
+    assert views[0].is_slow(FIRST)
