@@ -17,6 +17,7 @@ The 400 dialogues now resume in 2 s with three sites and in 5 s with six. The 60
 
 **Failed attempt.** Pages first came from the earliest voter. A model that tested the fix made that a near replica on a
 2 Mbit/s link, and a 1 MB read took over 5 s instead of 0.3 s. The voters are now ordered by their links' time per page.
+One tenant could also take all four large reads of a node; it now gets three.
 
 **Cost.** A node without a replica needs one more round trip per 256 KiB for a cold read of over 4 KiB. A deletion still
 reads the log.

@@ -1,6 +1,7 @@
 """Logs whose transfer takes longer than the timeouts of a vote."""
 
 import asyncio
+from contextlib import AsyncExitStack, suppress
 
 import pytest
 
@@ -150,3 +151,17 @@ async def test_pages_come_from_the_voter_with_the_faster_link(cluster, reader, m
 
     assert (await reader.node.read_dialogue(KEY)).payloads == PAYLOADS
     assert thin.name not in page_sources
+
+
+async def test_one_tenant_cannot_take_every_large_read(monkeypatch):
+    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
+    limiter = transfer_limiter.TransferLimiter()
+
+    async with AsyncExitStack() as reads:
+        with suppress(BusyError):
+            for index in range(transfer_limiter.MAX_LARGE_READS):
+                await reads.enter_async_context(limiter.limit_large_reads(f"alice/{index}"))
+
+        await reads.enter_async_context(limiter.limit_large_reads("bob/dialogue"))
+        with pytest.raises(BusyError, match="tenant"):
+            await reads.enter_async_context(limiter.limit_large_reads("alice/dialogue"))

@@ -7,7 +7,8 @@ nodes index every shard's dialogues again, and record the finished shards in the
 import asyncio
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager
 
 import msgspec
 
@@ -80,7 +81,7 @@ class IndexRebuilder:
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             if finished_version != self._turn_log.get_recovery_version():
-                async with contain_failure("rebuild user index"):
+                async with _defer_on_failure():
                     progress = RebuildProgress(self._turn_log)
                     while shards := self._select_shards(await progress.read_pending_shards()):
                         progress.check_version()
@@ -98,7 +99,7 @@ class IndexRebuilder:
     async def _index_leading_shards(self, shards: list[int], progress: RebuildProgress) -> None:
         finished_shards, deadline_s = [], time.monotonic() + PROGRESS_INTERVAL_S
         for shard in shards:
-            async with contain_failure("rebuild user index"):
+            async with _defer_on_failure():
                 keys = [
                     key for key in await self._turn_log.list_keys(shard) if not is_record_key(key)
                 ]
@@ -115,3 +116,13 @@ class IndexRebuilder:
         view = self._turn_log.open_dialogue(key)
         await view.read()
         await self._add_dialogue(collect_user_keys(view.payloads), key)
+
+
+@asynccontextmanager
+async def _defer_on_failure() -> AsyncIterator[None]:
+    """A shard without a quorum is expected while a recovery is in progress."""
+    async with contain_failure("rebuild user index"):
+        try:
+            yield
+        except UnavailableError:
+            await asyncio.sleep(POLL_INTERVAL_S)

@@ -3,13 +3,14 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from weakref import WeakValueDictionary
 
 from stickymoe.errors import BusyError, UnavailableError
 
 MAX_CALLS_PER_NODE = 32
 MAX_LARGE_READS = 4
+MAX_LARGE_READS_PER_TENANT = 3
 QUEUE_TIMEOUT_S = 5.0
 
 
@@ -42,6 +43,9 @@ class TransferLimiter:
             lambda: asyncio.Semaphore(MAX_CALLS_PER_NODE)
         )
         self._large_read_semaphore = asyncio.Semaphore(MAX_LARGE_READS)
+        self._tenant_semaphores = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(MAX_LARGE_READS_PER_TENANT)
+        )
         self._activities = WeakValueDictionary[str, TransferActivity]()
 
     def get_activity(self, key: str) -> TransferActivity:
@@ -59,12 +63,15 @@ class TransferLimiter:
 
     @asynccontextmanager
     async def limit_large_reads(self, key: str) -> AsyncIterator[None]:
-        with self.get_activity(key).track_transfer():
-            await _acquire_semaphore(self._large_read_semaphore, "reads of large dialogues")
-        try:
+        """`key` begins with its tenant's name and a slash."""
+        tenant_semaphore = self._tenant_semaphores[key.partition("/")[0]]
+        with ExitStack() as cleanup:
+            with self.get_activity(key).track_transfer():
+                await _acquire_semaphore(tenant_semaphore, "large reads of the tenant")
+                cleanup.callback(tenant_semaphore.release)
+                await _acquire_semaphore(self._large_read_semaphore, "reads of large dialogues")
+                cleanup.callback(self._large_read_semaphore.release)
             yield
-        finally:
-            self._large_read_semaphore.release()
 
 
 async def _acquire_semaphore(semaphore: asyncio.Semaphore, description: str) -> None:
