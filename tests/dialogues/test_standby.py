@@ -11,7 +11,7 @@ from stickymoe.dialogues.selection import select_standby_nodes
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
 from stickymoe.schema import TurnInput
 from tests.support.configs import create_topology
-from tests.support.dialogue_cluster import FakeCopier, verify_history
+from tests.support.dialogue_cluster import MODEL, FakeCopier, verify_history
 from tests.support.waiting import wait_until
 
 KEY = "alice/a"
@@ -130,3 +130,12 @@ async def test_a_stopping_home_provides_its_cache_before_its_report_arrives(clus
     await home.dialogues.home.finish_running_turns(0)
     event = await home.put_turn("a", 1)
     assert event.home != home.site and event.usage.cached_tokens > 0
+
+
+async def test_a_first_turn_that_changes_its_home_reports_no_cached_tokens(cluster):
+    old_home, new_home, _ = cluster.nodes
+    await old_home.log.open_dialogue(KEY).take_over()
+    old_home.engine.caches[KEY] = MODEL.tokenizer.encode_prompt("hello", None, True).tolist()
+    call = TurnCall(KEY, 0, TurnInput(message="hello"), is_streamed=False)
+    event = await new_home.dialogues.home.run_turn(call.exclude_node(old_home.config.name), None)
+    assert event.usage.cached_tokens == 0
