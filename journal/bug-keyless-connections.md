@@ -11,7 +11,9 @@ header limit was rejected, because it bounds no total. The key is checked when t
 burst of valid large bodies would fill the budget before any handler ran.
 
 A tester then showed that TLS handshakes were not counted, since the event loop hides a connection until its
-handshake ends. `TlsHandshake` now counts it from the accept.
+handshake ends. The node now accepts HTTPS connections itself. The first attempt used `start_tls`, and the
+tester found that 4-19% of handshakes then hung: uvloop ignores `pause_reading` in `connection_made`, so it lost
+an early ClientHello. Its test had passed on the standard event loop. Both are in `tests/api/test_https.py`.
 
 **Cost.** With HTTPS, a node keeps at most 4,096 idle or handshaking connections.
  One more key hash per request. A node keeps at most 16,384 idle connections.

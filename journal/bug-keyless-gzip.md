@@ -11,4 +11,6 @@ Afterwards, 0 of 174 turns failed.
 **Cost.** Admin requests cannot be compressed, and `br` and `zstd`, which worked only with optional packages,
 get 400. Neither was documented.
 
+A body of several gzip members gets 400 too.
+
 **Test.** `tests/api/test_body_limits.py::test_a_body_without_a_key_is_not_inflated`.

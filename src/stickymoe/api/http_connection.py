@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 
 class _Connection(Protocol):
-    transport: asyncio.Transport | None
+    def abort_connection(self) -> None: ...
 
 
 class UnauthenticatedBudget:
@@ -49,8 +49,7 @@ class UnauthenticatedBudget:
         while self._total_bytes > MAX_UNAUTHENTICATED_BYTES:
             oldest_connection = next(iter(self.byte_counts))
             self.release_bytes(oldest_connection)
-            if oldest_connection.transport is not None:
-                oldest_connection.transport.abort()
+            oldest_connection.abort_connection()
 
     def release_bytes(self, connection: _Connection) -> None:
         if connection in self.byte_counts:
@@ -75,6 +74,10 @@ class HttpConnection(web.RequestHandler):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._budget.add_bytes(self, 0)
+
+    def abort_connection(self) -> None:
+        if self.transport is not None:
+            self.transport.abort()
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._budget.release_bytes(self)

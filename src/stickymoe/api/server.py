@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
 from typing import Protocol
 
@@ -15,7 +15,7 @@ from stickymoe.api.http_connection import HttpConnection, UnauthenticatedBudget
 from stickymoe.api.openai.routes import OpenAiRoutes
 from stickymoe.api.protocol import check_expectation, convert_errors, create_json_response
 from stickymoe.api.request_limiter import create_request_limiter
-from stickymoe.api.tls_handshake import TlsHandshake
+from stickymoe.api.tls_handshake import accept_tls_connections
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.dialogues.layer import DialogueLayer
@@ -51,7 +51,7 @@ class HttpServer:
         self._dialogues = dialogues
         self._node = node
         self._key_store = key_store
-        self._handshakes = TaskSet()
+        self._tls_tasks = TaskSet()
         self._servers: list[asyncio.Server] = []
         routes = [
             *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
@@ -77,7 +77,7 @@ class HttpServer:
         assert server is not None
         server.request_handler = partial(check_expectation, server.request_handler)
         budget = UnauthenticatedBudget(has_tls=self._ssl_context is not None)
-        create_connection: Callable[[], asyncio.Protocol] = partial(
+        create_connection = partial(
             HttpConnection,
             server,
             self._key_store,
@@ -86,20 +86,24 @@ class HttpServer:
             access_log=None,
             keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
         )
-        if self._ssl_context is not None:
-            create_connection = partial(
-                TlsHandshake, self._ssl_context, create_connection, budget, self._handshakes
-            )
-        self._servers = [
-            await loop.create_server(create_connection, sock=listener, backlog=LISTEN_BACKLOG)
-            for listener in listeners
-        ]
+        for listener in listeners:
+            if self._ssl_context is None:
+                self._servers.append(
+                    await loop.create_server(
+                        create_connection, sock=listener, backlog=LISTEN_BACKLOG
+                    )
+                )
+            else:
+                listener.listen(LISTEN_BACKLOG)
+                self._tls_tasks.spawn_essential_task(
+                    accept_tls_connections(listener, self._ssl_context, create_connection, budget)
+                )
 
     async def close(self) -> None:
         """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
         for server in self._servers:
             server.close()
-        await self._handshakes.cancel_tasks()
+        await self._tls_tasks.cancel_tasks()
         await asyncio.gather(
             self._dialogues.home.finish_running_turns(SHUTDOWN_TIMEOUT_S), self._runner.cleanup()
         )

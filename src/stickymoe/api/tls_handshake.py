@@ -2,51 +2,47 @@
 
 import asyncio
 import contextlib
+import socket
 import ssl
 from collections.abc import Callable
-from typing import cast
 
 from stickymoe.api.http_connection import UnauthenticatedBudget
-from stickymoe.tasks import TaskSet
+from stickymoe.tasks import TaskSet, contain_failure
 
 
-class TlsHandshake(asyncio.Protocol):
-    """Passes the connection to the result of `create_protocol` once it is encrypted."""
+class _Handshake:
+    def __init__(self, client: socket.socket) -> None:
+        self._client = client
 
-    def __init__(
-        self,
-        context: ssl.SSLContext,
-        create_protocol: Callable[[], asyncio.Protocol],
-        budget: UnauthenticatedBudget,
-        tasks: TaskSet,
-    ) -> None:
-        self.transport: asyncio.Transport | None = None
-        self._context = context
-        self._create_protocol = create_protocol
-        self._budget = budget
-        self._tasks = tasks
-        self._early_data = b""
+    def abort_connection(self) -> None:
+        with contextlib.suppress(OSError):
+            self._client.shutdown(socket.SHUT_RDWR)
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-        self.transport.pause_reading()
-        self._tasks.spawn_task(self._start_tls(self.transport))
-        self._budget.add_bytes(self, 0)
 
-    def data_received(self, data: bytes) -> None:
-        """Keep the plaintext that arrives with the handshake's last message."""
-        self._early_data += data
+async def accept_tls_connections(
+    listener: socket.socket,
+    context: ssl.SSLContext,
+    create_protocol: Callable[[], asyncio.Protocol],
+    budget: UnauthenticatedBudget,
+) -> None:
+    """Run until cancelled, and then close `listener` and the unfinished handshakes."""
+    loop, tasks = asyncio.get_running_loop(), TaskSet()
 
-    async def _start_tls(self, transport: asyncio.Transport) -> None:
-        tls_transport = None
-        if not transport.is_closing():
+    async def run_handshake(client: socket.socket) -> None:
+        handshake = _Handshake(client)
+        budget.add_bytes(handshake, 0)
+        try:
             with contextlib.suppress(OSError):
-                tls_transport = await asyncio.get_running_loop().start_tls(
-                    transport, self, self._context, server_side=True
-                )
-        self._budget.release_bytes(self)
-        if tls_transport is not None and not transport.is_closing():
-            protocol = self._create_protocol()
-            tls_transport.set_protocol(protocol)
-            protocol.connection_made(tls_transport)
-            protocol.data_received(self._early_data)
+                client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                await loop.connect_accepted_socket(create_protocol, client, ssl=context)
+        finally:
+            budget.release_bytes(handshake)
+
+    try:
+        while True:
+            async with contain_failure("HTTPS accept"):
+                client, _ = await loop.sock_accept(listener)
+                tasks.spawn_task(run_handshake(client))
+    finally:
+        listener.close()
+        await tasks.cancel_tasks()
