@@ -22,7 +22,7 @@ from tests.support.waiting import wait_until
 PURGE_TIMEOUT_S = 30
 HOME_AT_ENTRY = Policies(home_selection="nearest")
 CHUNK_BYTES = 32
-MANIFEST_PREFIX = b"\x84\xabfingerprint"
+MANIFEST_PREFIX = b"\x85\xabfingerprint"
 
 
 def create_message(dialogue_id, length=240):
