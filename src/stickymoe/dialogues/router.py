@@ -1,5 +1,6 @@
 """Routes a turn from its entry node to its home, and replaces a home that cannot serve it."""
 
+import io
 from collections import Counter
 from collections.abc import Callable
 
@@ -36,7 +37,8 @@ RUN_TURN = Method("dialogues.run_turn", TurnCall, RelayResponse, tuple[str, int]
 class ResumableSink:
     """Delivers a reply exactly once, although each home that is tried streams it from its start.
 
-    A home streams only on a confirmed history, so every attempt produces the same tokens.
+    A home streams only on a confirmed history, so every attempt produces the same tokens, unless
+    faulty hardware changed one. The stream then sends no more text, and `finish` raises.
     A keep-alive commits the HTTP status, so it is dropped while the home cannot reach an expert.
     """
 
@@ -44,6 +46,8 @@ class ResumableSink:
         self._home = ""
         self._sink = sink
         self._has_expert_coverage = has_expert_coverage
+        self._sent_text = io.StringIO(newline="")
+        self._has_diverged = False
         self._sent_characters = self._sent_tokens = 0
         self._received_characters = self._received_tokens = 0
 
@@ -59,16 +63,26 @@ class ResumableSink:
 
     def finish(self, event: CompleteEvent) -> None:
         """Send a replayed reply, or the replacement character of a truncated one."""
+        if not event.reply.startswith(self._sent_text.getvalue()):
+            raise UnavailableError(
+                "the streamed text differs from the saved reply: retry to get it"
+            )
+        self._has_diverged = False
         self._received_characters = self._received_tokens = 0
         self._send_unsent(event.reply, event.usage.completion_tokens)
 
     def _send_unsent(self, text: str, token_count: int) -> bool:
+        self._sent_text.seek(self._received_characters)
+        self._has_diverged |= not text.startswith(self._sent_text.read(len(text)))
+        if self._has_diverged:
+            return False
         unsent_text = text[self._sent_characters - self._received_characters :]
         self._received_characters += len(text)
         self._received_tokens += token_count
         unsent_tokens = self._received_tokens - self._sent_tokens
         if unsent_text or unsent_tokens > 0:
-            self._sent_characters = self._received_characters
+            self._sent_text.write(unsent_text)
+            self._sent_characters += len(unsent_text)
             self._sent_tokens = self._received_tokens
             self._sink(unsent_text, unsent_tokens)
             return True
