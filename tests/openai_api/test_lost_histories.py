@@ -7,6 +7,7 @@ from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.history_index import History
 from stickymoe.dialogues.index_rebuild import IndexRebuilder, RebuildProgress
 from stickymoe.dialogues.record_keys import build_record_key
+from stickymoe.dialogues.request_claims import build_claim_key
 from stickymoe.schema import Exchange
 from tests.dialogues.test_data_loss import DataLoss
 from tests.support.configs import create_nearest_home_topology
@@ -20,6 +21,11 @@ def has_only_lost_records(loss, message):
     return loss.is_lost(history.build_prompt_key()) and loss.is_lost(suffix_key)
 
 
+def has_intact_claim_log(loss, key):
+    members = loss.home.log.shard_map.get_members(build_claim_key("alice", key.encode()))
+    return loss.lost[0].config.name not in members
+
+
 async def test_surviving_conversation_does_not_continue_a_later_equal_one(tmp_path, monkeypatch):
     may_rebuild, index_dialogue = asyncio.Event(), IndexRebuilder._index_dialogue
 
@@ -29,7 +35,7 @@ async def test_surviving_conversation_does_not_continue_a_later_equal_one(tmp_pa
 
     async def send(*texts):
         cluster.configure_engines(forced_reply=b"yes")
-        sender, headers = TurnSender("chat", False), {"Idempotency-Key": str(next(key_numbers))}
+        sender, headers = TurnSender("chat", False), {"Idempotency-Key": next(keys)}
         return await sender.send(loss.home, build_messages(*texts), headers=headers, max_retries=8)
 
     async def continues_new_dialogue(message):
@@ -37,7 +43,8 @@ async def test_surviving_conversation_does_not_continue_a_later_equal_one(tmp_pa
 
     monkeypatch.setattr(IndexRebuilder, "_index_dialogue", index_later)
     async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(5)) as cluster:
-        loss, key_numbers, messages = DataLoss(cluster), itertools.count(), []
+        loss, messages = DataLoss(cluster), []
+        keys = iter([key for key in map(str, range(500)) if has_intact_claim_log(loss, key)])
         await loss.lagging.stop()
         candidates = (str(n) for n in itertools.count() if has_only_lost_records(loss, str(n)))
         while len(messages) < 2:
