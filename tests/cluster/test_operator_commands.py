@@ -145,6 +145,7 @@ def test_a_refused_up_keeps_the_cluster_file_of_init(tmp_path):
     result = run_command("up", *create_options(tmp_path, create_topology(4), base_port))
     assert_usage_error(result, "different topology")
     assert load_cluster_file(tmp_path) == cluster
+    assert not (tmp_path / "reserve").exists()
 
 
 async def test_drain_reaches_the_other_nodes_of_a_site_and_outlasts_a_restart(tmp_path):

@@ -9,8 +9,7 @@ import typer
 
 from stickymoe.cli.options import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from stickymoe.cluster.directory import ClusterDirectory
-from stickymoe.cluster.keys import KeyEditor, get_key_id
-from stickymoe.cluster.locks import lock_directory
+from stickymoe.cluster.keys import KeyEditor, get_key_id, lock_keys
 from stickymoe.config.api_keys import LIMIT_NAMES
 from stickymoe.errors import UsageError
 
@@ -85,7 +84,7 @@ def _open_directory(root: Path) -> ClusterDirectory:
 @contextlib.contextmanager
 def _edit_keys(root: Path) -> Iterator[KeyEditor]:
     directory = _open_directory(root)
-    with lock_directory(directory.secrets_directory):
+    with lock_keys(directory):
         editor = KeyEditor(directory)
         yield editor
         unsignalled_names = editor.save_keys()

@@ -217,13 +217,16 @@ def open_temporary_cluster(topology: Topology, base_port: int) -> Iterator[Local
 def _release_reserved_space(directory: ClusterDirectory) -> Iterator[None]:
     """Delete a file of zeros for the block, so that it can rewrite files on a full disk."""
     path = directory.reserve_file
+    needs_reserve = path.exists()  # A refused `up` must not add one to a directory of `init`.
     path.unlink(missing_ok=True)
     try:
         yield
+        needs_reserve = True
     finally:
-        with contextlib.suppress(OSError):  # A partial write keeps what space there is.
-            path.touch(mode=0o600)
-            path.write_bytes(bytes(RESERVE_BYTES))
+        if needs_reserve:
+            with contextlib.suppress(OSError):  # A partial write keeps what space there is.
+                path.touch(mode=0o600)
+                path.write_bytes(bytes(RESERVE_BYTES))
 
 
 def _is_written_by_init(cluster_file: Path) -> bool:
