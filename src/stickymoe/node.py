@@ -27,7 +27,7 @@ from stickymoe.engine.warmup import prepare_engine
 from stickymoe.errors import UsageError
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.transfer import CacheTransfer
-from stickymoe.model.registry import load_model
+from stickymoe.model.registry import load_pinned_model
 from stickymoe.placement.forecast import Forecast
 from stickymoe.placement.service import PlacementService
 from stickymoe.tasks import TaskSet, failure_counts, stop_on_failure
@@ -50,7 +50,9 @@ logger = logging.getLogger(__name__)
 
 class Node:
     def __init__(self, config: NodeConfig) -> None:
-        model = load_model(config.topology.model, config.model_revision or None)
+        model = load_pinned_model(
+            config.topology.model, config.model_revision or None, config.model_fingerprint or None
+        )
         self._config = config
         self._context_limit = model.config.get_context_limit(config.topology.max_context_tokens)
         self._key_store = KeyStore(config.api_keys_file)

@@ -70,3 +70,34 @@ def test_init_and_nodes_keep_the_first_model_revision(tmp_path, monkeypatch):
     initialize_cluster(topology_file, directory.root)
     with pytest.raises(InterruptedError, match=load_model(str(old)).fingerprint):
         node_module.Node(load_node_config(directory.get_config_file("edge-1-0")))
+
+
+@pytest.mark.parametrize("has_equal_weights", [True, False])
+def test_a_node_downloads_only_if_its_cached_commit_differs(
+    tmp_path, monkeypatch, has_equal_weights
+):
+    pinned, cached = snapshots = [tmp_path / (character * 40) for character in "ab"]
+    for snapshot in snapshots:
+        snapshot.mkdir()
+        write_checkpoint(snapshot, "granitemoe")
+    if not has_equal_weights:
+        weights_file = cached / "model.safetensors"
+        flip_bit(weights_file, 8 * (weights_file.stat().st_size - 4))
+
+    def read_node_cache(_name, revision=None, **_options):
+        if revision == pinned.name:
+            raise OSError("the hub is unreachable")
+        return cached
+
+    def stop_with_fingerprint(model):
+        raise InterruptedError(model.fingerprint)
+
+    monkeypatch.setattr(checkpoint_files, "snapshot_download", lambda *_, **_options: pinned)
+    topology_file = write_topology_file(tmp_path / "t.toml", create_topology(model="example/moe"))
+    directory = ClusterDirectory(tmp_path / "cluster")
+    initialize_cluster(topology_file, directory.root)
+    monkeypatch.setattr(checkpoint_files, "snapshot_download", read_node_cache)
+    monkeypatch.setattr(node_module, "prepare_engine", stop_with_fingerprint)
+    expected = load_model(str(pinned)).fingerprint if has_equal_weights else pinned.name
+    with pytest.raises(InterruptedError if has_equal_weights else UsageError, match=expected):
+        node_module.Node(load_node_config(directory.get_config_file("edge-1-0")))

@@ -41,6 +41,11 @@ def read_model_revision(directory: ClusterDirectory, model_name: str) -> str | N
     return manifest.model_revision if manifest and manifest.model == model_name else None
 
 
+def read_pinned_fingerprint(directory: ClusterDirectory) -> str | None:
+    manifest = _load_manifest(directory)
+    return manifest.fingerprint if manifest and manifest.model_revision else None
+
+
 def update_manifest(
     directory: ClusterDirectory,
     topology: Topology,

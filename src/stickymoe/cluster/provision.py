@@ -8,7 +8,11 @@ from stickymoe.cluster import credentials
 from stickymoe.cluster.addresses import assign_addresses, assign_cpus
 from stickymoe.cluster.directory import API_KEYS_FILE_NAME, ClusterDirectory
 from stickymoe.cluster.keys import KeyEditor, create_initial_keys
-from stickymoe.cluster.manifest import has_changed_sites, read_model_revision
+from stickymoe.cluster.manifest import (
+    has_changed_sites,
+    read_model_revision,
+    read_pinned_fingerprint,
+)
 from stickymoe.cluster.process import build_command
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.config.files import write_json_file, write_private_file
@@ -47,6 +51,7 @@ def provision_cluster(
     addresses = resolve_addresses(topology, directory, base_port)
     is_joining = has_changed_sites(directory)
     model_revision = read_model_revision(directory, topology.model)
+    model_fingerprint = read_pinned_fingerprint(directory)
     if not directory.operator_keys_file.exists() and not directory.list_config_files():
         _create_secrets(directory)
     operator_keys = KeyEditor(directory).operator_keys
@@ -65,6 +70,7 @@ def provision_cluster(
             cpu_ids=cpu_ids,
             is_joining=is_joining,
             model_revision=model_revision or UNSET,
+            model_fingerprint=model_fingerprint or UNSET,
             nodes=addresses,
             topology=topology,
         )

@@ -35,7 +35,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     `api_keys_file` holds the hashed tenant and admin keys. Empty `cpu_ids` means unpinned.
     `is_joining` is set once `nodes` differs from the initial nodes: a node with an empty disk
     then gets the shard map from a peer instead of computing it. `model_revision` is the commit of
-    a Hugging Face model.
+    a Hugging Face model, and `model_fingerprint` is that commit's fingerprint.
     """
 
     name: str
@@ -48,6 +48,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     cpu_ids: tuple[int, ...] = ()
     is_joining: bool = False
     model_revision: str | msgspec.UnsetType = msgspec.UNSET
+    model_fingerprint: str | msgspec.UnsetType = msgspec.UNSET
     nodes: tuple[NodeAddress, ...]
     topology: Topology
 

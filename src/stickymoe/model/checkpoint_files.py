@@ -1,9 +1,7 @@
 """Locates, downloads, hashes and verifies the files of a checkpoint."""
 
-import contextlib
 import hashlib
 import re
-from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -48,20 +46,31 @@ def fetch_files(model_name: str, patterns: list[str], revision: str | None = Non
     try:
         if model_name and (directory := Path(model_name).expanduser()).is_dir():
             return directory
-        download = partial(snapshot_download, model_name, allow_patterns=patterns)
-        with contextlib.suppress(OSError):
-            revision = revision or Path(download(local_files_only=True)).name
+        revision = revision or find_cached_revision(model_name, patterns)
         # A snapshot without a cached file listing is returned above even if it is incomplete.
-        directory = Path(download(revision=revision))
+        directory = Path(snapshot_download(model_name, allow_patterns=patterns, revision=revision))
     except Exception as error:  # The errors of the hub and its HTTP client have no common base.
         raise UsageError(
             f"model {model_name!r} is not synthetic-small, synthetic-large or a directory, and "
-            f"its download from Hugging Face failed: {' '.join(str(error).split())}"
+            f"its download from Hugging Face failed: {' '.join(str(error).split())} "
+            f"(revision {revision or 'main'})"
         ) from error
     for pattern in patterns:
         for path in filter(_is_damaged_download, directory.glob(pattern)):
             _download_again(model_name, path)
     return directory
+
+
+def find_cached_revision(name: str, patterns: list[str], revision: str | None = None) -> str | None:
+    """Return the commit of the cached snapshot of `revision` (default: main), if there is one."""
+    try:
+        return Path(
+            snapshot_download(
+                name, allow_patterns=patterns, revision=revision, local_files_only=True
+            )
+        ).name
+    except OSError:
+        return None
 
 
 def fetch_revision(model_name: str) -> str | None:

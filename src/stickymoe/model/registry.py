@@ -1,12 +1,15 @@
 """Resolves a model name to a `Model`."""
 
+import contextlib
+
 import msgspec
 
+from stickymoe.errors import UsageError
 from stickymoe.model.model import Model, compute_fingerprint
 from stickymoe.model.synthetic import SYNTHETIC_MODELS, SyntheticWeights
 from stickymoe.model.tokenizer import ByteTokenizer
 
-__all__ = ["Model", "create_synthetic_model", "load_model", "resolve_revision"]
+__all__ = ["Model", "create_synthetic_model", "load_model", "load_pinned_model", "resolve_revision"]
 
 
 def create_synthetic_model(weights: SyntheticWeights) -> Model:
@@ -27,6 +30,19 @@ def load_model(name: str, revision: str | None = None) -> Model:
     from stickymoe.model.checkpoint import load_checkpoint
 
     return load_checkpoint(name, revision)
+
+
+def load_pinned_model(name: str, revision: str | None, fingerprint: str | None) -> Model:
+    """Like `load_model`, but use a cached commit with `fingerprint` instead of a download."""
+    if revision is not None:
+        from stickymoe.model.checkpoint_files import METADATA_PATTERNS, find_cached_revision
+
+        cached_revision = find_cached_revision(name, METADATA_PATTERNS)
+        if cached_revision and not find_cached_revision(name, METADATA_PATTERNS, revision):
+            with contextlib.suppress(UsageError):
+                if (model := load_model(name, cached_revision)).fingerprint == fingerprint:
+                    return model
+    return load_model(name, revision)
 
 
 def resolve_revision(name: str) -> str | None:
