@@ -11,6 +11,9 @@ share.
 memory that other tenants' such turns leave. These refusals do not count as overload. The
 reproduction now refuses 0 of 320.
 
+**Follow-up.** A tester saw this limit refuse a 24,000-token reply for 19 s on a nearly idle node.
+After 45 s, such a turn now holds back its own tenant's long replies for up to 20 s.
+
 **Rejected.** Growing leases on demand, which needs preemption. A share of three quarters would
 still block rebuilds.
 

@@ -121,3 +121,18 @@ async def test_a_turn_that_is_refused_for_memory_does_not_count_as_finished(tmp_
         assert submit_request(node, create_request("running", 2, max_tokens=1000))
         assert not submit_request(node, create_request("refused", 8900))
         assert node.engine._admission._gate._finished_keys.count_keys(clock.now_s) == 0
+
+
+async def test_a_tenants_shorter_replies_do_not_starve_its_longest(tmp_path, clock):
+    longest = create_request("tenant/longest", 2, max_tokens=4000)
+    first, second = (create_request(f"tenant/{name}", 2, max_tokens=2000) for name in "ab")
+    async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
+        running = submit_request(node, first)
+        for clock.now_s in range(50):
+            assert not submit_request(node, longest)
+        assert not submit_request(node, second)
+        submit_request(node, create_request("other/a", 2, max_tokens=2000)).abort()
+        running.abort()
+        await wait_until(lambda: not node.engine.get_load().running_count)
+        assert not submit_request(node, second)
+        assert submit_request(node, longest)

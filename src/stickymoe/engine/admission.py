@@ -7,7 +7,7 @@ time and KV memory. Rebuilds are rationed apart: their refusals are no sign of o
 
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -76,6 +76,7 @@ class AdmissionController:
         self._guard = StarvationGuard()
         self._kv_capacity_tokens = kv_capacity_tokens
         self._long_reply_tokens = Counter[str]()
+        self._long_reply_guards = defaultdict[str, StarvationGuard](StarvationGuard)
         self._priority_plans: dict[PrefillClass, PrefillPlan] = {}
 
     def reserve(self, request: GenerationRequest, num_cached_tokens: int) -> Reservation:
@@ -175,15 +176,27 @@ class AdmissionController:
         )
 
     def _check_long_replies(self, request: GenerationRequest) -> None:
-        added_count = _count_long_reply_tokens(request)
-        if added_count and (own_count := self._long_reply_tokens[request.tenant_name]):
-            available_count = self._kv_capacity_tokens - self._long_reply_tokens.total() + own_count
-            if own_count + added_count > _MAX_LONG_REPLY_FRACTION * available_count:
-                raise self._create_refusal(
-                    request,
-                    f"the tenant's turns with max_tokens over {_MAX_SHORT_REPLY_TOKENS} "
-                    f"have reserved {own_count} tokens of the home's KV memory",
-                )
+        """A turn that this limit starves holds back only its own tenant's long replies."""
+        if not (added_count := _count_long_reply_tokens(request)):
+            return
+        key, now_s = request.cache_key, time.monotonic()
+        guard = self._long_reply_guards[request.tenant_name]
+        own_count = self._long_reply_tokens[request.tenant_name]
+        available_count = self._kv_capacity_tokens - self._long_reply_tokens.total() + own_count
+        limit = max(_MAX_LONG_REPLY_FRACTION * available_count, added_count)
+        has_priority = guard.has_priority(key, now_s)
+        is_held_back = guard.is_memory_reserved(now_s) and not has_priority
+        if own_count + added_count <= limit and not is_held_back:
+            guard.record_admission(key, has_priority, now_s)
+            return
+        guard.record_refusal(key, now_s)
+        message = (
+            f"the tenant's turns with max_tokens over {_MAX_SHORT_REPLY_TOKENS} "
+            f"have reserved {own_count} tokens of the home's KV memory, or are waiting for it"
+        )
+        if has_priority and guard.reserve_memory(key, now_s):
+            raise BusyError(message)
+        raise self._create_refusal(request, message)
 
     def _plan_priority_turn(
         self, request: GenerationRequest, num_cached_tokens: int
