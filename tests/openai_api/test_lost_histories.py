@@ -22,8 +22,8 @@ def has_only_lost_records(loss, message):
 
 
 def has_intact_claim_log(loss, key):
-    members = loss.home.log.shard_map.get_members(build_claim_key("alice", key.encode()))
-    return loss.lost[0].config.name not in members
+    claim_key = build_claim_key("alice", key.encode())
+    return not loss.home.log.shard_map.get_replicas(claim_key).recovery_epoch
 
 
 async def test_surviving_conversation_does_not_continue_a_later_equal_one(tmp_path, monkeypatch):
@@ -44,7 +44,7 @@ async def test_surviving_conversation_does_not_continue_a_later_equal_one(tmp_pa
     monkeypatch.setattr(IndexRebuilder, "_index_dialogue", index_later)
     async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(5)) as cluster:
         loss, messages = DataLoss(cluster), []
-        keys = iter([key for key in map(str, range(500)) if has_intact_claim_log(loss, key)])
+        keys = (key for key in map(str, itertools.count()) if has_intact_claim_log(loss, key))
         await loss.lagging.stop()
         candidates = (str(n) for n in itertools.count() if has_only_lost_records(loss, str(n)))
         while len(messages) < 2:
