@@ -111,7 +111,7 @@ async def test_busy_after_an_unknown_outcome_is_reported_as_unavailable(cluster)
         await turn
 
 
-async def test_home_is_replaced_only_if_it_alone_cannot_reach_an_expert(cluster):
+async def test_an_error_at_every_home_is_returned_after_one_replacement(cluster):
     home = cluster.nodes[0]
     await home.put_turn("d", 0)
     cluster.configure_engines(refusal=UnavailableError("no replica"))
