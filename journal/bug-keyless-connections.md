@@ -15,6 +15,11 @@ handshake ends. The node now accepts HTTPS connections itself. The first attempt
 tester found that 4-19% of handshakes then hung: uvloop ignores `pause_reading` in `connection_made`, so it lost
 an early ClientHello. Its test had passed on the standard event loop. Both are in `tests/api/test_https.py`.
 
+A third tester saw a third of 5,000 simultaneous valid HTTPS clients reset. A connection was counted twice around
+its handshake, which is fixed. **Open:** the 904 beyond the budget are still reset. Pausing the accepts until the
+oldest connection was 10 s old did not prevent that, and let 2,200 silent connections fail 5 of 10 health probes,
+so it was undone. The old bug, unbounded memory without a key, was worse than these resets.
+
 **Cost.** With HTTPS, a node keeps at most 4,096 idle or handshaking connections.
  One more key hash per request. A node keeps at most 16,384 idle connections.
 

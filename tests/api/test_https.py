@@ -5,6 +5,7 @@ import contextlib
 import socket
 import ssl
 
+import pytest
 import uvloop
 from msgspec.structs import replace
 
@@ -54,3 +55,26 @@ def test_handshakes_that_begin_before_the_accept_complete_under_uvloop(tmp_path)
                 assert await asyncio.to_thread(client.recv, 1) == b"\x16"  # A handshake record.
 
     uvloop.run(send_requests())
+
+
+BEYOND_BUDGET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the oldest connection without a request is closed"
+)
+
+
+@pytest.mark.parametrize("client_count", [10, pytest.param(11, marks=BEYOND_BUDGET)])
+async def test_every_client_of_a_burst_is_answered(cluster, tmp_path, monkeypatch, client_count):
+    monkeypatch.setattr("resource.getrlimit", lambda _: (20, 20))
+    address = await restart_with_https(cluster.nodes[0], tmp_path)
+    context = ssl.create_default_context(cafile=tmp_path / "https.pem")
+    context.check_hostname = False
+    connections = [
+        await asyncio.open_connection(address.host, address.http_port, ssl=context)
+        for _ in range(client_count)
+    ]
+    status_lines = []
+    for reader, writer in connections:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            writer.write(b"GET /v1/models HTTP/1.0\r\nAuthorization: Bearer alice\r\n\r\n")
+            status_lines.append(await reader.readline())
+    assert status_lines == [b"HTTP/1.0 200 OK\r\n"] * client_count

@@ -1,9 +1,11 @@
 """A client connection: malformed requests, and the memory of bytes without a valid key."""
 
 import asyncio
+import contextlib
 import logging
 import resource
-from typing import Any, Protocol
+import socket
+from typing import Any
 
 from aiohttp import StreamReader, web
 from aiohttp.http import HttpProcessingError, RawRequestMessage
@@ -23,10 +25,6 @@ MAX_KEEP_ALIVE_BYTES = 64 << 10
 logger = logging.getLogger(__name__)
 
 
-class _Connection(Protocol):
-    def abort_connection(self) -> None: ...
-
-
 class UnauthenticatedBudget:
     """Bounds the bytes that connections have received since their last authenticated request."""
 
@@ -37,10 +35,10 @@ class UnauthenticatedBudget:
             MIN_TLS_CONNECTION_BYTES if has_tls else MIN_CONNECTION_BYTES,
             2 * MAX_UNAUTHENTICATED_BYTES // max_file_count,
         )
-        self.byte_counts: dict[_Connection, int] = {}
+        self.byte_counts: dict[HttpConnection, int] = {}
         self._total_bytes = 0
 
-    def add_bytes(self, connection: _Connection, byte_count: int) -> None:
+    def add_bytes(self, connection: "HttpConnection", byte_count: int) -> None:
         """Abort the connections that were counted first, until the total is within the limit."""
         if connection not in self.byte_counts:
             self._total_bytes += self._connection_bytes
@@ -51,7 +49,7 @@ class UnauthenticatedBudget:
             self.release_bytes(oldest_connection)
             oldest_connection.abort_connection()
 
-    def release_bytes(self, connection: _Connection) -> None:
+    def release_bytes(self, connection: "HttpConnection") -> None:
         if connection in self.byte_counts:
             self._total_bytes -= self._connection_bytes + self.byte_counts.pop(connection)
 
@@ -59,13 +57,14 @@ class UnauthenticatedBudget:
 class HttpConnection(web.RequestHandler):
     """Reads aiohttp's private queue of requests, so pyproject.toml bounds aiohttp's version."""
 
-    __slots__ = ("_budget", "_is_authenticated", "_key_store", "_last_body")
+    __slots__ = ("_budget", "_is_authenticated", "_key_store", "_last_body", "handshake_socket")
 
     def __init__(
         self, server: web.Server, key_store: KeyStore, budget: UnauthenticatedBudget, **options: Any
     ) -> None:
         # aiohttp would also inflate the body of a refused request.
         super().__init__(server, auto_decompress=False, **options)
+        self.handshake_socket: socket.socket | None = None
         self._key_store = key_store
         self._budget = budget
         self._last_body: StreamReader = EMPTY_PAYLOAD
@@ -73,11 +72,15 @@ class HttpConnection(web.RequestHandler):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        self.handshake_socket = None
         self._budget.add_bytes(self, 0)
 
     def abort_connection(self) -> None:
         if self.transport is not None:
             self.transport.abort()
+        elif self.handshake_socket is not None:
+            with contextlib.suppress(OSError):
+                self.handshake_socket.shutdown(socket.SHUT_RDWR)
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._budget.release_bytes(self)
