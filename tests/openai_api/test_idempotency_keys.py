@@ -1,11 +1,13 @@
 """One `Idempotency-Key` saves one turn, and a valid retry gets it after any refusal or fault."""
 
 import asyncio
+import contextlib
 import math
 
 import openai
 import pytest
 
+from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.request_claims import ClaimLog
@@ -243,3 +245,21 @@ async def test_retry_joins_its_turn_after_another_conversation_repeats_the_histo
     await wait_until_held(cluster)
     cluster.configure_engines(token_limit=math.inf)
     assert (await original, (await retry).index) == (await retry, 1)
+
+
+@pytest.mark.parametrize("step", [(DialogueLog, "append"), (HistoryIndex, "add_turn")])
+async def test_saved_turn_never_gets_busy(cluster, monkeypatch, step):
+    method = getattr(*step)
+
+    async def refuse_afterwards(*arguments):
+        result = await method(*arguments)
+        if step[0] is HistoryIndex or b"hello" in arguments[-1]:
+            raise BusyError("too many transfers")
+        return result
+
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first = await sender.send(node, "first")
+    monkeypatch.setattr(*step, refuse_afterwards)
+    with contextlib.suppress(openai.InternalServerError):
+        await sender.send(node, "hello", previous_response_id=first.id)
+    assert len((await node.client.get_dialogue(first.dialogue_id)).turns) == 2

@@ -24,6 +24,7 @@ from stickymoe.dialogues.branches import (
     TurnPlan,
     remove_context,
 )
+from stickymoe.dialogues.busy_errors import report_busy_as_unavailable
 from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord
 from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
@@ -86,6 +87,10 @@ class ChatCall:
     def build_history(self, turn_input: TurnInput) -> History:
         return History(self.tenant, self.user_keys, turn_input.system, turn_input.history or ())
 
+    def build_claim_key(self) -> str | None:
+        key = self.idempotency_key
+        return build_claim_key(self.tenant.name, key) if key else None
+
     def get_sink(self) -> TextSink | None:
         return None if self.stream is None else self.stream.write_text
 
@@ -117,7 +122,7 @@ class ChatService:
         return await self._run_within_limits(call, previous)
 
     async def reindex_dialogue(self, key: str) -> None:
-        """Record each history that the dialogue has returned, after a data loss. Idempotent."""
+        """Record the history and the claim of each turn again, after a data loss. Idempotent."""
         tenant_name, _, dialogue_id = key.partition("/")
         if not REQUEST_ID_PATTERN.fullmatch(dialogue_id):
             return
@@ -134,19 +139,37 @@ class ChatService:
             position, request_tag = Position(dialogue_id, index), get_request_tag(origin.request_id)
             await self._index.refresh_logs(history)
             await self._index.add_turn(history, position, self._branches.read_prefix, request_tag)
+            if origin.claim_key is not None:
+                claim = Claim(
+                    origin.request_digest,
+                    origin.request_id,
+                    position if index else None,
+                    is_pinned=True,
+                )
+                await ClaimLog(self._index.turn_log.open_dialogue(origin.claim_key)).restore_claim(
+                    claim
+                )
 
-    async def _read_record(self, history: History) -> HistoryRecord:
-        """After a data loss, no history is exclusive until every dialogue is indexed again."""
+    async def _read_rebuilt_version(self) -> int:
+        """Return the last data loss after which every dialogue is known to be indexed again."""
         turn_log = self._index.turn_log
         if self._rebuilt_version != turn_log.get_recovery_version():
             progress = RebuildProgress(turn_log)
             with contextlib.suppress(UnavailableError):
                 if not await progress.read_pending_shards():
                     self._rebuilt_version = progress.version
-        rebuilt_version = self._rebuilt_version
+        return self._rebuilt_version
+
+    async def _read_record(self, history: History) -> HistoryRecord:
+        rebuilt_version = await self._read_rebuilt_version()
         record = await self._index.read_record(history)
-        is_complete = rebuilt_version == turn_log.get_recovery_version()
+        is_complete = rebuilt_version == self._index.turn_log.get_recovery_version()
         return record if is_complete else dataclasses.replace(record, is_exclusive=False)
+
+    def _check_claim_is_rebuilt(self, call: ChatCall, rebuilt_version: int) -> None:
+        shard_map, key = self._index.turn_log.shard_map, call.build_claim_key()
+        if key is not None and shard_map.get_replicas(key).recovery_epoch > rebuilt_version:
+            raise UnavailableError("idempotency keys are being restored after a data loss")
 
     async def _run_within_limits(
         self, call: ChatCall, previous: PreviousTurn | None
@@ -154,11 +177,13 @@ class ChatService:
         claim_log = self._index.open_claim_log(call.tenant, call.idempotency_key)
 
         async def run(sink: TextSink) -> CompleteEvent:
+            rebuilt_version = await self._read_rebuilt_version()
             context, claim = await asyncio.gather(
                 self._read_context(call, previous, sink), claim_log.read_claim()
             )
             if claim and (event := await self._replay_claim(call, claim_log, claim, context)):
                 return event
+            self._check_claim_is_rebuilt(call, rebuilt_version)
             return await self._run_and_record(call, claim_log, context)
 
         async def replay(sink: TextSink) -> CompleteEvent | None:
@@ -222,7 +247,8 @@ class ChatService:
         )
 
     async def _record_saved_turn(self, call: ChatCall) -> None:
-        payloads = await self._read_payloads_through(call, call.position)
+        with report_busy_as_unavailable():
+            payloads = await self._read_payloads_through(call, call.position)
         user_keys = decode_record(payloads[-1]).origin.user_keys
         history = History(call.tenant, user_keys, *decode_context(payloads))
         await self._index.refresh_logs(history)
@@ -230,7 +256,8 @@ class ChatService:
 
     async def _record_history(self, call: ChatCall, history: History) -> None:
         read_prefix = self._branches.read_prefix
-        await self._index.add_turn(history, call.position, read_prefix, call.request_tag)
+        with report_busy_as_unavailable():
+            await self._index.add_turn(history, call.position, read_prefix, call.request_tag)
 
     async def _replay_claim(
         self, call: ChatCall, claim_log: ClaimLog, claim: Claim, context: _Context
@@ -332,9 +359,7 @@ class ChatService:
         call.position = position = claim.get_turn_position()
         call.request_tag = get_request_tag(claim.request_id)
         seed = claim.derive_seed() if call.needs_fresh_seed else call.turn_input.seed
-        parent_id, claim_key = turn.prefix.dialogue_id, None
-        if call.idempotency_key and claim.position is not None:
-            claim_key = build_claim_key(call.tenant.name, call.idempotency_key)
+        parent_id = turn.prefix.dialogue_id
         turn_call = TurnCall(
             build_dialogue_key(call.tenant.name, position.dialogue_id),
             position.index,
@@ -342,13 +367,14 @@ class ChatService:
             is_streamed=call.stream is not None,
             parent_key=parent_id and build_dialogue_key(call.tenant.name, parent_id),
             parent_token_count=turn.prefix.token_count,
-            origin=TurnOrigin(turn.user_keys, claim.request_id),
+            origin=TurnOrigin(
+                turn.user_keys, claim.request_id, call.build_claim_key(), claim.request_digest
+            ),
             may_wait=claim.may_be_proposed or claim.position is None,
             # A streamed retry with the same key can join an unstreamed turn.
             needs_stream_entry=call.stream is not None or bool(call.idempotency_key),
             previous_request_tag=claim.previous_request_tag if position.index else None,
             may_start=may_start,
-            claim_key=claim_key,
             saved_reply_count=len(turn.prefix.exchanges) + turn.has_stripped_reply,
         )
         text_parts: list[str] = []

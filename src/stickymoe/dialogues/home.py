@@ -17,6 +17,7 @@ import numpy as np
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancer import HomeBalancer
+from stickymoe.dialogues.busy_errors import report_busy_as_unavailable
 from stickymoe.dialogues.cache_copies import CacheCopier, LocalCaches
 from stickymoe.dialogues.cluster_clock import ClusterClock
 from stickymoe.dialogues.committed_load import ACTIVE_WINDOW_S
@@ -378,12 +379,13 @@ class Home:
         reply, result = await self._stream_and_index(turn, view)
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
-        if call.claim_key is not None:
-            claim_log = ClaimLog(self._turn_log.open_dialogue(call.claim_key))
+        if call.origin.claim_key is not None and call.index:
+            claim_log = ClaimLog(self._turn_log.open_dialogue(call.origin.claim_key))
             await claim_log.mark_proposed(call.origin.request_id)
         record = await self._create_record(turn, reply, result)
         view.check_history(history)
-        await view.append(call.index, encode_record(record))
+        with report_busy_as_unavailable():
+            await view.append(call.index, encode_record(record))
         if view.is_deleted:
             self.release(call.key)
             raise NotFoundError(DELETED_DURING_TURN)

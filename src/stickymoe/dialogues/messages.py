@@ -30,6 +30,9 @@ class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
     """The end users, from `build_user_keys`."""
     request_id: str = ""
     """Set for the OpenAI endpoints, where equal requests may come from different conversations."""
+    claim_key: str | None = None
+    """The `ClaimLog` of a keyed request. With `request_digest`, it restores a lost claim."""
+    request_digest: str = ""
 
     def may_repeat(self, original: "TurnOrigin") -> bool:
         """Return whether this sender may join or replay an equal turn of `original`."""
@@ -66,8 +69,6 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """If set, the turn is a conflict unless this is the `get_request_tag` of turn `index - 1`."""
     may_start: bool = True
     """If False, this turn 0 is joined or replayed. Failing that, its id gets a tombstone."""
-    claim_key: str | None = None
-    """The `ClaimLog` that must record this turn's proposal before its append."""
     saved_reply_count: int = 0
     """How many leading replies of `turn_input.history` come from saved turns."""
 

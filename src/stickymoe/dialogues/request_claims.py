@@ -141,6 +141,16 @@ class ClaimLog:
             claim = await self.update_claim(replace(claim, may_be_proposed=True))
         raise TurnConflictError("another attempt of this request has branched")
 
+    async def restore_claim(self, saved: Claim) -> None:
+        """Bind the key to a turn that survived a data loss, unless it already names that turn."""
+        claim, position = await self.read_claim(), saved.get_turn_position()
+        while not (
+            claim
+            and not claim.is_released
+            and (claim.request_id, claim.get_turn_position()) == (saved.request_id, position)
+        ):
+            claim = await self.update_claim(saved)
+
     async def release_claim(self, attempt_id: str) -> None:
         """Unbind the key, after the attempt `attempt_id` has applied nothing."""
         claim = self.get_claim()
