@@ -13,6 +13,7 @@ exclusive only if no other turn's history ends like it. A log keyed by the last 
 have made every conversation branch after a common "Thanks".
 
 **What failed.** The first version hashed the system message too. A tester trimmed that as well.
+It also named turns instead of dialogues, so a conversation with 17 equal exchanges matched itself.
 
 **Still open.** Any other rewrite that gives exactly another conversation's history, such as a
 truncated reply or a removed middle exchange. So do a trim of turns that an earlier release saved,

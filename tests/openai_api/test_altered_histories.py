@@ -123,3 +123,13 @@ async def test_history_without_its_system_message_continues_no_other(cluster, st
         other = await streaming_sender.send(node, build_messages("hello", system=system))
     await streaming_sender.send(node, build_messages("hello", "yes", "secret"))
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
+
+
+async def test_conversation_with_many_equal_exchanges_keeps_its_dialogue(cluster):
+    sender, texts = TurnSender("chat", is_streamed=False), []
+    cluster.configure_engines(forced_reply=b"OK")
+    for index in range(70):
+        assert (
+            await sender.send(cluster.nodes[0], build_messages(*texts, "status?"))
+        ).index == index
+        texts += ["status?", "OK"]

@@ -154,12 +154,11 @@ class HistoryIndex:
         logs = self._open_logs(history)
         if (record := logs.decode_record()).shared_entry is not None:
             return record
-        request_tags = await self._read_logs(logs)
+        dialogue_ids = await self._read_logs(logs)
         record = logs.decode_record()
         # Another conversation's client may have trimmed or stripped its history to this one.
-        return (
-            replace(record, is_exclusive=False) if request_tags - {record.request_tag} else record
-        )
+        other_ids = dialogue_ids.difference(turn.dialogue_id for turn in record.turns)
+        return replace(record, is_exclusive=False) if other_ids else record
 
     def list_alternative_turns(self, history: History) -> list[Position]:
         """Return turns that replied to the last message of `history`, as of `read_record`."""
@@ -191,7 +190,9 @@ class HistoryIndex:
             writes.append(logs.prompt_log.add_reply(logs.key, position, request_tag))
         if request_tag:
             digests = history.compute_suffix_digests()
-            writes.append(self._suffixes.add_turn(history.tenant.name, digests, request_tag))
+            writes.append(
+                self._suffixes.add_turn(history.tenant.name, digests, position.dialogue_id)
+            )
         await asyncio.gather(*writes)
         while (record := logs.decode_record()).shared_entry is None and record.turns != (position,):
             index, prefix = len(logs.view.payloads), SavedPrefix()
@@ -225,15 +226,15 @@ class HistoryIndex:
         return SavedPrefix(exchanges, live_id, entry.token_count)
 
     async def _read_logs(self, logs: _HistoryLogs) -> set[str]:
-        """Update `logs`, and return the request tags of the turns that end like their history."""
+        """Update `logs`, and return the ids of the dialogues with a history that ends alike."""
         tenant_name, digests = logs.history.tenant.name, logs.history.compute_suffix_digests()
-        request_tags, _, _ = await asyncio.gather(
-            self._suffixes.read_request_tags(tenant_name, digests),
+        dialogue_ids, _, _ = await asyncio.gather(
+            self._suffixes.read_dialogue_ids(tenant_name, digests),
             logs.view.read(),
             logs.prompt_log.read_entries(),
         )
         self._retain_view(logs.key, logs.view)
-        return request_tags
+        return dialogue_ids
 
     def _open_logs(self, history: History) -> _HistoryLogs:
         key = history.build_key()

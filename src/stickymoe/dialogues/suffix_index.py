@@ -19,10 +19,12 @@ MAX_ENTRY_COUNT = 4
 MAX_SUFFIX_EXCHANGES = 16
 DIGEST_BYTES = 8
 VIEW_CACHE_CAPACITY = 1024
+# Stands for the dialogues that found every log on their path full.
+UNKNOWN_ID = ""
 
 
 class _SuffixEntry(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    request_tag: str
+    dialogue_id: str
     digests: list[bytes]
 
 
@@ -50,8 +52,8 @@ class SuffixIndex:
         self._turn_log = turn_log
         self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
 
-    async def add_turn(self, tenant_name: str, digests: list[bytes], request_tag: str) -> None:
-        entry = _SuffixEntry(request_tag, digests)
+    async def add_turn(self, tenant_name: str, digests: list[bytes], dialogue_id: str) -> None:
+        entry = _SuffixEntry(dialogue_id, digests)
         for digest in digests:
             view = self._open_view(tenant_name, digest)
             while len(view.payloads) < MAX_ENTRY_COUNT and entry not in _list_entries(view):
@@ -59,20 +61,20 @@ class SuffixIndex:
             if entry in _list_entries(view):
                 return
 
-    async def read_request_tags(self, tenant_name: str, digests: list[bytes]) -> set[str]:
-        """Return turns whose history ends like `digests`: all, or at least `MAX_ENTRY_COUNT`."""
-        request_tags: set[str] = set()
+    async def read_dialogue_ids(self, tenant_name: str, digests: list[bytes]) -> set[str]:
+        """Return the dialogues with a history that ends like `digests`, or `UNKNOWN_ID` too."""
+        dialogue_ids: set[str] = set()
         for digest in digests:
             view = self._open_view(tenant_name, digest)
             if len(view.payloads) < MAX_ENTRY_COUNT:
                 await view.read()
             entries = _list_entries(view)
-            request_tags.update(
-                entry.request_tag for entry in entries if digests[-1] in entry.digests
+            dialogue_ids.update(
+                entry.dialogue_id for entry in entries if digests[-1] in entry.digests
             )
             if len(entries) < MAX_ENTRY_COUNT:
-                break
-        return request_tags
+                return dialogue_ids
+        return dialogue_ids | {UNKNOWN_ID}
 
     def _open_view(self, tenant_name: str, digest: bytes) -> DialogueLog:
         key = build_record_key(tenant_name, "suffix-v1", digest)
