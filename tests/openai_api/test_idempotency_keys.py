@@ -13,7 +13,7 @@ from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.request_claims import ClaimLog
 from stickymoe.dialogues.router import TurnRouter
 from stickymoe.errors import BusyError, TurnConflictError, TurnOutOfOrderError, UnavailableError
-from stickymoe.schema import PageQuery
+from stickymoe.schema import PageQuery, TurnInput
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.dialogue_cluster import MODEL
 from tests.support.openai_clients import TurnSender, build_messages
@@ -263,3 +263,50 @@ async def test_saved_turn_never_gets_busy(cluster, monkeypatch, step):
     with contextlib.suppress(openai.InternalServerError):
         await sender.send(node, "hello", previous_response_id=first.id)
     assert len((await node.client.get_dialogue(first.dialogue_id)).turns) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a full prompt log cannot show that no turn started"
+)
+async def test_retry_of_an_often_regenerated_turn_branches_after_a_deletion(cluster, monkeypatch):
+    node, sender = cluster.nodes[0], TurnSender("chat", is_streamed=True)
+    first = await sender.send(node, HELLO)
+    messages = build_messages("hello", first.text, "next")
+    for _ in range(5):
+        await sender.send(node, messages, seed=-1)
+    await node.client.delete_dialogue(first.dialogue_id)
+    with monkeypatch.context() as patch, pytest.raises(openai.InternalServerError):
+        patch.setattr(TurnRouter, "run_turn", raise_unavailable)
+        await sender.send(node, messages, headers=KEY)
+    (retry,) = await asyncio.gather(sender.send(node, messages, 12, KEY), return_exceptions=True)
+    assert not isinstance(retry, openai.NotFoundError)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="earlier releases did not save the context limit"
+)
+async def test_default_max_tokens_of_an_earlier_release_is_replayed_under_a_higher_limit(cluster):
+    codec, request = cluster.nodes[0].dialogues.home.codec, TurnInput(message="hello")
+    saved = HistoryCodec(MODEL, context_limit=100).apply_defaults(request, prompt_tokens=7)
+    assert codec.is_duplicate(request, saved, prompt_tokens=7, context_limit=None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a decided slot excludes a proposed turn"
+)
+async def test_retry_of_a_proposed_turn_does_not_wait_for_another_reply(cluster, monkeypatch):
+    node, sender = cluster.nodes[0], TurnSender("chat", is_streamed=False)
+    first = await sender.send(node, HELLO)
+    messages = build_messages("hello", first.text, "next")
+    with monkeypatch.context() as patch, pytest.raises(openai.InternalServerError):
+        patch.setattr(Home, "_create_record", raise_unavailable)
+        await sender.send(node, messages, headers=KEY)
+    may_wait_values, run_turn = [], TurnRouter.run_turn
+
+    async def record_call(router, call, sink):
+        may_wait_values.append(call.may_wait)
+        return await run_turn(router, call, sink)
+
+    monkeypatch.setattr(TurnRouter, "run_turn", record_call)
+    await sender.send(node, messages, headers=KEY)
+    assert not may_wait_values[0]
