@@ -1,0 +1,284 @@
+"""Expected failures at the limits of the log's queues, timeouts and scans."""
+
+import asyncio
+import math
+from contextlib import AsyncExitStack
+from itertools import count, islice, product
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from stickymoe.errors import RetryableError, UnavailableError
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log import (
+    moved_shards,
+    process_order,
+    scrubber,
+    service,
+    tombstone_sweeper,
+    transfer_limiter,
+)
+from stickymoe.turn_log.core import entry_reader
+from stickymoe.turn_log.core.messages import Accept
+from stickymoe.turn_log.core.proposer import Proposer
+from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
+from stickymoe.turn_log.core.records import TOMBSTONE
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import get_shard
+from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.process_order import ProcessOrder
+from tests.support.configs import create_topology
+from tests.support.dialogue_cluster import run_dialogue_cluster
+from tests.support.log_cluster import LogNode
+from tests.support.openai_clients import TurnSender
+from tests.support.paused_responses import run_paused_response, wait_until_held
+from tests.support.waiting import wait_until
+from tests.turn_log.test_deleted_text import erase_nothing
+from tests.turn_log.test_rebalance import rebalance_until_complete
+
+KEY = "tenant/dialogue"
+TEXT = b"confidential"
+# These replace intervals of 2 to 3 s and the promised 30 s.
+ERASURE_INTERVAL_S = 0.05
+ERASURE_TIMEOUT_S = 2
+
+
+def expect_failure(topic):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{topic}.md")
+
+
+@pytest.fixture
+async def dialogue_cluster(tmp_path):
+    async with run_dialogue_cluster(tmp_path, create_topology(3)) as cluster:
+        yield cluster
+
+
+async def stop_node(cluster, node):
+    """Return the other nodes, once they have detected the failure."""
+    await node.stop()
+    peers = [peer for peer in cluster.nodes if peer is not node]
+    await wait_until(lambda: not any(peer.membership.is_alive(node.config.name) for peer in peers))
+    return peers
+
+
+def list_keys_of_same_shard(key_count):
+    keys = (f"tenant/{index}" for index in count())
+    return list(islice((key for key in keys if get_shard(key) == get_shard(KEY)), key_count))
+
+
+async def wait_until_replicated(replicas, key, payloads):
+    for replica in replicas:
+        await replica.wait_until_stored(key, payloads)
+
+
+async def store_payload(replicas, key, payload):
+    view = await replicas[0].append_payloads(key, [payload])
+    await wait_until_replicated(replicas, key, [payload])
+    return view
+
+
+async def assert_text_is_erased(nodes):
+    await wait_until(
+        lambda: all(TEXT not in node.read_disk_bytes() for node in nodes), ERASURE_TIMEOUT_S
+    )
+
+
+@expect_failure("replay-in-transfer-queue")
+async def test_replay_is_not_refused_during_large_reads_of_other_tenants(
+    dialogue_cluster, monkeypatch
+):
+    monkeypatch.setattr(entry_reader, "LARGE_READ_BYTES", 0)
+    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
+    nodes, message = dialogue_cluster.nodes, "x" * 10_000
+    async with AsyncExitStack() as reads:
+        for node, index in product(nodes, range(transfer_limiter.MAX_LARGE_READS)):
+            limiter = node.log._environment.transfers
+            await reads.enter_async_context(limiter.limit_large_reads(f"tenant{index}/dialogue"))
+        saved = await nodes[0].put_turn("large", 0, message)
+        entry_node, home = await stop_node(dialogue_cluster, dialogue_cluster.get_node(saved.home))
+        balancer = entry_node.dialogues.balancer
+        monkeypatch.setattr(balancer, "select_home", lambda *_: home.config.name)
+
+        try:
+            replayed = await entry_node.put_turn("large", 0, message)
+        except RetryableError as error:
+            raise AssertionError(f"the replay got status={error.status}: {error}") from None
+
+    assert replayed.reply == saved.reply
+
+
+@expect_failure("transfer-delays-quorum-error")
+async def test_large_append_without_a_quorum_fails_within_the_timeout(cluster, monkeypatch):
+    slow_replica, *failed_replicas = replicas = cluster.get_replicas(KEY)
+    home = next(node for node in cluster.nodes if node not in replicas)
+    view = await home.append_payloads(KEY, [b"first"])
+    for replica in failed_replicas:
+        await replica.stop()
+    call_stream = home.transport.call_stream
+
+    def hold_transfer(peer, method, request, on_item):
+        is_held = peer == slow_replica.name and isinstance(request, Accept)
+        return asyncio.Future() if is_held else call_stream(peer, method, request, on_item)
+
+    monkeypatch.setattr(home.transport, "call_stream", hold_transfer)
+    monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", 1)
+    append = asyncio.create_task(view.append(1, bytes(2 * READ_PAGE_BYTES)))
+
+    finished, _ = await asyncio.wait([append], timeout=2 * service.OPERATION_TIMEOUT_S)
+
+    append.cancel()
+    assert finished, "the append outlasted twice OPERATION_TIMEOUT_S"
+    assert isinstance(append.exception(), UnavailableError)
+
+
+@expect_failure("late-erasure-on-large-logs")
+async def test_interrupted_deletion_completes_before_the_first_scan_ends(cluster, monkeypatch):
+    replicas = cluster.get_replicas(KEY)
+    for key in list_keys_of_same_shard(2):
+        await store_payload(replicas, key, b"older")
+    view = await store_payload(replicas, KEY, TEXT)
+    with monkeypatch.context() as patch:
+        patch.setattr(Proposer, "_try_purge", AsyncMock(side_effect=UnavailableError("crash")))
+        # An interrupted sweep would leave different heads, whose merge finds the tombstone.
+        patch.setattr(tombstone_sweeper.TombstoneSweeper, "_complete_deletion", AsyncMock())
+        with pytest.raises(UnavailableError, match="crash"):
+            await view.delete()
+        await wait_until_replicated(replicas, KEY, [TEXT, TOMBSTONE])
+        await cluster.stop()
+    # The scan pauses after each key, so that the older keys take as long as a large log.
+    monkeypatch.setattr(scrubber, "TIME_SLICE_S", 0)
+    monkeypatch.setattr(scrubber, "URGENT_DUTY_CYCLE", 1e-9)
+    monkeypatch.setattr(scrubber, "SCAN_PAUSE_S", 600)
+    monkeypatch.setattr(scrubber, "START_TIMEOUT_S", 0)
+    monkeypatch.setattr(tombstone_sweeper, "SWEEP_INTERVAL_S", ERASURE_INTERVAL_S)
+
+    await cluster.start()
+    await cluster.wait_until_caught_up()
+
+    await assert_text_is_erased(replicas)
+
+
+@expect_failure("late-erasure-on-large-logs")
+async def test_former_holder_erases_text_after_missing_many_purges(stopped_cluster, monkeypatch):
+    monkeypatch.setattr(moved_shards, "MAX_RECENT_PURGES", 2)
+    monkeypatch.setattr(moved_shards, "POLL_INTERVAL_S", ERASURE_INTERVAL_S)
+    await stopped_cluster.start()
+    await stopped_cluster.wait_until_caught_up()
+    client, former_holder, _ = replicas = stopped_cluster.get_replicas(KEY)
+    view = await store_payload(replicas, KEY, TEXT)
+    monkeypatch.setattr(Replica, "erase_moved_shards", erase_nothing)
+    await rebalance_until_complete(client, lost_sites=[former_holder.site])
+    await former_holder.stop()
+    members = client.log.shard_map.get_members(KEY)
+    replicas = [node for node in stopped_cluster.nodes if node.name in members]
+    await wait_until_replicated(replicas, KEY, [TEXT])
+    await view.delete()
+    await wait_until_replicated(replicas, KEY, [])
+    for key in list_keys_of_same_shard(4):
+        await (await store_payload(replicas, key, b"later")).delete()
+        await wait_until_replicated(replicas, key, [])
+
+    await former_holder.start()
+
+    await assert_text_is_erased([former_holder])
+
+
+@expect_failure("slow-successor-is-fenced")
+async def test_old_process_does_not_fence_a_successor_that_answers_late(
+    cluster, tmp_path, monkeypatch
+):
+    old, start_transport, response_delay_s = cluster.nodes[0], Transport.start, 0
+
+    async def start_isolated(transport):
+        await start_transport(transport)
+        cluster.isolate_node(old)
+
+    async def report_uptime(order, _peer, _request):
+        await asyncio.sleep(response_delay_s)
+        return order.get_uptime_s()
+
+    await old.stop()
+    with monkeypatch.context() as patch:
+        patch.setattr(Transport, "start", start_isolated)
+        await old.start()
+    old.release_address()
+    monkeypatch.setattr(ProcessOrder, "_report_uptime", report_uptime)
+    successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"))
+    cluster.nodes.append(successor)
+    await successor.start()
+    await wait_until(lambda: not successor.log.catching_up_shards)
+    monkeypatch.setattr(process_order, "UPTIME_TIMEOUT_S", 0.05)
+    response_delay_s = math.inf
+
+    old.transport.set_blocked_sites([])
+
+    await wait_until(lambda: old.log.is_fenced or successor.log.is_fenced)
+    assert (old.log.is_fenced, successor.log.is_fenced) == (True, False)
+
+
+@expect_failure("unreferenced-pages-keep-text")
+async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(cluster):
+    node = cluster.get_replicas(KEY)[0]
+    worker, log_path = node.log._worker, node.config.data_dir / LOG_FILE_NAME
+
+    def read_after_checkpoint():
+        worker.store.reset_wal()
+        return log_path.read_bytes()
+
+    view = await store_payload([node], KEY, TEXT * 2000)
+    copy_offset = await node.run_on_store(lambda store: store.reserve.count_used_bytes())
+    # Page splits move the rows of KEY past copy_offset. Its overflow pages stay before it.
+    for key in list_keys_of_same_shard(30):
+        await store_payload([node], key, b"later")
+    # This turn splits the full leaf page, so that the deletion changes no root page.
+    await view.append(1, b"second")
+    await node.wait_until_stored(KEY, view.payloads)
+    before_deletion = await worker.run_between_batches(read_after_checkpoint)
+    await view.delete()
+    await node.wait_until_stored(KEY, [])
+    after_deletion = await worker.run_between_batches(read_after_checkpoint)
+    await node.wipe_disk()
+    log_path.parent.mkdir()
+    log_path.write_bytes(before_deletion[:copy_offset] + after_deletion[copy_offset:])
+
+    await node.start()
+    await node.log._scrubber.first_scan_ended.wait()
+    await cluster.wait_until_caught_up()
+
+    await assert_text_is_erased([node])
+
+
+@expect_failure("request-waits-after-home-failure")
+async def test_request_whose_home_fails_does_not_wait_for_another_conversation(
+    dialogue_cluster, monkeypatch
+):
+    _, entry_node, home = dialogue_cluster.nodes
+    sender = TurnSender("responses", is_streamed=False)
+    monkeypatch.setattr(home.dialogues.balancer, "select_home", lambda *_: home.config.name)
+    first = await sender.send(home, "hello")
+    second = await sender.send(entry_node, "next", previous_response_id=first.id)
+    call_stream, may_detect_failure = entry_node.transport.call_stream, asyncio.Event()
+
+    async def delay_failure(*arguments):
+        try:
+            return await call_stream(*arguments)
+        except UnavailableError:
+            await may_detect_failure.wait()
+            raise
+
+    monkeypatch.setattr(entry_node.transport, "call_stream", delay_failure)
+    home.engine.token_limit = 0
+    request = asyncio.create_task(sender.send(entry_node, "short", previous_response_id=second.id))
+    await wait_until(lambda: home.engine.running_count)
+    await stop_node(dialogue_cluster, home)
+
+    async with run_paused_response(dialogue_cluster, "long", previous_response_id=second.id):
+        may_detect_failure.set()
+        held = asyncio.create_task(wait_until_held(dialogue_cluster))
+        finished, _ = await asyncio.wait([request, held], return_when=asyncio.FIRST_COMPLETED)
+        held.cancel()
+        dialogue_cluster.configure_engines(token_limit=math.inf)
+        await request
+
+    assert request in finished, "the request waited for the other conversation's reply"
