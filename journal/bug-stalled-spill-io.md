@@ -11,6 +11,9 @@
 still write to them. Reader threads start with the node, since a `submit` that cannot start one
 still leaves its read queued.
 
+**Follow-up.** A tester blocked all reader threads with a peer's fetch, which was then cancelled. Only
+callers counted time, so later loads hung. Each operation is now timed by a task of its own.
+
 **Rejected.** One progress clock for all threads, which misses a single blocked read.
 
 **Cost.** Up to four leases are unusable during a stall.

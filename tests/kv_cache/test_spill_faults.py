@@ -119,3 +119,17 @@ def test_evictions_do_not_rank_every_cache_for_each_victim():
     index.entries["150"].last_used_s = 100
     assert index.free_disk_space(151, 100, kept_file=None)
     assert "150" in index.entries and "151" not in index.entries
+
+
+async def test_a_read_times_out_although_its_caller_was_cancelled(manager, monkeypatch):
+    with stall_system_call(monkeypatch, "preadv"):
+        started, blocked_read = threading.Event(), os.preadv
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(
+                os, "preadv", lambda *arguments: started.set() or blocked_read(*arguments)
+            )
+            read = asyncio.create_task(manager.read_block(manager.get_entry("0"), 0, range(1)))
+            await asyncio.sleep(0)
+            assert started.wait(30)
+        read.cancel()
+        await wait_until(lambda: manager.is_disk_stalled)

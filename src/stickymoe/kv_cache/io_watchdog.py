@@ -4,6 +4,8 @@ import asyncio
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
+from stickymoe.tasks import TaskSet
+
 T = TypeVar("T")
 
 IO_TIMEOUT_S = 20.0
@@ -14,6 +16,7 @@ POLL_INTERVAL_S = 1.0
 class IoWatchdog:
     def __init__(self) -> None:
         self._overdue_operations: set[asyncio.Future[Any]] = set()
+        self._tasks = TaskSet()
 
     @property
     def is_stalled(self) -> bool:
@@ -27,8 +30,15 @@ class IoWatchdog:
     async def wait_for_io(self, operation: Future[T], byte_count: int = 0) -> T:
         """Return the result, or raise OSError. After a timeout, `operation` is still running.
 
-        Time is counted in polls, so that a pause of the process counts as one.
+        A cancelled caller's operation may block its thread too, so it is still timed.
         """
+        task = asyncio.create_task(self._time_operation(operation, byte_count))
+        task.add_done_callback(lambda _task: task.cancelled() or task.exception())
+        self._tasks.add_task(task)
+        return await asyncio.shield(task)
+
+    async def _time_operation(self, operation: Future[T], byte_count: int) -> T:
+        """Time is counted in polls, so that a pause of the process counts as one."""
         future = asyncio.wrap_future(operation)
         remaining_s = IO_TIMEOUT_S + byte_count / MIN_IO_BYTES_PER_S
         while not (await asyncio.wait([future], timeout=POLL_INTERVAL_S))[0]:
