@@ -16,5 +16,8 @@ audit takes for another conversation's. A first attempt exempted text that nobod
 a fault, but the tenant check needed the same exemption. Both checks are unchanged instead: a new home
 loads no cache for a first turn, and a later OpenAI turn reports only its history as cached.
 
+**Another.** Nodes now delete spill files for a full log, so the `full-disks` plan found them rightly
+`ready`. It now refills the disks every 5 ms while it checks their status.
+
 **Tests.** `tests/faults/test_node_checks.py`, `tests/faults/test_conversation_checker.py`,
 `tests/dialogues/test_standby.py::test_a_first_turn_that_changes_its_home_reports_no_cached_tokens`.

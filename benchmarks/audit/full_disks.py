@@ -8,7 +8,8 @@ import random
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable, Sequence
+import threading
+from collections.abc import AsyncIterator, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
@@ -26,7 +27,8 @@ FILL_ACTION = "fill_disks"
 NAMESPACE_VARIABLE = "STICKYMOE_AUDIT_HAS_MOUNT_NAMESPACE"
 LOG_SPACE_MIB = 256
 PROBE_COUNT = 16
-FILLER_CHUNK_BYTES = 1 << 20
+FILLER_CHUNK_BYTES = 64 << 10
+FILL_INTERVAL_S = 0.005
 WRITE_MESSAGE_CHARACTERS = 1000
 STATE_TIMEOUT_S = 45.0
 
@@ -68,6 +70,23 @@ def _fill_file_systems(files: Iterable[BinaryIO]) -> None:
                 raise
 
 
+@contextlib.asynccontextmanager
+async def _keep_file_systems_full(files: Sequence[BinaryIO]) -> AsyncIterator[None]:
+    """A node whose log is full deletes spill files, and is then rightly `ready`."""
+    stop_event = threading.Event()
+
+    def fill_repeatedly() -> None:
+        while not stop_event.wait(FILL_INTERVAL_S):
+            _fill_file_systems(files)
+
+    filler = asyncio.create_task(asyncio.to_thread(fill_repeatedly))
+    try:
+        yield
+    finally:
+        stop_event.set()
+        await filler
+
+
 class FullDiskRound(ProbeRound):
     """Before each step, an unnamed file takes whatever space the nodes have freed."""
 
@@ -85,12 +104,13 @@ class FullDiskRound(ProbeRound):
             fill_disks = partial(asyncio.to_thread, _fill_file_systems, files)
 
             async def are_reported() -> bool:
-                await fill_disks()
                 await self._send_large_turns()
                 return "ready" not in await self._fetch_states(sites)
 
-            await wait_until(are_reported, STATE_TIMEOUT_S)
-            await self._check_status_reports(sites)
+            await fill_disks()
+            async with _keep_file_systems_full(files):
+                await wait_until(are_reported, STATE_TIMEOUT_S)
+                await self._check_status_reports(sites)
             await self._check_requests(before_restart, "on full disks")
             if fault.phase == "stop":
                 await cluster.stop(*sites)
