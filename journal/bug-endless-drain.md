@@ -15,6 +15,10 @@ By reading, a move held one of four slots while it slept between failed copies o
 overloaded target's recomputation, and the first fix made that also block copies to the target. Such
 a move now frees its slot, and that recomputation ends after 60 s.
 
+**A third.** The next audit had two such drains, with dialogues that ran a dozen more turns at the
+draining node. A move is skipped if the next turn has started, so a dialogue now leaves without its
+cache after five skips. The audit was not run again, and this is not shown to be the whole cause.
+
 **Rejected.** Giving up at the first refusal: one long prompt would cost every cache.
 
 **Cost.** Such a dialogue's next turn is a rebuild.

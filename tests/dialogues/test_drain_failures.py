@@ -89,3 +89,13 @@ async def test_a_recomputation_after_failed_copies_has_a_time_limit(cluster, mon
     monkeypatch.setattr(drain, "RECOMPUTE_RETRY_TIMEOUT_S", 0.1)
     start_drain_to_overloaded_targets(cluster, source, monkeypatch)
     await wait_until(lambda: source.dialogues.drainer.get_status().moved_dialogues == 1)
+
+
+async def test_a_dialogue_whose_next_turn_always_precedes_its_move_leaves(cluster, monkeypatch):
+    source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
+    drainer = source.dialogues.drainer
+    with monkeypatch.context() as patch:
+        patch.setattr(source.dialogues.home, "has_running_turn", lambda _key: True)
+        drainer.set_draining(True)
+        await wait_until(lambda: not drainer.get_status().remaining_dialogues)
+    assert (await source.put_turn("d", 1)).home != source.site

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -32,6 +32,9 @@ MAX_COPY_ATTEMPTS = 3
 # after its first failed recomputation, a dialogue moves without its cache. A recomputation that
 # replaces failed copies also ends after this time, because its target is probably overloaded.
 RECOMPUTE_RETRY_TIMEOUT_S = 60.0
+# A dialogue whose next turn always starts before its move would never leave. After this many such
+# turns, it leaves without its cache.
+MAX_POSTPONED_MOVES = 5
 
 logger = logging.getLogger(__name__)
 
@@ -72,6 +75,7 @@ class Drainer:
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._moving_keys: set[str] = set()
         self._recompute_deadlines_s: dict[str, float] = {}
+        self._postponement_counts = Counter[str]()
         self._moved_count = 0
         transport.register_stream(ADOPT, self._adopt_dialogue)
 
@@ -82,6 +86,7 @@ class Drainer:
         else:
             self._draining.clear()
             self._recompute_deadlines_s.clear()
+            self._postponement_counts.clear()
             self._moved_count = 0
 
     def get_status(self) -> DrainStatus:
@@ -112,12 +117,20 @@ class Drainer:
         async with contain_failure("move dialogue"):
             try:
                 await self._home.wait_for_turn(key)
-                async with self._move_semaphore:
-                    if self._draining.is_set() and not self._home.has_running_turn(key):
-                        await self._move_dialogue(key)
+                await self._move_between_turns(key)
             except RetryableError as error:
                 logger.debug("dialogue move deferred", extra={"reason": error.message})
         self._moving_keys.remove(key)
+
+    async def _move_between_turns(self, key: str) -> None:
+        if self._postponement_counts[key] >= MAX_POSTPONED_MOVES:
+            self._home.release(key)  # A draining node declines a dialogue that has no state here.
+            return
+        async with self._move_semaphore:
+            if self._home.has_running_turn(key):
+                self._postponement_counts[key] += 1
+            elif self._draining.is_set():
+                await self._move_dialogue(key)
 
     async def _move_dialogue(self, key: str) -> None:
         """Only the log knows whether the dialogue of a cache or a view is still homed here."""
