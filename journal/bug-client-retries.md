@@ -9,6 +9,9 @@ with the first attempt.
 **Fix.** After silence it tries the farthest URL, and a stream's timeout doubles only once all were silent.
 The deadline starts at the first failure, and again when an attempt gets further.
 
+A tester showed that the first version could cycle through half of the list for ever, so URLs with fewer
+failures now come first (`test_every_url_is_tried_before_any_is_repeated`).
+
 **Cost.** A failing call can take its first attempt's duration longer.
 
 **Test.** `tests/client/test_client.py::test_a_silent_site_is_skipped_without_longer_timeouts` and

@@ -210,6 +210,7 @@ class ClusterClient:
         deadline, max_token_count = math.inf, -1
         silence_timeout_s = self._silence_timeout_s
         silent_indices: set[int] = set()
+        failure_counts = [0] * len(self._urls)
         url_index = self._url_index
         while True:
             node = NodeClient(self._session, self._urls[url_index], self._key, silence_timeout_s)
@@ -224,29 +225,32 @@ class ClusterClient:
                     deadline = time.monotonic() + self._retry_timeout_s
                 if time.monotonic() + delay_s > deadline:
                     raise
-                if isinstance(error, SilenceTimeoutError):
+                failure_counts[url_index] += 1
+                if is_silent := isinstance(error, SilenceTimeoutError):
                     silent_indices.add(url_index)
-                    url_index = _find_farthest_index(url_index, silent_indices, len(self._urls))
-                    if url_index in silent_indices or not has_keep_alives:
-                        # A disconnect cancels the work, so a fixed timeout could starve it.
-                        silence_timeout_s *= 2
-                else:
-                    url_index = (url_index + 1) % len(self._urls)
+                url_index = _select_url_index(url_index, failure_counts, silent_indices)
+                if is_silent and (len(silent_indices) == len(self._urls) or not has_keep_alives):
+                    # A disconnect cancels the work, so a fixed timeout could starve it.
+                    silence_timeout_s *= 2
                 if on_retry is not None:
                     on_retry(error)
             self._url_index = url_index
             await asyncio.sleep(delay_s * random.uniform(1.0, 1.25))
 
 
-def _find_farthest_index(current_index: int, silent_indices: set[int], url_count: int) -> int:
-    """Cluster files list a site's nodes consecutively, so a silent URL's neighbours come last."""
+def _select_url_index(last_index: int, failure_counts: list[int], silent_indices: set[int]) -> int:
+    """Of the URLs with the fewest failures, return the next one that is farthest from a silent one.
+
+    Cluster files list a site's nodes consecutively, so a silent URL's neighbours come last.
+    """
+    url_count = len(failure_counts)
 
     def compute_distance(index: int) -> int:
-        offsets = [abs(index - silent_index) for silent_index in silent_indices]
-        return min(min(offsets), url_count - max(offsets))
+        offsets = (abs(index - silent_index) for silent_index in silent_indices)
+        return min((min(offset, url_count - offset) for offset in offsets), default=0)
 
-    indices = [(current_index + step) % url_count for step in range(1, url_count + 1)]
-    return max(indices, key=compute_distance)
+    indices = [(last_index + step) % url_count for step in range(1, url_count + 1)]
+    return min(indices, key=lambda index: (failure_counts[index], -compute_distance(index)))
 
 
 def _get_dialogue_path(dialogue_id: str) -> str:

@@ -160,6 +160,21 @@ async def test_a_silent_site_is_skipped_without_longer_timeouts(
     assert timeouts_s == [30] * (expected_retry_count + 1)
 
 
+@pytest.mark.parametrize("silent_index", range(4))
+async def test_every_url_is_tried_before_any_is_repeated(session, monkeypatch, silent_index):
+    tried_urls = []
+
+    async def put_turn(node, *_):
+        assert node.url not in tried_urls
+        tried_urls.append(node.url)
+        if node.url == "4":
+            return COMPLETE
+        raise SilenceTimeoutError if node.url == str(silent_index) else ConnectionFailedError
+
+    monkeypatch.setattr(NodeClient, "put_turn", put_turn)
+    assert await ClusterClient(session, list("012345"), "k").put_turn("d", 0, REQUEST) == COMPLETE
+
+
 async def test_the_retry_timeout_restarts_only_when_a_stream_gets_further(start_server, session):
     attempt_count = 0
 
