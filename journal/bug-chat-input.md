@@ -9,6 +9,8 @@ pipes.
 **Fix.** Canonical mode is off for the whole chat. With stdout redirected there is no readline to edit the
 line, so a cut line is refused instead. Pipes have no commands, and the key is stripped.
 
+A tester showed that Ctrl-Z and `fg` restored canonical mode, so SIGCONT clears it again.
+
 **Cost.** A script that ended its input with `/exit` now sends it as a message.
 
 **Test.** `tests/cluster/test_chat_input.py`.

@@ -5,8 +5,11 @@ import contextlib
 import math
 import os
 import pty
+import signal
 import subprocess
+import termios
 import threading
+import tty
 
 import pytest
 
@@ -26,12 +29,14 @@ async def list_messages(cluster):
     return [turn.message for turn in (await cluster.nodes[0].client.get_dialogue("d")).turns]
 
 
-@pytest.mark.parametrize("is_redirected", [False, True])
-async def test_a_line_pasted_during_a_reply_is_never_saved_truncated(tmp_path, is_redirected):
+@pytest.mark.parametrize("case", ["plain", "redirected", "resumed"])
+async def test_a_line_pasted_during_a_reply_is_never_saved_truncated(tmp_path, case):
+    is_redirected = case == "redirected"
     message = "word " * 1200 + "end"
     async with run_dialogue_cluster(tmp_path) as cluster:
         cluster.configure_engines(token_limit=1)
         terminal, device = pty.openpty()
+        shell_attributes = termios.tcgetattr(terminal)
         command = build_command("chat", f"--cluster={tmp_path}", "--dialogue=d", "--max-tokens=4")
         stdout = subprocess.DEVNULL if is_redirected else device
         with subprocess.Popen(command, stdin=device, stdout=stdout, stderr=device) as process:
@@ -41,6 +46,12 @@ async def test_a_line_pasted_during_a_reply_is_never_saved_truncated(tmp_path, i
             try:
                 os.write(terminal, b"first\n")
                 await wait_until(cluster.count_generations, 120)
+                if case == "resumed":  # A shell restores its own modes when a job stops.
+                    termios.tcsetattr(terminal, termios.TCSANOW, shell_attributes)
+                    process.send_signal(signal.SIGCONT)
+                    await wait_until(
+                        lambda: not termios.tcgetattr(terminal)[tty.LFLAG] & termios.ICANON
+                    )
                 os.write(terminal, f"{message}\n/exit\n".encode())
                 cluster.configure_engines(token_limit=math.inf)
                 await wait_until(lambda: process.poll() is not None, 120)

@@ -5,6 +5,7 @@ import contextlib
 import importlib
 import os
 import re
+import signal
 import sys
 import termios
 import tty
@@ -141,10 +142,18 @@ def _disable_canonical_mode() -> Iterator[None]:
         # `input` uses readline, which then edits the line, only if both are terminals.
         if sys.stdin.isatty() and sys.stdout.isatty():
             attributes = termios.tcgetattr(sys.stdin)
-            stack.callback(termios.tcsetattr, sys.stdin, termios.TCSANOW, attributes.copy())
-            attributes[tty.LFLAG] &= ~termios.ICANON
-            termios.tcsetattr(sys.stdin, termios.TCSANOW, attributes)
+            stack.callback(termios.tcsetattr, sys.stdin, termios.TCSANOW, attributes)
+            _clear_canonical_flag()
+            # A shell restores canonical mode when it suspends this process.
+            previous_handler = signal.signal(signal.SIGCONT, _clear_canonical_flag)
+            stack.callback(signal.signal, signal.SIGCONT, previous_handler)
         yield
+
+
+def _clear_canonical_flag(*_signal_arguments: object) -> None:
+    attributes = termios.tcgetattr(sys.stdin)
+    attributes[tty.LFLAG] &= ~termios.ICANON
+    termios.tcsetattr(sys.stdin, termios.TCSANOW, attributes)
 
 
 def _read_message() -> str | None:
