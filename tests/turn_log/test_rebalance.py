@@ -13,8 +13,8 @@ from tests.support.log_cluster import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
 
 
-async def rebalance_until_complete(node, **arguments):
-    async with asyncio.timeout(WAIT_TIMEOUT_S):
+async def rebalance_until_complete(node, timeout_s=WAIT_TIMEOUT_S, **arguments):
+    async with asyncio.timeout(timeout_s):
         while not (status := await node.log.rebalance_shards(**arguments)).is_complete:
             await asyncio.sleep(0.05)
     return status

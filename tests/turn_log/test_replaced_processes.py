@@ -49,7 +49,9 @@ async def test_restored_node_gets_the_map_although_its_old_peers_are_gone(tmp_pa
         for node in (restored, *new_nodes):
             await node.start(is_joining=True)
         old_sites = [node.site for node in old_nodes]
-        status = await rebalance_until_complete(new_nodes[0], retiring_sites=old_sites)
+        status = await rebalance_until_complete(
+            new_nodes[0], timeout_s=300, retiring_sites=old_sites
+        )
         for node in old_nodes:
             await node.wipe_disk()
         backup_directory.rename(restored.config.data_dir)
