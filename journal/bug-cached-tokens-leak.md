@@ -1,6 +1,6 @@
 # `cached_tokens` confirmed another conversation's message
 
-**Found by.** The tester of the API's leads. The author of the fix found the second path by reading.
+**Found by.** A tester of the API. The author of the fix found the second path by reading.
 
 **Symptom.** Two conversations followed one `previous_response_id`. The second got 42 cached tokens
 for the first's message, and 27 for any other.

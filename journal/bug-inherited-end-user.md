@@ -1,6 +1,6 @@
 # A branch inherited another person's end user
 
-**Found by.** The tester of the API's leads.
+**Found by.** A tester of the API.
 
 **Symptom.** Two people had the same `user` and their own `safety_identifier`. Erasing one deleted
 the other's branch.

@@ -1,6 +1,6 @@
 # Keyed replays needed a ballot and disk space
 
-**Found by.** The testers of the log and of its leads.
+**Found by.** Testers of the log.
 
 **Symptom.** With full disks, 9 of 9 keyed replays got 503. So did 84 of 250 concurrent replays on a
 healthy cluster.

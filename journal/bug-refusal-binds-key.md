@@ -1,6 +1,6 @@
 # A refused request bound its idempotency key
 
-**Found by.** The tester of the API's leads, and the design review.
+**Found by.** A tester of the API, and the design review.
 
 **Symptom.** After only a 429 or a 400, a corrected request with that key got 409. Each request over
 a tenant's limit also wrote a permanent record.

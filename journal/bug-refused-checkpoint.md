@@ -1,6 +1,6 @@
 # A log of a refused checkpoint is not lost
 
-**Found.** An earlier developer's notes asked whether 4ef07f7 can still open a log after a later
+**Found.** A developer asked whether 4ef07f7 can still open a log after a later
 release has refused its checkpoint. The finder and the fix's author are models, so this account is
 model-labelled.
 

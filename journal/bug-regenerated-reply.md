@@ -1,6 +1,6 @@
 # A regeneration that hid the stopped reply
 
-**Found by.** The testers of clients and of the API's leads.
+**Found by.** Testers of the clients and of the API.
 
 **Symptom.** A client stopped a stream, regenerated it, and continued with the first variant. Its
 turn joined the dialogue of another conversation that had saved that variant.

@@ -1,6 +1,6 @@
 # A running branch's retry failed after its parent's deletion
 
-**Found by.** The tester of the API's leads.
+**Found by.** A tester of the API.
 
 **Symptom.** The retry got 404 or 409, while the first attempt was saved.
 
