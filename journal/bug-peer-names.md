@@ -9,6 +9,8 @@ listeners chose their address family in three ways.
 **Fix.** One lookup per name on its own thread, with the last answer as a fallback, and listeners on every
 local address of the name. A larger pool only delays the backlog, and c-ares bypasses NSS.
 
+A tester noticed that the first version did not IDNA-encode non-ASCII names, which is fixed.
+
 **Cost.** Up to one thread per peer name during a DNS outage.
 
 **Test.** `tests/transport/test_resolver.py`.

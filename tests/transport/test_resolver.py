@@ -122,3 +122,11 @@ def test_unusable_own_name_is_reported(configs, dns):
     dns.records = {}
     with pytest.raises(UsageError, match=r"edge-2\.test.*not known"):
         check_ports([configs[1].address])
+
+
+async def test_a_non_ascii_name_is_encoded_and_an_invalid_one_is_unreachable(dns):
+    dns.records = {"xn--bcher-kva.test": ["127.0.0.2"]}
+    resolver = Resolver(["bücher.test", "empty..test"])
+    assert await resolver.connect_to_host("bücher.test", echo_address) == "127.0.0.2"
+    with pytest.raises(ConnectionError, match="cannot resolve"):
+        await resolver.connect_to_host("empty..test", echo_address)

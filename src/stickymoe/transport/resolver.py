@@ -133,8 +133,10 @@ def create_listeners(host: str, port: int) -> list[socket.socket]:
 
 
 def _look_up_addresses(name: str) -> list[str]:
-    # The IDNA codec, which a str would pass through, raises UnicodeError for an empty label.
-    records = socket.getaddrinfo(name.encode(), None, type=socket.SOCK_STREAM)
+    try:
+        records = socket.getaddrinfo(name.encode("idna"), None, type=socket.SOCK_STREAM)
+    except UnicodeError as error:
+        raise OSError(f"invalid host name: {error}") from None
     return list(dict.fromkeys(str(record[4][0]) for record in records))
 
 
