@@ -39,6 +39,10 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
         )
         named_ids[item.tenant, item.conversation].add(item.dialogue_id)
     unnamed_ids = _list_unnamed_ids(operations)
+    refusals = defaultdict(list)
+    for item in posts:
+        if item.idempotency_key and item.outcome == "busy":
+            refusals[item.tenant, item.idempotency_key].append(item)
     findings = [
         *_check_idempotency_keys(list(attempts_by_request.values())),
         *_check_unkeyed_copies(attempts_by_request.values()),
@@ -51,12 +55,23 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
             converted += (
                 _convert_attempt(item, first.dialogue_id, first.index, histories)
                 for item in attempts
+                if not _was_key_held(item, refusals[tenant, key])
             )
         elif not (key and attempts[-1].outcome == "turn_conflict"):
             dialogue_ids = named_ids[tenant, conversation] | unnamed_ids[tenant, attempts[0].user]
             for item in attempts:
                 converted += _convert_independent_attempt(item, dialogue_ids, histories)
     return sorted(converted, key=lambda item: item.start_s), findings
+
+
+def _was_key_held(attempt: Operation, refusals: Iterable[Operation]) -> bool:
+    """A different request holds the Idempotency-Key until it gets `busy`, and then frees it."""
+    return (attempt.outcome, attempt.dialogue_id) == ("turn_conflict", "") and any(
+        replace(item.request, stream=attempt.request.stream) != attempt.request
+        and item.start_s < attempt.end_s
+        and attempt.start_s < item.end_s
+        for item in refusals
+    )
 
 
 def _list_unnamed_ids(operations: Sequence[Operation]) -> dict[tuple[str, str], set[str]]:

@@ -218,3 +218,11 @@ def test_copies_of_an_unkeyed_request_are_compared_although_no_get_saw_them():
     deletions = [item for name in "de" for item in (create_deletion(name), create_read(name))]
     assert not convert_posts([post, copy, *deletions])[1]
     assert [item.kind for item in convert_posts([post, other_reply, *deletions])[1]] == ["wrong"]
+
+
+def test_a_refused_request_excuses_a_key_conflict_only_while_it_runs():
+    post = create_post("a", "d", FIRST, idempotency_key="key")
+    refusal = remove_response(create_post("a", "d", EDITED, idempotency_key="key"), "busy")
+    record = remove_response(post, "turn_conflict"), post, create_read("d", FIRST)
+    assert not check_sequence(replace(refusal, end_s=1.7), *record)
+    assert "rejected" in check_sequence(refusal, *record)
