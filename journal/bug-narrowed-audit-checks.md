@@ -20,7 +20,8 @@ loads no cache for a first turn, and a later OpenAI turn reports only its histor
 `ready`. It now refills the disks every 5 ms while it checks their status.
 
 **A third.** A request that gets `busy` now frees its `Idempotency-Key`, so one that got 409 meanwhile may
-be saved later. That gave 112 findings in one run. Only a 409 that overlaps such a request is excused.
+be saved later. That gave 112 findings in one run. Only a 409 that overlaps such a request is excused,
+and, after a second reader rejected the first version, only before the turn has completed.
 
 **Tests.** `tests/faults/test_node_checks.py`, `tests/faults/test_conversation_checker.py`,
 `tests/dialogues/test_standby.py::test_a_first_turn_that_changes_its_home_reports_no_cached_tokens`.

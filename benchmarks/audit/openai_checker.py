@@ -52,10 +52,11 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
     for (tenant, conversation, key, _), attempts in attempts_by_request.items():
         first = next((item for item in attempts if item.event), None)
         if key and first:
+            saved_s = min(item.end_s for item in attempts if item.event)
             converted += (
                 _convert_attempt(item, first.dialogue_id, first.index, histories)
                 for item in attempts
-                if not _was_key_held(item, refusals[tenant, key])
+                if item.start_s >= saved_s or not _was_key_held(item, refusals[tenant, key])
             )
         elif not (key and attempts[-1].outcome == "turn_conflict"):
             dialogue_ids = named_ids[tenant, conversation] | unnamed_ids[tenant, attempts[0].user]

@@ -226,3 +226,10 @@ def test_a_refused_request_excuses_a_key_conflict_only_while_it_runs():
     record = remove_response(post, "turn_conflict"), post, create_read("d", FIRST)
     assert not check_sequence(replace(refusal, end_s=1.7), *record)
     assert "rejected" in check_sequence(refusal, *record)
+
+
+def test_a_refused_request_excuses_no_key_conflict_after_the_turn_is_saved():
+    post = create_post("a", "d", FIRST, idempotency_key="key")
+    refusal = remove_response(create_post("a", "d", EDITED, idempotency_key="key"), "busy")
+    record = post, remove_response(post, "turn_conflict"), create_read("d", FIRST)
+    assert "rejected" in check_sequence(replace(refusal, end_s=2.7), *record)
