@@ -105,15 +105,16 @@ class AdmissionController:
         return reservation
 
     def confirm_reservation(self, reservation: Reservation) -> None:
-        key = reservation.request.cache_key
+        key = reservation.request.waiter_key
         self._guard.record_admission(key, reservation.has_priority, time.monotonic())
 
     def revoke_reservation(self, reservation: Reservation) -> float:
         """Refuse a turn that got no lease. Return its `Retry-After`."""
-        key, now_s = reservation.request.cache_key, time.monotonic()
+        request = reservation.request
+        key, now_s = request.cache_key, time.monotonic()
         self._free_resources(reservation)
-        self._record_refusal(reservation.request)
-        if reservation.has_priority and self._guard.reserve_memory(key, now_s):
+        self._record_refusal(request)
+        if reservation.has_priority and self._guard.reserve_memory(request.waiter_key, now_s):
             return 1.0
         is_rebuild = reservation.prefill.queue.is_rebuild
         return (self._rebuild_waiters if is_rebuild else self._other_waiters).add_client(key, now_s)
@@ -168,7 +169,7 @@ class AdmissionController:
 
     def _record_refusal(self, request: GenerationRequest) -> None:
         if request.new_token_count:  # A user waits for it.
-            self._guard.record_refusal(request.cache_key, time.monotonic())
+            self._guard.record_refusal(request.waiter_key, time.monotonic())
 
     def _create_refusal(self, request: GenerationRequest, message: str) -> BusyError:
         return BusyError(
@@ -179,7 +180,7 @@ class AdmissionController:
         """A turn that this limit starves holds back only its own tenant's long replies."""
         if not (added_count := _count_long_reply_tokens(request)):
             return
-        key, now_s = request.cache_key, time.monotonic()
+        key, now_s = request.waiter_key, time.monotonic()
         guard = self._long_reply_guards[request.tenant_name]
         own_count = self._long_reply_tokens[request.tenant_name]
         available_count = self._kv_capacity_tokens - self._long_reply_tokens.total() + own_count
@@ -204,7 +205,7 @@ class AdmissionController:
         """One such prefill of each class may exceed the backlog limit."""
         now_s = time.monotonic()
         if (
-            not self._guard.has_priority(request.cache_key, now_s)
+            not self._guard.has_priority(request.waiter_key, now_s)
             or self._limiter.get_pressure() > _MAX_PRESSURE_FOR_PRIORITY
             or self.running_count + 1 >= MAX_NUM_SEQS
         ):

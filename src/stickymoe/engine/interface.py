@@ -29,6 +29,13 @@ class GenerationRequest:
     """A cache whose common prefix is copied if `cache_key` has no reusable tokens."""
     parent_token_count: int = sys.maxsize
     """Limits that copy: the length of a longer match would reveal another conversation's text."""
+    retry_key: str | None = None
+    """Common to the attempts of a request whose `cache_key` changes with each attempt."""
+
+    @property
+    def waiter_key(self) -> str:
+        """Identifies the request's earlier refusals."""
+        return self.retry_key or self.cache_key
 
     @property
     def tenant_name(self) -> str:
