@@ -376,6 +376,7 @@ class ChatService:
             previous_request_tag=claim.previous_request_tag if position.index else None,
             may_start=may_start,
             saved_reply_count=len(turn.prefix.exchanges) + turn.has_stripped_reply,
+            retry_key=None if position.index else _compute_retry_key(call, context),
         )
         text_parts: list[str] = []
 
@@ -451,6 +452,13 @@ def _check_digest(call: ChatCall, claim: Claim, request_digest: str) -> None:
 
 def _compute_input_digest(call: ChatCall, context: _Context) -> str:
     return compute_digest(_apply_default_max_tokens(call.turn_input), context.previous)
+
+
+def _compute_retry_key(call: ChatCall, context: _Context) -> str | None:
+    """Without an idempotency key, each attempt at turn 0 has a new dialogue id."""
+    if call.idempotency_key:
+        return None
+    return compute_digest(call.tenant.name, call.user_keys, _compute_input_digest(call, context))
 
 
 def _apply_default_max_tokens(turn_input: TurnInput) -> TurnInput:

@@ -344,6 +344,7 @@ class Home:
             sampling,
             call.parent_key,
             call.parent_token_count,
+            call.retry_key,
         )
         decoder = self.codec.tokenizer.create_decoder()
         turn = RunningTurn(call, resolved_input, request, self._engine, decoder)

@@ -71,6 +71,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """If False, this turn 0 is joined or replayed. Failing that, its id gets a tombstone."""
     saved_reply_count: int = 0
     """How many leading replies of `turn_input.history` come from saved turns."""
+    retry_key: str | None = None
+    """See `GenerationRequest.retry_key`."""
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})
