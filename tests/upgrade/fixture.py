@@ -19,8 +19,9 @@ from stickymoe.client import create_session
 from tests.support.cluster import TIMEOUT_S
 from tests.support.configs import create_topology
 
-RELEASES = ("4ef07f7", "5d0fafb")
+RELEASES = ("4ef07f7", "5d0fafb", "29e2305")
 RELEASES_WITH_END_USERS = RELEASES[1:]
+RELEASES_WITH_FORMAT_2 = RELEASES[2:]
 END_USERS = ("ann", "bob", "cyd", "dee")
 ERASED_END_USER = "eve"
 RECORDING_NAME = "recording.json"
@@ -65,13 +66,15 @@ class Call(msgspec.Struct):
 class Recording(msgspec.Struct):
     """`reads` has the last GET of every dialogue, which for a deleted one is a 404.
 
-    `listings` has the last list of each end user's dialogues.
+    `listings` has the last list of each end user's dialogues. `authority_id` names the certificate
+    authority to which logs of format 2 are bound.
     """
 
     live_turns: list[Call] = []
     deleted_turns: list[Call] = []
     reads: list[Call] = []
     listings: list[Call] = []
+    authority_id: str = ""
 
 
 def get_archive_path(release):

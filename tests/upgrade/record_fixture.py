@@ -6,6 +6,7 @@ RELEASE_CHECKOUT/.venv/bin/python -m tests.upgrade.record_fixture RELEASE
 import asyncio
 import contextlib
 import shutil
+import sqlite3
 import sys
 import tarfile
 import tempfile
@@ -33,6 +34,7 @@ class FixtureRecorder:
     def __init__(self, root, cleanup, release):
         self.recording = fixture.Recording()
         self._has_end_users = release in fixture.RELEASES_WITH_END_USERS
+        self._has_format_2 = release in fixture.RELEASES_WITH_FORMAT_2
         self._root = root
         self._cleanup = cleanup
         self._base_port = reserve_ports(15)
@@ -48,10 +50,14 @@ class FixtureRecorder:
 
         self._configure_sites([1, 2, 3, 4, 5], "--change-sites")
         await self._restart_cluster()
-        run_command("rebalance", f"--cluster={self._root}", "--retire=edge-1").check_returncode()
-        self._cluster.wipe("edge-1")
+        if self._has_format_2:
+            await self._accept_data_loss("edge-1", "edge-2")
+        else:
+            self._rebalance_shards("--retire=edge-1")
+            self._cluster.wipe("edge-1")
         self._configure_sites(fixture.SITE_NUMBERS, "--change-sites")
         await self._restart_cluster()
+        self._rebalance_shards()
         await self._send_all_kinds("after")
 
         await self._restart_cluster()
@@ -62,6 +68,21 @@ class FixtureRecorder:
             await self._restart_cluster()
             await self._advance_retirement()
             await self._save_state(output_directory / state)
+
+        if self._has_format_2:
+            log_path = Path(self._cluster.nodes[0].data_dir, "turn-log.sqlite")
+            with contextlib.closing(sqlite3.connect(log_path)) as database:
+                row = database.execute("SELECT * FROM cluster").fetchone()
+            self.recording.authority_id = row[0]
+
+    def _rebalance_shards(self, *options):
+        run_command("rebalance", f"--cluster={self._root}", *options).check_returncode()
+
+    async def _accept_data_loss(self, *sites):
+        """Record a recovery, and the rebuild of the indexes. The third replica has every turn."""
+        await asyncio.sleep(SPILL_DELAY_S)
+        self._cluster.wipe(*sites)
+        self._rebalance_shards(*(f"--lost={site}" for site in sites), "--accept-data-loss")
 
     def _configure_sites(self, site_numbers, *options):
         topology = fixture.create_site_topology(site_numbers)
@@ -95,6 +116,26 @@ class FixtureRecorder:
         if self._has_end_users:
             await self._send_shared_histories(label, f"{LIVE_MARKER} {label}")
             await self._send_end_user_turns(label)
+        if self._has_format_2:
+            await self._send_claim_states(label, f"{LIVE_MARKER} {label}")
+            await self._send_altered_histories(f"{LIVE_MARKER} {label}")
+
+    async def _send_claim_states(self, label, text):
+        """Leave one claim released by a refusal, and bind another's key to a second request."""
+        body = {"messages": [{"role": "user", "content": text * 4000}], "max_tokens": REPLY_TOKENS}
+        for key in (f"{label}-released", f"{label}-rebound"):
+            request = Request("POST", CHAT_PATH, body, idempotency_key=key)
+            assert (await self._sender.send_request(request)).status == 400
+        await self._post_chat([f"{text} rebound"], key)
+
+    async def _send_altered_histories(self, text):
+        """Continue a trimmed history, and fill the first log of one suffix."""
+        texts = [f"{text} trimmed"]
+        for index in range(3):
+            texts += [(await self._post_chat(texts)).reply, f"{text} trimmed {index}"]
+        await self._post_chat(texts[2:])
+        for _ in range(6):
+            await self._post_chat(texts[:3], seed=3)
 
     async def _send_shared_histories(self, label, text):
         """Repeat one reply, and fill the record of one prompt with different replies."""

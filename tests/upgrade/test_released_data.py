@@ -84,6 +84,8 @@ def run_upgraded_cluster(root, release, state):
         editor = KeyEditor(local_cluster.directory)
         second_key = editor.add_tenant_key(fixture.SECOND_TENANT)
         editor.save_keys()
+        for node in local_cluster.nodes.values() if recording.authority_id else ():
+            Path(node.data_dir, f"accept-authority-{recording.authority_id}").touch()
         upgraded = UpgradedCluster(RunningCluster(local_cluster), second_key, recording)
         if state == "balanced":
             suffixes = {path.suffix for path in upgraded.find_files_with_text(DELETED_MARKER)}
@@ -203,6 +205,12 @@ async def test_keyed_retry_of_a_deleted_turn_is_not_found(upgraded):
     requests = [call.request for call in upgraded.recording.deleted_turns]
     calls = [await upgraded.send_request(item) for item in requests if item.idempotency_key]
     assert {call.status for call in calls} == {404}
+
+
+async def test_key_of_a_refused_request_is_free(upgraded):
+    body = {"messages": [{"role": "user", "content": NEW_MESSAGE}], "max_tokens": 4}
+    request = Request("POST", CHAT_PATH, body, idempotency_key="after-released")
+    assert (await upgraded.send_request(request)).status == 200
 
 
 @pytest.mark.parametrize("release", fixture.RELEASES_WITH_END_USERS)
