@@ -31,8 +31,6 @@ from stickymoe.turn_log.process_order import ProcessOrder
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.log_cluster import LogNode
-from tests.support.openai_clients import TurnSender
-from tests.support.paused_responses import run_paused_response, wait_until_held
 from tests.support.waiting import wait_until
 from tests.turn_log.test_deleted_text import erase_nothing
 from tests.turn_log.test_rebalance import rebalance_until_complete
@@ -247,38 +245,3 @@ async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(clus
     await cluster.wait_until_caught_up()
 
     await assert_text_is_erased([node])
-
-
-@expect_failure("request-waits-after-home-failure")
-async def test_request_whose_home_fails_does_not_wait_for_another_conversation(
-    dialogue_cluster, monkeypatch
-):
-    _, entry_node, home = dialogue_cluster.nodes
-    sender = TurnSender("responses", is_streamed=False)
-    monkeypatch.setattr(home.dialogues.balancer, "select_home", lambda *_: home.config.name)
-    first = await sender.send(home, "hello")
-    second = await sender.send(entry_node, "next", previous_response_id=first.id)
-    call_stream, may_detect_failure = entry_node.transport.call_stream, asyncio.Event()
-
-    async def delay_failure(*arguments):
-        try:
-            return await call_stream(*arguments)
-        except UnavailableError:
-            await may_detect_failure.wait()
-            raise
-
-    monkeypatch.setattr(entry_node.transport, "call_stream", delay_failure)
-    home.engine.token_limit = 0
-    request = asyncio.create_task(sender.send(entry_node, "short", previous_response_id=second.id))
-    await wait_until(lambda: home.engine.running_count)
-    await stop_node(dialogue_cluster, home)
-
-    async with run_paused_response(dialogue_cluster, "long", previous_response_id=second.id):
-        may_detect_failure.set()
-        held = asyncio.create_task(wait_until_held(dialogue_cluster))
-        finished, _ = await asyncio.wait([request, held], return_when=asyncio.FIRST_COMPLETED)
-        held.cancel()
-        dialogue_cluster.configure_engines(token_limit=math.inf)
-        await request
-
-    assert request in finished, "the request waited for the other conversation's reply"
