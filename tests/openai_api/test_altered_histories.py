@@ -8,6 +8,7 @@ from stickymoe.errors import InvalidRequestError
 from stickymoe.schema import Exchange
 from tests.support.dialogue_cluster import MODEL
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
+from tests.support.paused_responses import run_paused_response
 
 
 def find_generation(cluster, reply):
@@ -92,6 +93,26 @@ async def test_trimmed_history_does_not_continue_an_equal_conversation(
         assert reply.dialogue_id == dialogue_id
 
 
+@pytest.mark.parametrize(
+    "stopped_messages",
+    [build_messages("opening", "reply", "question"), build_messages("question", system="Be brief")],
+)
+@pytest.mark.parametrize("is_stream_first", [False, True])
+async def test_trimmed_history_of_a_stopped_stream_continues_no_other(
+    cluster, streaming_sender, stopped_messages, is_stream_first
+):
+    node, texts = cluster.nodes[1], ["question", "x" * 50]
+    cluster.configure_engines(forced_reply=b"x" * 100)
+    for is_stopped in (is_stream_first, not is_stream_first):
+        if is_stopped:
+            async with run_paused_response(cluster, stopped_messages):
+                pass
+        else:
+            other = await streaming_sender.send(node, build_messages("question"), 50)
+    await streaming_sender.send(node, build_messages(*texts, "secret"))
+    assert await get_transcript(node, other.dialogue_id) == texts
+
+
 async def send_edited_reply(cluster, sender, received_reply):
     """Resend `received_reply` as "yes", and return the conversation that really received that."""
     node = cluster.nodes[0]
@@ -104,6 +125,20 @@ async def send_edited_reply(cluster, sender, received_reply):
 
 async def test_stripped_reply_does_not_continue_an_equal_conversation(cluster, streaming_sender):
     assert await send_edited_reply(cluster, streaming_sender, b"yes ") == ["hello", "yes"]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_truncated_reply_does_not_continue_an_equal_conversation(
+    cluster, streaming_sender, is_deleted
+):
+    node = cluster.nodes[0]
+    cluster.configure_engines(forced_reply=b"yes, of course")
+    own = await streaming_sender.send(node, build_messages("hello"))
+    other = await streaming_sender.send(node, build_messages("hello"), len("yes"))
+    if is_deleted:
+        await node.client.delete_dialogue(own.dialogue_id)
+    await streaming_sender.send(cluster.nodes[1], build_messages("hello", "yes", "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
 
 
 @pytest.mark.xfail(
@@ -125,8 +160,9 @@ async def test_history_without_its_system_message_continues_no_other(cluster, st
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
 
 
-async def test_conversation_with_many_equal_exchanges_keeps_its_dialogue(cluster):
-    sender, texts = TurnSender("chat", is_streamed=False), []
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_conversation_with_many_equal_exchanges_keeps_its_dialogue(cluster, is_streamed):
+    sender, texts = TurnSender("chat", is_streamed), []
     cluster.configure_engines(forced_reply=b"OK")
     for index in range(70):
         assert (

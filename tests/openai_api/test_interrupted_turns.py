@@ -46,8 +46,10 @@ async def test_regenerated_reply_does_not_settle_the_stopped_one(cluster, sender
     texts = ["hello", first.text, "next"]
     async with run_paused_response(cluster, build_messages(*texts)):
         pass
+    cluster.configure_engines(forced_reply=b"y" * 100)
     regenerated = await sender.send(node, build_messages(*texts), 10)
     assert regenerated.dialogue_id == first.dialogue_id
+    cluster.configure_engines(forced_reply=b"x" * 100)
     other = await sender.send(node, build_messages(*texts), 50)
     await sender.send(node, build_messages(*texts, "x" * 50, "secret"))
     assert await get_transcript(node, other.dialogue_id) == [*texts, "x" * 50]

@@ -26,9 +26,10 @@ async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
             )
             return replies[-1]
 
-        unstopped = await send_turn(cluster.nodes[0], ["hello"])
-        for stop in (unstopped.text[-4:], unstopped.text[10:14]):
-            previous = await send_turn(cluster.nodes[0], ["hello"], stop=stop)
+        # The longer replies have another end user, so they do not make the last one branch.
+        unstopped = await send_turn(cluster.nodes[0], ["hello"], user="ben")
+        for stop, user in ((unstopped.text[-4:], "ben"), (unstopped.text[10:14], None)):
+            previous = await send_turn(cluster.nodes[0], ["hello"], stop=stop, user=user)
             assert (previous.text, previous.finish_reason) == (
                 unstopped.text.split(stop)[0],
                 "stop",

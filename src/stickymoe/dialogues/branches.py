@@ -13,7 +13,7 @@ from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryReco
 from stickymoe.dialogues.records import collect_user_keys, decode_record
 from stickymoe.dialogues.request_claims import Position, get_request_tag, is_legacy_id
 from stickymoe.dialogues.service import DialogueService
-from stickymoe.errors import NotFoundError
+from stickymoe.errors import NotFoundError, RetryableError
 from stickymoe.schema import Exchange, Turn, TurnInput
 
 PARAGRAPH_SEPARATOR = "\n\n"
@@ -108,6 +108,26 @@ class BranchBuilder:
         record = await self._index.read_record(dataclasses.replace(history, user_keys=()))
         is_legacy = record.first_turn is not None and is_legacy_id(record.first_turn.dialogue_id)
         return record if is_legacy else HistoryRecord(history)
+
+    async def may_have_truncated_reply(self, record: HistoryRecord) -> bool:
+        """Return whether the last reply may be the beginning of another turn's.
+
+        A client that stops a stream keeps a part of the reply, even if all of it is saved.
+        """
+        history = record.history
+        for position in self._index.list_alternative_turns(history):
+            if position == record.first_turn:
+                continue
+            try:
+                payloads = await self._dialogues.read_payloads(history.tenant, position.dialogue_id)
+            except RetryableError:
+                return True
+            if position.index >= len(payloads):
+                return True
+            reply = decode_record(payloads[position.index]).reply
+            if reply.lstrip().startswith(history.exchanges[-1].reply.strip()):
+                return True
+        return False
 
     async def _find_similar_record(self, history: History) -> HistoryRecord:
         # Clients alter the last reply by stripping it, or by resending a part of it.

@@ -164,7 +164,12 @@ class ChatService:
         rebuilt_version = await self._read_rebuilt_version()
         record = await self._index.read_record(history)
         is_complete = rebuilt_version == self._index.turn_log.get_recovery_version()
-        return record if is_complete else dataclasses.replace(record, is_exclusive=False)
+        is_exclusive = (
+            record.is_exclusive
+            and is_complete
+            and not await self._branches.may_have_truncated_reply(record)
+        )
+        return dataclasses.replace(record, is_exclusive=is_exclusive)
 
     def _check_claim_is_rebuilt(self, call: ChatCall, rebuilt_version: int) -> None:
         shard_map, key = self._index.turn_log.shard_map, call.build_claim_key()

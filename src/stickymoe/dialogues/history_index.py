@@ -21,7 +21,11 @@ from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
 from stickymoe.dialogues.request_claims import ClaimLog, Position, build_claim_key
-from stickymoe.dialogues.suffix_index import SuffixIndex, compute_suffix_digests
+from stickymoe.dialogues.suffix_index import (
+    SuffixIndex,
+    compute_prompt_digests,
+    compute_suffix_digests,
+)
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -154,7 +158,19 @@ class HistoryIndex:
         logs = self._open_logs(history)
         if (record := logs.decode_record()).shared_entry is not None:
             return record
-        dialogue_ids = await self._read_logs(logs)
+        *earlier, last = history.exchanges
+        digests = compute_prompt_digests(history.user_keys, earlier, last.message)
+        dialogue_ids, streams = await asyncio.gather(
+            self._read_logs(logs),
+            self._prompt_logs.stream_suffixes.read_matches(history.tenant.name, digests),
+        )
+        # The prompt log has the outcomes of its own streams. Any other may have sent this reply.
+        logged_ids = logs.prompt_log.collect_dialogue_ids()
+        dialogue_ids.update(
+            stream.dialogue_id
+            for stream in streams
+            if stream.digests != digests or stream.dialogue_id not in logged_ids
+        )
         record = logs.decode_record()
         # Another conversation's client may have trimmed or stripped its history to this one.
         other_ids = dialogue_ids.difference(turn.dialogue_id for turn in record.turns)

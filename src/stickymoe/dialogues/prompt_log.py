@@ -4,6 +4,7 @@ A client can resend a reply as soon as it has the text, even if the turn is neve
 is recorded before its first token, and may hold any reply until its request has saved one.
 """
 
+import asyncio
 from collections.abc import Sequence
 
 import msgspec
@@ -13,6 +14,7 @@ from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.records import decode_context
 from stickymoe.dialogues.request_claims import Position, get_request_tag
+from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -90,6 +92,9 @@ class PromptLog:
             if isinstance(entry, _StreamEntry) and entry.dialogue_id != owner_id
         )
 
+    def collect_dialogue_ids(self) -> set[str]:
+        return {entry.dialogue_id for entry in self._list_entries()}
+
     def may_have_stream(self, dialogue_id: str, request_tag: str) -> bool:
         return self.is_full or _StreamEntry(dialogue_id, request_tag) in self._list_entries()
 
@@ -115,6 +120,7 @@ class PromptLogs:
     def __init__(self, turn_log: TurnLog) -> None:
         self._turn_log = turn_log
         self._logs = LruCache[PromptLog](LOG_CACHE_CAPACITY)
+        self.stream_suffixes = StreamSuffixIndex(turn_log)
 
     def open_log(self, key: str) -> PromptLog:
         log = self._logs.get(key) or PromptLog(self._turn_log.open_dialogue(key))
@@ -131,4 +137,8 @@ class PromptLogs:
         key = build_prompt_key(
             tenant_name, call.origin.user_keys, system, history, turn_input.message
         )
-        await self.open_log(key).add_stream(dialogue_id, get_request_tag(call.origin.request_id))
+        digests = compute_prompt_digests(call.origin.user_keys, history, turn_input.message)
+        await asyncio.gather(
+            self.open_log(key).add_stream(dialogue_id, get_request_tag(call.origin.request_id)),
+            self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id),
+        )

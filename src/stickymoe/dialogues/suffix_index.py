@@ -2,6 +2,7 @@
 
 The index is a trie over a history's exchanges, last first. A turn joins the first log on its path
 that is not full, with the digests of all its suffixes. So most turns need one write and one read.
+A second trie holds the prompts of streams, whose text a client has before any turn is saved.
 """
 
 from collections.abc import Sequence
@@ -14,8 +15,7 @@ from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
-# These three values are part of the stored format.
-MAX_ENTRY_COUNT = 4
+# These two values are part of the stored format.
 MAX_SUFFIX_EXCHANGES = 16
 DIGEST_BYTES = 8
 VIEW_CACHE_CAPACITY = 1024
@@ -45,8 +45,18 @@ def compute_suffix_digests(
     return digests
 
 
+def compute_prompt_digests(
+    user_keys: tuple[str, ...], history: Sequence[Exchange], message: str
+) -> list[bytes]:
+    return compute_suffix_digests(user_keys, (*history, Exchange(message, "")))
+
+
 class SuffixIndex:
     """Each method raises UnavailableError without a quorum."""
+
+    # Both values are part of the stored format.
+    TRIE_NAME = "suffix-v1"
+    MAX_ENTRY_COUNT = 4
 
     def __init__(self, turn_log: TurnLog) -> None:
         self._turn_log = turn_log
@@ -56,31 +66,39 @@ class SuffixIndex:
         entry = _SuffixEntry(dialogue_id, digests)
         for digest in digests:
             view = self._open_view(tenant_name, digest)
-            while len(view.payloads) < MAX_ENTRY_COUNT and entry not in _list_entries(view):
+            while len(view.payloads) < self.MAX_ENTRY_COUNT and entry not in _list_entries(view):
                 await propose_entry(view, len(view.payloads), entry)
             if entry in _list_entries(view):
                 return
 
     async def read_dialogue_ids(self, tenant_name: str, digests: list[bytes]) -> set[str]:
         """Return the dialogues with a history that ends like `digests`, or `UNKNOWN_ID` too."""
-        dialogue_ids: set[str] = set()
+        return {entry.dialogue_id for entry in await self.read_matches(tenant_name, digests)}
+
+    async def read_matches(self, tenant_name: str, digests: list[bytes]) -> list[_SuffixEntry]:
+        matches: list[_SuffixEntry] = []
         for digest in digests:
             view = self._open_view(tenant_name, digest)
-            if len(view.payloads) < MAX_ENTRY_COUNT:
+            if len(view.payloads) < self.MAX_ENTRY_COUNT:
                 await view.read()
             entries = _list_entries(view)
-            dialogue_ids.update(
-                entry.dialogue_id for entry in entries if digests[-1] in entry.digests
-            )
-            if len(entries) < MAX_ENTRY_COUNT:
-                return dialogue_ids
-        return dialogue_ids | {UNKNOWN_ID}
+            matches += (entry for entry in entries if digests[-1] in entry.digests)
+            if len(entries) < self.MAX_ENTRY_COUNT:
+                return matches
+        return [*matches, _SuffixEntry(UNKNOWN_ID, digests)]
 
     def _open_view(self, tenant_name: str, digest: bytes) -> DialogueLog:
-        key = build_record_key(tenant_name, "suffix-v1", digest)
+        key = build_record_key(tenant_name, self.TRIE_NAME, digest)
         view = self._views.get(key) or self._turn_log.open_dialogue(key)
         self._views.put(key, view)
         return view
+
+
+class StreamSuffixIndex(SuffixIndex):
+    """Holds `compute_prompt_digests`. A log fills after as many streams as a `PromptLog`."""
+
+    TRIE_NAME = "stream-suffix-v1"
+    MAX_ENTRY_COUNT = 5
 
 
 def _list_entries(view: DialogueLog) -> list[_SuffixEntry]:
