@@ -5,6 +5,7 @@ import pytest
 from stickymoe.dialogues.record_keys import build_record_key, compute_digest
 from stickymoe.dialogues.request_claims import Position
 from stickymoe.schema import Exchange, TurnInput
+from tests.openai_api.test_legacy_index import copy_as_legacy_dialogue, index_legacy_dialogues
 
 PARENT_ID = "0" * 32
 
@@ -15,7 +16,9 @@ async def branch_id(cluster):
     history = (Exchange("hello", (await node.put_turn(PARENT_ID, 0)).reply),)
     fields = {"message": "next", "max_tokens": 12}
     dialogue_id = compute_digest("alice", b"key", TurnInput(**fields, history=history))
-    await node.put_turn(dialogue_id, 0, **fields, history=history)
+    await node.put_turn("source", 0, **fields, history=history)
+    for copy_id in ("1" * 32, dialogue_id, "f" * 32):  # Two are equal requests with other keys.
+        await copy_as_legacy_dialogue(node, "source", copy_id)
     previous = {"position": Position(PARENT_ID, 0), "replaced_length": None}
     claim_view = node.log.open_dialogue(build_record_key("alice", "idempotency-v1", b"key"))
     await claim_view.append(0, compute_digest(TurnInput(**fields), previous).encode())
@@ -43,11 +46,9 @@ async def test_replayed_branch_is_replayed_again_after_its_parent_is_deleted(clu
     assert await send_retry(cluster) == (404, None)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the id of a 4ef07f7 branch is a hash of its parent's text, which the deletion removes",
-)
 async def test_branch_is_first_replayed_after_its_parent_is_deleted(cluster, branch_id):
     await cluster.nodes[0].client.delete_dialogue(PARENT_ID)
+    await index_legacy_dialogues(cluster)
     assert await send_retry(cluster) == (200, branch_id)
+    await cluster.nodes[0].client.delete_dialogue(branch_id)
+    assert await send_retry(cluster) == (404, None)

@@ -27,6 +27,7 @@ from stickymoe.dialogues.branches import (
 from stickymoe.dialogues.busy_errors import report_busy_as_unavailable
 from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord
 from stickymoe.dialogues.index_rebuild import RebuildProgress
+from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
 from stickymoe.dialogues.records import decode_context, decode_record
@@ -107,9 +108,12 @@ class _Context:
 
 
 class ChatService:
-    def __init__(self, dialogues: DialogueService, index: HistoryIndex) -> None:
+    def __init__(
+        self, dialogues: DialogueService, index: HistoryIndex, legacy_index: LegacyIndex
+    ) -> None:
         self._dialogues = dialogues
         self._index = index
+        self._legacy_index = legacy_index
         self._branches = BranchBuilder(dialogues, index)
         self._rebuilt_version = 0
 
@@ -167,6 +171,8 @@ class ChatService:
         is_exclusive = (
             record.is_exclusive
             and is_complete
+            # Releases without tags recorded no suffixes, and `LegacyIndex` adds only saved ones.
+            and bool(record.request_tag)
             and not await self._branches.may_have_truncated_reply(record)
         )
         return dataclasses.replace(record, is_exclusive=is_exclusive)
@@ -401,7 +407,16 @@ class ChatService:
         _check_digest(call, claim, _compute_input_digest(call, context))
         if claim.position is not None:
             return await self._replay_position(call, claim, context)
-        event = await self._replay_legacy_turn(call, context)
+        try:
+            event = await self._replay_legacy_turn(call, context)
+        except NotFoundError:
+            branch_id = await self._legacy_index.find_branch_id(
+                call.tenant.name, call.idempotency_key, _apply_default_max_tokens(call.turn_input)
+            )
+            if branch_id is None:
+                raise
+            claim = replace(claim, position=Position(branch_id, 0))
+            event = await self._replay_position(call, claim, context)
         if event is not None and context.previous is not None:
             # The id of a legacy branch cannot be derived after its parent's deletion.
             await claim_log.try_update_claim(replace(claim, position=call.position))

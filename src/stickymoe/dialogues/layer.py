@@ -16,6 +16,7 @@ from stickymoe.dialogues.health import describe_outage
 from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.index_rebuild import IndexRebuilder
+from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.moved_dialogues import MovedDialogueMonitor
 from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.retention import RetentionSweeper
@@ -77,7 +78,8 @@ class DialogueLayer:
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self._reindex_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
-        self.chat_service = ChatService(self.service, HistoryIndex(turn_log))
+        self.legacy_index = LegacyIndex(config.name, turn_log, self.home.user_index)
+        self.chat_service = ChatService(self.service, HistoryIndex(turn_log), self.legacy_index)
         self.drainer = Drainer(
             self.home, self.balancer, engine, caches, transport, turn_log, copier, costs
         )
@@ -93,6 +95,7 @@ class DialogueLayer:
             tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self._rebuilder.rebuild_after_recoveries())
+            tasks.create_task(self.legacy_index.index_local_dialogues())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
 
     def describe_outage(self) -> str | None:

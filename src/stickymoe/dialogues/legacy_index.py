@@ -1,0 +1,117 @@
+"""Writes the index records that 4ef07f7 and 5d0fafb did not save with their OpenAI turns.
+
+Each node indexes the dialogues of its own replica once, in the background.
+"""
+
+import asyncio
+import re
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from stickymoe.dialogues.branches import remove_context
+from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key, compute_digest
+from stickymoe.dialogues.records import decode_context, decode_record
+from stickymoe.dialogues.request_claims import get_request_tag, is_legacy_id
+from stickymoe.dialogues.suffix_index import SuffixIndex, compute_suffix_digests
+from stickymoe.dialogues.user_index import UserIndex
+from stickymoe.errors import RetryableError
+from stickymoe.schema import TurnInput
+from stickymoe.tasks import contain_failure
+from stickymoe.turn_log.service import TurnLog
+
+UNTAGGED_ID_PATTERN = re.compile("[o0-9a-f][0-9a-f]{31}")
+RETRY_INTERVAL_S = 2.0
+# A smaller log without such dialogues is scanned at each start, and gets no completion record.
+MIN_RECORDED_KEY_COUNT = 10_000
+
+
+class LegacyIndex:
+    def __init__(self, node_name: str, turn_log: TurnLog, user_index: UserIndex) -> None:
+        self._node_name = node_name
+        self._turn_log = turn_log
+        self._suffixes = SuffixIndex(turn_log)
+        self._id_tries = user_index
+
+    async def index_local_dialogues(self) -> None:
+        await _retry_until_available(self._scan_replica)
+
+    async def find_branch_id(
+        self, tenant_name: str, idempotency_key: bytes, turn_input: TurnInput
+    ) -> str | None:
+        """Return the branch that 4ef07f7 saved for a keyed request. Raises RetryableError.
+
+        `turn_input` needs a resolved `max_tokens`, and no context.
+        """
+        async for buckets in self._id_tries.read_buckets(_build_trie_key(tenant_name, turn_input)):
+            for bucket in buckets:
+                for dialogue_id in bucket.list_dialogue_ids():
+                    key = build_dialogue_key(tenant_name, dialogue_id)
+                    payloads = await self._read_payloads(key)
+                    if payloads and dialogue_id == compute_digest(
+                        tenant_name, idempotency_key, decode_record(payloads[0]).turn_input
+                    ):
+                        return dialogue_id
+        return None
+
+    async def _scan_replica(self) -> None:
+        version = self._turn_log.get_recovery_version()
+        completion_key = build_record_key("", "legacy-index-v1", self._node_name, version)
+        key_count, needs_record = 0, False
+        async for key, last_payload in self._turn_log.scan_last_payloads():
+            key_count += 1
+            is_legacy = False
+            async with contain_failure("index legacy turns"):
+                is_legacy = _may_have_legacy_turns(key, last_payload)
+            if not needs_record and (is_legacy or key_count >= MIN_RECORDED_KEY_COUNT):
+                if await self._read_payloads(completion_key):
+                    return
+                needs_record = True
+            if is_legacy:
+                await _retry_until_available(partial(self._index_dialogue, key))
+        if needs_record:
+            view = self._turn_log.open_dialogue(completion_key)
+            await _retry_until_available(partial(propose_entry, view, 0, key_count))
+
+    async def _index_dialogue(self, key: str) -> None:
+        tenant_name, _, dialogue_id = key.partition("/")
+        if not (payloads := await self._read_payloads(key)):
+            return
+        first_input = decode_record(payloads[0]).turn_input
+        if is_legacy_id(dialogue_id) and first_input.history:
+            await self._id_tries.add_dialogue([_build_trie_key(tenant_name, first_input)], key)
+        _, exchanges = decode_context(payloads)
+        for exchange_count, payload in enumerate(payloads, len(first_input.history or ()) + 1):
+            origin = decode_record(payload).origin
+            if get_request_tag(origin.request_id):
+                return
+            digests = compute_suffix_digests(origin.user_keys, exchanges[:exchange_count])
+            # The read finds another replica's entry without a ballot.
+            await self._suffixes.read_dialogue_ids(tenant_name, digests)
+            await self._suffixes.add_turn(tenant_name, digests, dialogue_id)
+
+    async def _read_payloads(self, key: str) -> list[bytes]:
+        view = self._turn_log.open_dialogue(key)
+        await view.read()
+        return view.payloads
+
+
+def _may_have_legacy_turns(key: str, last_payload: bytes) -> bool:
+    """A client of the dialogue API may also choose 32 hexadecimal digits as its id."""
+    _, _, dialogue_id = key.partition("/")
+    if not (last_payload and UNTAGGED_ID_PATTERN.fullmatch(dialogue_id)):
+        return False
+    return not is_legacy_id(dialogue_id) or decode_record(last_payload).context_limit is None
+
+
+def _build_trie_key(tenant_name: str, turn_input: TurnInput) -> str:
+    return build_record_key(tenant_name, "legacy-branch-v1", remove_context(turn_input))
+
+
+async def _retry_until_available(operation: Callable[[], Awaitable[None]]) -> None:
+    async with contain_failure("index legacy turns"):
+        while True:
+            try:
+                return await operation()
+            except RetryableError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
