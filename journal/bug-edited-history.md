@@ -15,9 +15,23 @@ have made every conversation branch after a common "Thanks".
 **What failed.** The first version hashed the system message too. A tester trimmed that as well.
 It also named turns instead of dialogues, so a conversation with 17 equal exchanges matched itself.
 
-**Still open.** Any other rewrite that gives exactly another conversation's history, such as a
-truncated reply or a removed middle exchange. So do a trim of turns that an earlier release saved,
-and a trim of a stream that never finished. No complete fix exists: the rewritten request equals the
+**Later fixes.**
+
+| The sender's own history | Fix | Cost |
+| --- | --- | --- |
+| Ended with an unfinished stream | The home adds the prompt to a second trie before the first token. Another dialogue's stream there makes a history branch. | One more permanent record per streamed or keyed turn, and one more read. A conversation branches once if its first message was also streamed in another context. |
+| Had a longer last reply, which the client cut | The other saved replies to that prompt are read. A history branches if one begins with its reply, or is unreadable. | Up to eight dialogue reads after a regeneration. Deleting a discarded reply causes one branch. |
+| Was saved by 4ef07f7 or 5d0fafb | Each node adds those turns to the trie, once, in the background. A history that ends with such a turn branches. | One record per old turn, and one branch per old conversation. |
+
+Marking a finished stream in the second trie would save that first branch, but needs another write
+per turn. Branching every history until the old turns are indexed was rejected: on a large log that
+takes hours, and each branch stores a copy.
+
+**Still open.** A trim, if an earlier release left nothing to index: its unfinished streams, and
+dialogues of 4ef07f7 and 5d0fafb that are deleted or not yet indexed. Only a hash of their whole text remains.
+
+Also any other rewrite that gives exactly another conversation's history, such as a replaced
+reply or a removed middle exchange. No complete fix exists: the rewritten request equals the
 owner's own byte for byte, and the owner's must continue its dialogue. Always branching would store
 each conversation quadratically, and deleting its last id would leave its text. Different `user`
 values prevent it.
@@ -25,7 +39,7 @@ values prevent it.
 **Cost.** One more index write per OpenAI turn, and one more read per resent history, each beside
 the existing ones. The record, with up to 16 digests of 8 bytes, is permanent.
 
-**Tests.** `tests/openai_api/test_altered_histories.py`: the three
-`test_*_does_not_continue_an_equal_conversation`, the last of which is expected to fail.
+**Tests.** `tests/openai_api/test_altered_histories.py` and `test_legacy_index.py`.
+`test_rewritten_reply_does_not_continue_an_equal_conversation` is expected to fail.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

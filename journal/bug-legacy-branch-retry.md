@@ -6,12 +6,13 @@
 
 **Cause.** 4ef07f7 stored no position with a key. It derived a branch's id from the parent's text.
 
-**Fix.** The first replay stores the position in the claim.
+**Fix.** The first replay stores the position in the claim. For a key that is first retried after
+the deletion, each node scans its replica once, and lists 4ef07f7's branches under a hash of their
+request without its history. The retry reads those candidates, and takes the one whose id its key
+and that branch's own text produce.
 
-**Still open.** A key that is first retried after the deletion gets 404. The branch stays readable
-by its own id. The text that gave that id is gone, so only a scan of every dialogue in the cluster
-could find it.
+**Cost.** One index entry per such branch. Until the scan reaches the branch, its retry gets 404.
 
-**Tests.** `tests/openai_api/test_legacy_claims.py`, with an expected failure for the open case.
+**Tests.** `tests/openai_api/test_legacy_claims.py`.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

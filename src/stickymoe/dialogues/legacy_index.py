@@ -41,7 +41,7 @@ class LegacyIndex:
     ) -> str | None:
         """Return the branch that 4ef07f7 saved for a keyed request. Raises RetryableError.
 
-        `turn_input` needs a resolved `max_tokens`, and no context.
+        `turn_input` needs a resolved `max_tokens`.
         """
         async for buckets in self._id_tries.read_buckets(_build_trie_key(tenant_name, turn_input)):
             for bucket in buckets:
