@@ -16,7 +16,7 @@ from stickymoe.api.protocol import (
     to_error_event,
     to_service_error,
 )
-from stickymoe.api.request_limiter import RESERVE_BYTES_KEY
+from stickymoe.api.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
 from stickymoe.api.unstreamed_reply import send_unstreamed_reply
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.dialogues.messages import TurnCall, TurnOrigin
@@ -68,7 +68,9 @@ class DialogueRoutes:
         origin = TurnOrigin(build_user_keys(tenant.name, [fields.pop("user")]))
         key = build_dialogue_key(tenant.name, dialogue_id)
         call = TurnCall(key, index, TurnInput(**fields), is_streamed, origin=origin)
-        run_turn = partial(self._service.run_turn, tenant, call)
+        run_turn = partial(
+            self._service.run_turn, tenant, call, busy_message=request.get(BUSY_MESSAGE_KEY)
+        )
         if not is_streamed:
             return await send_unstreamed_reply(request, run_turn(None))
         stream = EventStream(request, _encode_token_event)

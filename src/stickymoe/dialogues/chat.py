@@ -76,6 +76,8 @@ class ChatCall:
     has_seed: bool
     user_keys: tuple[str, ...]
     idempotency_key: bytes
+    busy_message: str | None = None
+    """Names the limit that the request has exceeded, if any."""
     stream: ReplyStream | None = None
     position: Position = field(init=False)
     request_tag: str = field(init=False, default="")
@@ -203,7 +205,9 @@ class ChatService:
             context = await self._read_context(call, previous, sink)
             return await self._replay_claim(call, claim_log, claim, context)
 
-        return await self._dialogues.run_within_limits(call.tenant, run, replay, call.get_sink())
+        return await self._dialogues.run_within_limits(
+            call.tenant, run, replay, call.get_sink(), call.busy_message
+        )
 
     async def _read_context(
         self, call: ChatCall, previous: PreviousTurn | None, sink: TextSink

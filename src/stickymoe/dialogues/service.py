@@ -18,7 +18,7 @@ from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.turn_limiter import TurnLimiter
 from stickymoe.dialogues.turn_statistics import TurnStatistics
-from stickymoe.errors import NotFoundError, RetryableError
+from stickymoe.errors import BusyError, NotFoundError, RetryableError
 from stickymoe.schema import CompleteEvent, Turn
 
 
@@ -37,7 +37,7 @@ class DialogueService:
         self.end_users = EndUserService(home, deleter)
 
     async def run_turn(
-        self, tenant: Tenant, call: TurnCall, sink: TextSink | None
+        self, tenant: Tenant, call: TurnCall, sink: TextSink | None, busy_message: str | None = None
     ) -> CompleteEvent:
         """Run, join or replay a turn, and pass its whole reply to `sink` exactly once.
 
@@ -45,7 +45,7 @@ class DialogueService:
         """
         call.turn_input.check_index(call.index)
         run, replay = partial(self.route_turn, call), partial(self.replay_turn, call)
-        return await self.run_within_limits(tenant, run, replay, sink)
+        return await self.run_within_limits(tenant, run, replay, sink, busy_message)
 
     async def run_within_limits(
         self,
@@ -53,11 +53,17 @@ class DialogueService:
         run: Callable[[TextSink], Awaitable[CompleteEvent]],
         replay: Callable[[TextSink], Awaitable[CompleteEvent | None]],
         sink: TextSink | None,
+        busy_message: str | None,
     ) -> CompleteEvent:
-        """Count and measure one request. If it is over a limit, only `replay` is tried."""
+        """Count and measure one request. If it is over a limit, only `replay` is tried.
+
+        `busy_message` names a limit that the caller has found to be exceeded.
+        """
         limiter = self._limiters[tenant.name]
         with self.statistics.measure_turn(sink) as timed_sink:
             try:
+                if busy_message is not None:
+                    raise BusyError(busy_message)
                 self._shedder.raise_if_shedding()
                 limiter.acquire_turn(tenant, time.monotonic())
             except RetryableError:

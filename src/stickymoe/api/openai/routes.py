@@ -19,6 +19,7 @@ from stickymoe.api.protocol import (
     read_body,
     send_chunked_headers,
 )
+from stickymoe.api.request_limiter import BUSY_MESSAGE_KEY
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.layer import DialogueLayer
@@ -147,4 +148,5 @@ def _create_call(
         has_seed=parameters.seed is not None,
         user_keys=build_user_keys(tenant.name, [parameters.user, parameters.safety_identifier]),
         idempotency_key=request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape"),
+        busy_message=request.get(BUSY_MESSAGE_KEY),
     )
