@@ -7,6 +7,7 @@ import math
 import openai
 import pytest
 
+from stickymoe.dialogues import prompt_log
 from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import HistoryCodec
@@ -265,9 +266,24 @@ async def test_saved_turn_never_gets_busy(cluster, monkeypatch, step):
     assert len((await node.client.get_dialogue(first.dialogue_id)).turns) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a full prompt log cannot show that no turn started"
-)
+async def test_often_regenerated_turn_that_was_deleted_while_it_ran_stays_deleted(cluster, sender):
+    node = cluster.nodes[0]
+    first = await sender.send(node, HELLO)
+    messages = build_messages("hello", first.text, "next")
+    for _ in range(prompt_log.MAX_ENTRY_COUNT):
+        async with run_paused_response(cluster, messages):
+            pass
+    original_sender = TurnSender(sender.endpoint, is_streamed=True)
+    original = asyncio.create_task(original_sender.send(node, messages, 100, KEY))
+    await wait_until(lambda: original_sender.deltas)
+    await node.client.delete_dialogue(first.dialogue_id)
+    with pytest.raises(openai.APIError, match="deleted"):
+        await original
+    cluster.configure_engines(token_limit=math.inf)
+    with pytest.raises(openai.NotFoundError):
+        await sender.send(node, messages, 100, KEY)
+
+
 async def test_retry_of_an_often_regenerated_turn_branches_after_a_deletion(cluster, monkeypatch):
     node, sender = cluster.nodes[0], TurnSender("chat", is_streamed=True)
     first = await sender.send(node, HELLO)

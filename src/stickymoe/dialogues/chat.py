@@ -346,9 +346,7 @@ class ChatService:
     async def _may_have_started(self, call: ChatCall, claim: Claim) -> bool:
         """Return whether an earlier attempt may have run at `call.position` before its deletion."""
         history, message = call.build_history(call.turn_input), call.turn_input.message
-        return claim.is_pinned and await self._index.may_have_started(
-            history, message, call.position.dialogue_id, call.request_tag
-        )
+        return claim.is_pinned and await self._index.may_have_started(history, message, claim)
 
     async def _run_branch(self, call: ChatCall, claim: Claim, context: _Context) -> CompleteEvent:
         try:
@@ -465,6 +463,7 @@ def _create_claim(call: ChatCall, context: _Context) -> Claim:
         attempt_id=request_id,
         may_be_proposed=False,
         previous_request_tag=context.last_request_tag,
+        may_have_unlisted_stream=False,
     )
 
 

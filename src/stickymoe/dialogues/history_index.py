@@ -20,7 +20,13 @@ from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
-from stickymoe.dialogues.request_claims import ClaimLog, Position, build_claim_key
+from stickymoe.dialogues.request_claims import (
+    Claim,
+    ClaimLog,
+    Position,
+    build_claim_key,
+    get_request_tag,
+)
 from stickymoe.dialogues.suffix_index import (
     SuffixIndex,
     compute_prompt_digests,
@@ -180,16 +186,16 @@ class HistoryIndex:
         """Return turns that replied to the last message of `history`, as of `read_record`."""
         return self._prompt_logs.open_log(history.build_prompt_key()).list_distinct_replies()
 
-    async def may_have_started(
-        self, history: History, message: str, dialogue_id: str, request_tag: str
-    ) -> bool:
-        """Return False if the keyed request for `message` has saved no turn in `dialogue_id`."""
+    async def may_have_started(self, history: History, message: str, claim: Claim) -> bool:
+        """Return False if the keyed request for `message` has not run at `claim.position`."""
         key = build_prompt_key(
             history.tenant.name, history.user_keys, history.system, history.exchanges, message
         )
         prompt_log = self._prompt_logs.open_log(key)
         await prompt_log.read_entries()
-        return prompt_log.may_have_stream(dialogue_id, request_tag)
+        return (prompt_log.is_full and claim.may_have_unlisted_stream) or prompt_log.has_stream(
+            claim.get_turn_position().dialogue_id, get_request_tag(claim.request_id)
+        )
 
     async def refresh_logs(self, history: History) -> None:
         """Afterwards, `add_turn` for a recorded turn needs neither a ballot nor disk space."""

@@ -376,12 +376,13 @@ class Home:
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
         if call.needs_stream_entry:  # The prefill is already running.
             turn.require_generation()
-            await self._prompt_logs.add_stream(call, view.payloads)
+            is_listed = await self._prompt_logs.add_stream(call, view.payloads)
+            if not is_listed and (claim_log := self._open_position_claim(call)):
+                await claim_log.mark_unlisted_stream(call.origin.request_id)
         reply, result = await self._stream_and_index(turn, view)
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
-        if call.origin.claim_key is not None and call.index:
-            claim_log = ClaimLog(self._turn_log.open_dialogue(call.origin.claim_key))
+        if claim_log := self._open_position_claim(call):
             await claim_log.mark_proposed(call.origin.request_id)
         record = await self._create_record(turn, reply, result)
         view.check_history(history)
@@ -396,6 +397,12 @@ class Home:
         saved = self._find_saved_turn(call, view)
         assert saved is not None
         return saved
+
+    def _open_position_claim(self, call: TurnCall) -> ClaimLog | None:
+        """Returns None unless a keyed request extends a dialogue."""
+        if call.origin.claim_key is None or not call.index:
+            return None
+        return ClaimLog(self._turn_log.open_dialogue(call.origin.claim_key))
 
     async def _stream_and_index(
         self, turn: RunningTurn, view: DialogueLog

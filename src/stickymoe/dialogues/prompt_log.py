@@ -95,8 +95,8 @@ class PromptLog:
     def collect_dialogue_ids(self) -> set[str]:
         return {entry.dialogue_id for entry in self._list_entries()}
 
-    def may_have_stream(self, dialogue_id: str, request_tag: str) -> bool:
-        return self.is_full or _StreamEntry(dialogue_id, request_tag) in self._list_entries()
+    def has_stream(self, dialogue_id: str, request_tag: str) -> bool:
+        return _StreamEntry(dialogue_id, request_tag) in self._list_entries()
 
     async def add_stream(self, dialogue_id: str, request_tag: str) -> None:
         await self._add_entry(_StreamEntry(dialogue_id, request_tag))
@@ -127,8 +127,11 @@ class PromptLogs:
         self._logs.put(key, log)
         return log
 
-    async def add_stream(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
-        """Record the start of the turn `call`, which follows the saved turns `payloads`."""
+    async def add_stream(self, call: TurnCall, payloads: Sequence[bytes]) -> bool:
+        """Record the start of the turn `call`, which follows the saved turns `payloads`.
+
+        Returns False if its prompt log is too full to list it.
+        """
         tenant_name, _, dialogue_id = call.key.partition("/")
         turn_input = call.turn_input
         system, history = (
@@ -138,7 +141,9 @@ class PromptLogs:
             tenant_name, call.origin.user_keys, system, history, turn_input.message
         )
         digests = compute_prompt_digests(call.origin.user_keys, history, turn_input.message)
+        log, request_tag = self.open_log(key), get_request_tag(call.origin.request_id)
         await asyncio.gather(
-            self.open_log(key).add_stream(dialogue_id, get_request_tag(call.origin.request_id)),
+            log.add_stream(dialogue_id, request_tag),
             self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id),
         )
+        return log.has_stream(dialogue_id, request_tag)

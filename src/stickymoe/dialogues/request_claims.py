@@ -58,6 +58,8 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, tag=1):
     """If False, the turn can never be saved at `position` without another update of the claim."""
     previous_request_tag: str | None = None
     """Identifies the turn before `position`. A retry may no longer find it by its history."""
+    may_have_unlisted_stream: bool = True
+    """If False, the turn has started at `position` only if its `PromptLog` lists it."""
 
     def get_turn_position(self) -> Position:
         return self.position or Position(self.request_id, 0)
@@ -132,13 +134,20 @@ class ClaimLog:
 
     async def mark_proposed(self, request_id: str) -> None:
         """Precedes the home's append. Raises TurnConflictError if the position was given up."""
+        await self._set_flag(request_id, "may_be_proposed")
+
+    async def mark_unlisted_stream(self, request_id: str) -> None:
+        """Replaces the entry that a full `PromptLog` refused. Raises as `mark_proposed` does."""
+        await self._set_flag(request_id, "may_have_unlisted_stream")
+
+    async def _set_flag(self, request_id: str, field_name: str) -> None:
         assert self._view is not None
         await self._view.take_over()
         claim = self.get_claim()
         while claim and claim.request_id == request_id and claim.position and not claim.is_released:
-            if claim.may_be_proposed:
+            if getattr(claim, field_name):
                 return
-            claim = await self.update_claim(replace(claim, may_be_proposed=True))
+            claim = await self.update_claim(replace(claim, **{field_name: True}))
         raise TurnConflictError("another attempt of this request has branched")
 
     async def restore_claim(self, saved: Claim) -> None:
