@@ -18,7 +18,7 @@ from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.turn_limiter import TurnLimiter
 from stickymoe.dialogues.turn_statistics import TurnStatistics
-from stickymoe.errors import BusyError, NotFoundError, RetryableError
+from stickymoe.errors import BusyError, NotFoundError, RetryableError, ServiceError
 from stickymoe.schema import CompleteEvent, Turn
 
 
@@ -137,5 +137,15 @@ class DialogueService:
         return record.to_complete_event(index, view.saved_on)
 
     async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
+        key = build_dialogue_key(tenant.name, dialogue_id)
         # A client's disconnect must not separate the tombstone from the purge.
-        await asyncio.shield(self._deleter.delete(build_dialogue_key(tenant.name, dialogue_id)))
+        if (error := await asyncio.shield(self._try_delete(key))) is not None:
+            raise error
+
+    async def _try_delete(self, key: str) -> ServiceError | None:
+        """Return an expected error, since the caller may leave without retrieving it."""
+        try:
+            await self._deleter.delete(key)
+        except ServiceError as error:
+            return error
+        return None
