@@ -1,15 +1,17 @@
-# Open: a final U+FFFD matches no stop string
+# A final U+FFFD matched no stop string
 
-**Found** by a tester; the testers and developers are models. With `stop: ["\ufffd"]`, 14 of 40 one-token
-replies contained it.
+**Found** by a tester; the testers and developers are models, and this account is model-labelled. With
+`stop: ["\ufffd"]`, 14 of 40 one-token replies contained it.
 
-**Cause.** `StopDecoder.flush` appends the replacement of an incomplete character without matching.
+**Cause.** `StopDecoder.flush` appended the replacement of an incomplete character without matching.
 
-**Fix.** None yet. Matching there is easy, but the reference shares the decoder, so such turns that are
-already saved would stop verifying. A fix needs a mark in each new turn that says which rule made it.
+**Fix.** It matches there too. The reference shares the decoder, so it needs to know which rule made a
+saved turn. A reply that contains one of its own stop strings can only come from the old rule, and is
+verified by that.
 
-**Cost.** None.
+**Rejected.** A mark in each turn. Dialogues that users have already exported have none.
 
-**Test.**
-`tests/model/test_stop_strings.py::test_the_replacement_of_a_final_incomplete_character_matches_a_stop_string`,
-expected to fail.
+**Cost.** `reference --verify` accepts both forms of such a reply, whichever release made it. Without a
+recorded reply, `reference` uses the new rule.
+
+**Tests.** `tests/model/test_final_replacement.py`, and the last one in `test_stop_strings.py`.

@@ -1,6 +1,5 @@
 import tracemalloc
 
-import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -42,7 +41,6 @@ def test_memory_is_linear_in_the_length_of_the_stop_strings():
     assert peak_bytes < 100 * sum(map(len, stop_strings))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`flush` matches no stop string")
 def test_the_replacement_of_a_final_incomplete_character_matches_a_stop_string():
     decoder = StopDecoder(IncrementalDecoder(TOKEN_BYTES), ["\ufffd"])
     assert decoder.decode([0, 5]) + decoder.flush() == "a"

@@ -435,7 +435,7 @@ class Home:
             packed_prompt_ids=self.codec.pack_token_ids(prompt_ids),
             packed_reply_ids=self.codec.pack_token_ids(reply_ids),
             reply=reply,
-            finish_reason=result.finish_reason,
+            finish_reason="stop" if turn.has_stop_match else result.finish_reason,
             state_digest=result.state_digest,
             usage=Usage(len(context_ids), cached_count, len(result.output_token_ids)),
             chat_format=self.codec.model.chat_format,

@@ -123,6 +123,9 @@ class _DialogueRunner:
                 break
             reply_ids.append(int(samples.token_ids[0]))
             reply += decoder.decode(reply_ids[-1:])
+        # Releases through 29e2305 matched no final U+FFFD. Only such a reply holds a stop string.
+        if not any(stop in (turn.reply or "") for stop in turn.stop or ()):
+            reply += decoder.flush()
         computed = self._fill_outputs(turn, reply_ids, np.array(state_hashes, np.uint64))
         if not decoder.stop_token_count:
             return computed, reply_ids

@@ -26,20 +26,26 @@ class StopDecoder:
         return "".join(map(self._decode_token, token_ids))
 
     def flush(self) -> str:
-        """Return the rest of a reply that has ended."""
-        return "" if self.stop_token_count else self._withheld_text + self._decoder.flush()
+        """Return the rest of a reply that has ended. A final U+FFFD may complete a stop string."""
+        if self.stop_token_count:
+            return ""
+        return self._truncate_at_stop(self._withheld_text + self._decoder.flush())
 
     def _decode_token(self, token_id: int) -> str:
         if self.stop_token_count:
             return ""
         self._token_count += 1
-        text = self._withheld_text + self._decoder.decode([token_id])
-        if match_indices := [text.index(stop) for stop in self._stop_strings if stop in text]:
-            self.stop_token_count = self._token_count
-            return text[: min(match_indices)]
+        text = self._truncate_at_stop(self._withheld_text + self._decoder.decode([token_id]))
+        if self.stop_token_count:
+            return text
         split_index = next(i for i in range(len(text) + 1) if self._is_stop_prefix(text[i:]))
         self._withheld_text = text[split_index:]
         return text[:split_index]
+
+    def _truncate_at_stop(self, text: str) -> str:
+        if match_indices := [text.index(stop) for stop in self._stop_strings if stop in text]:
+            self.stop_token_count = self._token_count
+        return text[: min(match_indices, default=None)]
 
     def _is_stop_prefix(self, text: str) -> bool:
         return any(stop.startswith(text) for stop in self._stop_strings)
