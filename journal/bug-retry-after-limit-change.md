@@ -14,6 +14,12 @@ limit.
 sent, so they are compared under the current limit. Sending the `max_tokens` that GET shows replays
 them.
 
+**No fix exists for those turns.** After a prompt of 7 tokens, no `max_tokens` under a limit of 100 and
+`max_tokens: 93` under any higher limit saved the same record. A request without `max_tokens` is a
+retry of the first and a conflict with the second, and the log never held the old limit. Replaying
+both would answer a different request with a reply that is not its own, which is worse than a 409.
+`test_default_max_tokens_of_an_earlier_release_is_replayed_under_a_higher_limit` is expected to fail.
+
 **Tests.** `tests/openai_api/test_idempotency_keys.py`:
 `test_default_max_tokens_is_replayed_after_the_context_limit_changes`.
 
