@@ -309,6 +309,7 @@ class ChatService:
             await claim_log.update_claim(proposal)  # Its turn was never saved.
         claim = await claim_log.acquire_claim(proposal)
         _check_digest(call, claim, proposal.request_digest)
+        was_proposed = claim.may_be_proposed
         try:
             while claim.position is not None:
                 if (event := await self._try_extend(call, claim, context)) is not None:
@@ -316,6 +317,9 @@ class ChatService:
                 claim = await claim_log.update_claim(replace(claim, position=None))
             return await self._run_branch(call, claim, context)
         except REFUSALS:
+            if claim.position is not None and claim.may_be_proposed and not was_proposed:
+                with report_busy_as_unavailable():  # A failed home may still save this attempt.
+                    raise
             await claim_log.release_claim(proposal.attempt_id)
             raise
 

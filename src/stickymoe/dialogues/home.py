@@ -23,6 +23,7 @@ from stickymoe.dialogues.cluster_clock import ClusterClock
 from stickymoe.dialogues.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.messages import (
     DELETED_DURING_TURN,
+    RUNNING_OTHER_REQUEST,
     Redirect,
     TextSink,
     TurnCall,
@@ -460,4 +461,4 @@ def _depends_on_turn(call: TurnCall, turn: RunningTurn) -> bool:
 def _check_may_wait(call: TurnCall, turn: RunningTurn) -> None:
     is_index_taken = call.index == turn.call.index and not turn.outcome.done()
     if is_index_taken and not call.may_wait:
-        raise TurnConflictError(f"index={call.index} is running a different request")
+        raise TurnConflictError(f"index={call.index} {RUNNING_OTHER_REQUEST}")

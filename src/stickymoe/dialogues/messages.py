@@ -8,6 +8,8 @@ from stickymoe.schema import CompleteEvent, TurnInput
 
 DELETED_DURING_TURN = "the dialogue was deleted during the turn"
 """The message of the NotFoundError of a turn that had started, and so must not start elsewhere."""
+RUNNING_OTHER_REQUEST = "is running a different request"
+"""Ends the message of a TurnConflictError whose index is not decided yet."""
 
 TextSink = Callable[[str, int], None]
 """Receives reply text and its token count. Runs once per token: it must not block or raise.
