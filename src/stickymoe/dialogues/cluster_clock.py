@@ -91,10 +91,11 @@ class ClusterClock:
         ]
 
     def _select_peers(self) -> dict[str, str]:
-        """Return one node for each of a few other sites. Live nodes are preferred."""
+        """Return one node for each of a few other sites. Slow and dead nodes come last."""
         nodes_by_site: dict[str, str] = {}
         live_peers = (node for node in self._peers if self._membership.is_alive(node.name))
-        for node in itertools.chain(live_peers, self._peers):
+        fast_peers = (node for node in self._peers if self._membership.is_available(node.name))
+        for node in itertools.chain(fast_peers, live_peers, self._peers):
             nodes_by_site.setdefault(node.site, node.name)
             if len(nodes_by_site) == PEER_SITE_COUNT:
                 break
