@@ -3,7 +3,6 @@
 from contextlib import suppress
 
 import pytest
-from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import catch_up
@@ -18,29 +17,21 @@ from tests.turn_log.test_damage import KEY, save_on_all_replicas
 LARGE_PAYLOAD = b"x" * 2 * MIN_RESERVE_BYTES
 
 
-def receive_own_votes_first(node, monkeypatch, are_peers_full):
+def receive_own_votes_first(node, monkeypatch):
     environment = node.log._environment
     call = environment.call
 
     async def call_after_own_vote(name, request):
         if name != node.name and isinstance(request, Read | Prepare):
             await call(node.name, request)
-            return replace(await call(name, request), is_full=are_peers_full)
         return await call(name, request)
 
     monkeypatch.setattr(environment, "call", call_after_own_vote)
 
 
-UNREPORTED_FULL_DISKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-full-disk-flag.md"
-)
-
-
-@pytest.mark.parametrize("is_reported", [True, pytest.param(False, marks=UNREPORTED_FULL_DISKS)])
 async def test_half_accepted_turn_that_fits_nowhere_blocks_no_read_or_deletion(
-    cluster, monkeypatch, is_reported
+    cluster, monkeypatch
 ):
-    """Whether a full replica's vote has `is_full` depends on timing, so each case fixes it."""
     holder, *full_nodes = await save_on_all_replicas(cluster, KEY, [b"saved"])
     limits = DiskLimits(monkeypatch)
     for node in full_nodes:
@@ -48,13 +39,10 @@ async def test_half_accepted_turn_that_fits_nowhere_blocks_no_read_or_deletion(
     head = await holder.run_on_store(lambda store: store.get_head(KEY))
     request = Accept(KEY, 1, head.promised, [create_entry(head.digest, LARGE_PAYLOAD)])
     assert (await holder.log._environment.call(holder.name, request)).is_granted
-    receive_own_votes_first(holder, monkeypatch, is_reported)
+    receive_own_votes_first(holder, monkeypatch)
 
-    dialogue = holder.log.open_dialogue(KEY)
-    with suppress(UnavailableError):
-        assert (await holder.read_dialogue(KEY)).payloads == [b"saved"]
-        await dialogue.delete()
-    assert dialogue.is_deleted
+    assert (await holder.read_dialogue(KEY)).payloads == [b"saved"]
+    await holder.log.open_dialogue(KEY).delete()
     await holder.wait_until_stored(KEY, [])
 
 

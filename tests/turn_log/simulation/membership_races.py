@@ -26,7 +26,7 @@ from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard
 from stickymoe.turn_log.core.shard_map import get_shard
 from tests.turn_log.simulation.checker import KeyChecker
 from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
-from tests.turn_log.simulation.memory_store import DiskState
+from tests.turn_log.simulation.memory_store import DiskState, MemoryStore
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS
 
 KEYS = ("key", "other key")
@@ -568,6 +568,13 @@ async def accept_turn_that_fits_on_one_disk(cluster):
     process.broadcast = receive_vote_of_a_first
     await cluster.assert_available()
     await cluster.checker.run_delete(home)
+
+
+@register_race("skip_holder_only_beside_full_vote", violation="unavailable")
+async def accept_turn_that_exceeds_two_nearly_full_disks(cluster):
+    """Small writes fit, so no vote has `is_full`."""
+    with patch.object(MemoryStore, "is_full", False):
+        await accept_turn_that_fits_on_one_disk(cluster)
 
 
 @register_race("vote_on_missing_keys", "catch_up_needs_space", violation="saved turn|unavailable")

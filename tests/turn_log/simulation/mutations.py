@@ -390,6 +390,14 @@ def always_read_from_all_members(original, self, request):
     return original(self, request)
 
 
+@register_mutation(Proposer, "_try_learn")
+async def skip_holder_only_beside_full_vote(original, self, votes, ballot):
+    is_learned = await original(self, votes, ballot)
+    if not any(vote.is_full for vote in votes):
+        self._sole_holder = None
+    return is_learned
+
+
 @register_mutation(Replica, "_can_vote")
 def refuse_all_writes_when_full(original, self, state, request):
     return original(self, state, replace(request, needs_space=True))

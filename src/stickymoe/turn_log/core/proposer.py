@@ -183,7 +183,7 @@ class Proposer:
             return False
         if is_decided(quorum) or await self._try_accept(ballot or latest.head.accepted, entries):
             return await self._try_adopt(entries)
-        if not self._has_quorum and any(vote.is_full for vote in quorum):
+        if not self._has_quorum:  # A disk without `is_full` may still lack space for this entry.
             self._sole_holder = latest.node
         return False
 
