@@ -44,9 +44,6 @@ def test_old_processes_of_two_replaced_nodes_save_no_second_turn():
     SteppedCluster().run_script(replace_two_nodes)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-catch-up-lists-buckets.md"
-)
 def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):
     old_key_count, get_key_hash = 2000, shard_map.xxh3_64_intdigest
     monkeypatch.setattr(

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from stickymoe.turn_log.core.fences import FenceTable
+from stickymoe.turn_log.core.key_ranges import KeyRange, is_range_start
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
     PURGED_HEAD,
@@ -32,6 +33,7 @@ from stickymoe.turn_log.core.shard_map import (
     get_bucket,
 )
 from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
+from stickymoe.turn_log.directory_id import read_directory_id
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES, ReserveFloor
 from stickymoe.turn_log.key_hashes import KeyHashes
 from stickymoe.turn_log.log_identity import check_cluster_row, check_identity, encode_cluster_row
@@ -59,6 +61,8 @@ CREATE TABLE entries (
     id INTEGER PRIMARY KEY, parent_digest BLOB, digest BLOB, padding BLOB, payload BLOB
 );
 """
+# A blob sorts after all text, so a NULL end_key is unbounded.
+_IN_KEY_RANGE = "bucket = ? AND key >= ? AND key < coalesce(?, x'')"
 _HEAD_DECODER = msgspec.msgpack.Decoder(Head)
 
 
@@ -66,6 +70,7 @@ class SqliteStore(SqliteDatabase):
     """Implements core.store.Store."""
 
     def __init__(self, path: Path) -> None:
+        self.directory_id = read_directory_id(path.parent)
         super().__init__(path)
         self.shard_map = UNKNOWN_SHARD_MAP
         self.fences: FenceTable = {}
@@ -145,13 +150,16 @@ class SqliteStore(SqliteDatabase):
         """Verify every head and its index entry, so that a later lookup cannot miss a key."""
         if self.connection.execute("PRAGMA integrity_check(heads)").fetchall() != [("ok",)]:
             raise CorruptLogError("table heads failed SQLite's integrity check")
+        for bucket, key in self.connection.execute("SELECT bucket, key FROM heads"):
+            if isinstance(bucket, int) and isinstance(key, str) and is_range_start(key):
+                self.digests.split_range(bucket, key, 0)
         for bucket, *row in self.connection.execute(
             "SELECT bucket, key, head, checksum FROM heads"
         ):
             key, _ = decode_head(*row)
             if bucket != get_bucket(key):
                 raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
-            self.digests.toggle_checksum(bucket, row[-1])
+            self.digests.toggle_checksum(bucket, key, row[-1])
             self.key_hashes.add_key(bucket, key)
 
     def get_head(self, key: str) -> Head:
@@ -184,25 +192,47 @@ class SqliteStore(SqliteDatabase):
 
     def read_bucket(self, bucket: int) -> dict[str, Head]:
         """Return all heads of `bucket`. The digest in memory proves that none is missing."""
+        return self._read_range(bucket, KeyRange(self.digests.get_bucket_digest(bucket)))
+
+    def _read_range(self, bucket: int, key_range: KeyRange) -> dict[str, Head]:
         rows = self.connection.execute(
-            "SELECT key, head, checksum FROM heads WHERE bucket = ? ORDER BY key", (bucket,)
+            f"SELECT key, head, checksum FROM heads WHERE {_IN_KEY_RANGE} ORDER BY key",
+            (bucket, key_range.start_key, key_range.end_key),
         )
         heads = dict(starmap(decode_head, rows.fetchall()))
-        digest = reduce(xor, starmap(compute_head_checksum, heads.items()), 0)
-        if digest != self.digests.get_bucket_digest(bucket):
+        if reduce(xor, starmap(compute_head_checksum, heads.items()), 0) != key_range.digest:
             raise CorruptLogError(f"the heads of bucket={bucket} do not match its digest")
         return heads
 
-    def list_heads(self, bucket: int, after_key: str, limit: int) -> list[tuple[str, Head]]:
-        """Only a bucket's last page reads all of it, to prove that no page has skipped a key."""
+    def list_heads(
+        self, bucket: int, after_key: str, limit: int, key_range: KeyRange | None = None
+    ) -> list[tuple[str, Head]]:
+        """Only a range's last page reads all of it, to prove that no page has skipped a key."""
+        key_range = key_range or KeyRange(self.digests.get_bucket_digest(bucket))
         rows = self.connection.execute(
-            "SELECT key, head, checksum FROM heads WHERE bucket = ? AND key > ? "
+            f"SELECT key, head, checksum FROM heads WHERE {_IN_KEY_RANGE} AND key != ? "
             "ORDER BY key LIMIT ?",
-            (bucket, after_key, limit),
+            (bucket, max(key_range.start_key, after_key), key_range.end_key, after_key, limit),
         ).fetchall()
         if len(rows) == limit:
             return list(starmap(decode_head, rows))
-        return [item for item in self.read_bucket(bucket).items() if item[0] > after_key][:limit]
+        heads = self._read_range(bucket, key_range)
+        return [item for item in heads.items() if item[0] > after_key][:limit]
+
+    def _split_range(self, bucket: int, key: str) -> None:
+        """The digests stay valid after a rollback, so a split needs no undo action."""
+        key_range = next(self.digests.get_ranges(bucket).iterate_ranges(key))
+        digest = self._compute_digest(bucket, key, key_range.end_key)
+        if digest ^ self._compute_digest(bucket, key_range.start_key, key) != key_range.digest:
+            raise CorruptLogError(f"the checksums of bucket={bucket} do not match its digest")
+        self.digests.split_range(bucket, key, digest)
+
+    def _compute_digest(self, bucket: int, start_key: str, end_key: str | None) -> int:
+        rows = self.connection.execute(
+            f"SELECT checksum FROM heads WHERE {_IN_KEY_RANGE} AND typeof(checksum) = 'integer'",
+            (bucket, start_key, end_key),
+        )
+        return reduce(xor, (checksum for (checksum,) in rows), 0)
 
     def list_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
         """Return (row id, key) pairs in the order of the file."""
@@ -278,8 +308,12 @@ class SqliteStore(SqliteDatabase):
     def _replace_head(self, key: str, head: Head, last_entries: Sequence[Entry]) -> None:
         head_id, old_head = self._find_head(key)
         bucket, checksum = get_bucket(key), compute_head_checksum(key, head)
+        if head == EMPTY_HEAD:
+            self.digests.get_ranges(bucket).merge_ranges(key)
+        elif head_id is None and is_range_start(key):
+            self._split_range(bucket, key)
         if head_id is not None:
-            self._toggle_checksum(bucket, compute_head_checksum(key, old_head))
+            self._toggle_checksum(bucket, key, compute_head_checksum(key, old_head))
         if (head_id is None) != (head == EMPTY_HEAD):
             self._toggle_key(bucket, key, is_added=head_id is None)
         if bucket in self.uncopied_keys:
@@ -289,7 +323,7 @@ class SqliteStore(SqliteDatabase):
         if head == EMPTY_HEAD:
             self.connection.execute("DELETE FROM heads WHERE id = ?", (head_id,))
         else:
-            self._toggle_checksum(bucket, checksum)
+            self._toggle_checksum(bucket, key, checksum)
             cursor = self.connection.execute(
                 "INSERT INTO heads VALUES (?, ?, ?, ?, ?) "
                 "ON CONFLICT (id) DO UPDATE SET head = excluded.head, checksum = excluded.checksum",
@@ -367,9 +401,9 @@ class SqliteStore(SqliteDatabase):
         self.connection.execute("DELETE FROM entries WHERE id >= ? AND id < ?", (start_id, end_id))
         self._uncommitted_bytes += used_bytes - self.reserve.count_used_bytes()
 
-    def _toggle_checksum(self, bucket: int, checksum: int) -> None:
-        self.digests.toggle_checksum(bucket, checksum)
-        self._undo_actions.append(partial(self.digests.toggle_checksum, bucket, checksum))
+    def _toggle_checksum(self, bucket: int, key: str, checksum: int) -> None:
+        self.digests.toggle_checksum(bucket, key, checksum)
+        self._undo_actions.append(partial(self.digests.toggle_checksum, bucket, key, checksum))
 
     def _toggle_key(self, bucket: int, key: str, is_added: bool) -> None:
         add_key, remove_key = self.key_hashes.add_key, self.key_hashes.remove_key

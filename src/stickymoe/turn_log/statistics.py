@@ -16,6 +16,8 @@ class LogStatistics(msgspec.Struct, frozen=True, kw_only=True):
     is_full: bool
     write_error: str | None
     has_residue: bool
+    needs_confirmation: bool = False
+    """Some shards wait for `rebalance --accept-data-loss`: see core/directory_trust.py."""
 
     @property
     def disk_state(self) -> str | None:

@@ -4,13 +4,16 @@ import enum
 import math
 from bisect import bisect_left
 from collections.abc import Mapping
-from itertools import accumulate
+from functools import reduce
+from itertools import accumulate, starmap
+from operator import xor
 from types import MappingProxyType
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.key_ranges import KeyRange, is_range_start
 from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError, RangeDigests
@@ -98,9 +101,16 @@ class MemoryStore:
     def _find_unreadable_slots(self, key, start_index):
         return {slot for slot in self.unreadable_slots if slot[0] == key and slot[1] >= start_index}
 
-    def list_heads(self, bucket, after_key, limit):
+    def list_heads(self, bucket, after_key, limit, key_range=None):
+        _, start_key, end_key = key_range or KeyRange(0)
         keys = sorted(key for key in self._logs if get_bucket(key) == bucket and key > after_key)
+        keys = [key for key in keys if start_key <= key and (end_key is None or key < end_key)]
         return [(key, self.get_head(key)) for key in keys[:limit]]
+
+    def _split_range(self, bucket, key):
+        key_range = next(self.digests.get_ranges(bucket).iterate_ranges(key))
+        heads = self.list_heads(bucket, "", None, key_range._replace(start_key=key))
+        self.digests.split_range(bucket, key, reduce(xor, starmap(compute_head_checksum, heads), 0))
 
     def put_head(self, key, head, last_entries=()):
         self._check_writable()
@@ -115,12 +125,15 @@ class MemoryStore:
         if start_index == 0:
             self.damaged_keys.discard(key)
         assert len(entries) == head.length, f"the log of key={key} has a gap"
+        bucket = get_bucket(key)
         if key in self._logs:
             old_head, _ = self._logs.pop(key)
-            self.digests.toggle_checksum(get_bucket(key), compute_head_checksum(key, old_head))
+            self.digests.toggle_checksum(bucket, key, compute_head_checksum(key, old_head))
+        elif is_range_start(key):
+            self._split_range(bucket, key)
         if head != EMPTY_HEAD:
             self._logs[key] = head, entries
-            self.digests.toggle_checksum(get_bucket(key), compute_head_checksum(key, head))
+            self.digests.toggle_checksum(bucket, key, compute_head_checksum(key, head))
 
     def commit_shard_map(self, shard_map):
         self._check_writable()

@@ -19,7 +19,7 @@ from stickymoe.turn_log.core.messages import (
 )
 from stickymoe.turn_log.core.records import Head, merge_heads
 from stickymoe.turn_log.core.replica import Replica, SyncSession
-from stickymoe.turn_log.core.shard_map import get_shard
+from stickymoe.turn_log.core.shard_map import get_bucket, get_shard
 from stickymoe.turn_log.core.store import DiskFullError
 
 SHARDS_PER_REQUEST = 32
@@ -117,10 +117,10 @@ class _SyncPass:
         """On a full disk the pass continues without entries, so that it applies every deletion."""
         environment, session = self._environment, self._session
         missing_heads: dict[int, dict[str, Head]] = {shard: {} for shard in shards}
-        after_key = None
+        scope = self._create_scope(shards)
+        after_key: str | None = None
         while True:
-            digests = await environment.run_on_replica(_copy_bucket_digests, shards)
-            request = ListHeads(self._create_scope(shards), digests, after_key)
+            request = await environment.run_on_replica(_create_listing, scope, after_key)
             page = await environment.call(session.peer, request)
             positions = await environment.run_on_replica(_merge_heads, session, page)
             try:
@@ -155,8 +155,12 @@ def _add_missing_heads(
                 del missing_heads[shard]
 
 
-def _copy_bucket_digests(replica: Replica, shards: list[int]) -> dict[int, dict[int, int]]:
-    return {shard: dict(replica.store.digests.buckets[shard]) for shard in shards}
+def _create_listing(replica: Replica, scope: SyncScope, after_key: str | None) -> ListHeads:
+    """Add the ranges of the bucket in which the last page ended, since it may be large."""
+    digests = replica.store.digests
+    bucket_digests = {shard: dict(digests.buckets[shard]) for shard in scope.epochs}
+    range_digests = [] if after_key is None else digests.get_ranges(get_bucket(after_key)).digests
+    return ListHeads(scope, bucket_digests, after_key, frozenset(range_digests))
 
 
 def _merge_heads(replica: Replica, session: SyncSession, page: HeadPage) -> list[tuple[str, int]]:

@@ -130,6 +130,8 @@ class ListHeads(Request[HeadPage], frozen=True):
     scope: SyncScope
     bucket_digests: dict[int, dict[int, int]]
     after_key: str | None
+    range_digests: frozenset[int] = frozenset()
+    """The caller has the heads of the key ranges with these digests, so they are omitted."""
 
 
 class ListShard(Request[HeadPage], frozen=True):

@@ -30,10 +30,13 @@ def list_different_heads(store: Store, request: ListHeads) -> HeadPage:
     )
     heads: list[tuple[str, Head]] = []
     for bucket in buckets:
-        after_key = request.after_key if bucket == first_bucket else None
-        heads += store.list_heads(bucket, after_key or "", PAGE_HEAD_COUNT - len(heads))
-        if len(heads) == PAGE_HEAD_COUNT:
-            return HeadPage(heads, is_last=False)
+        after_key = (request.after_key or "") if bucket == first_bucket else ""
+        for key_range in store.digests.get_ranges(bucket).iterate_ranges(after_key):
+            if key_range.digest in request.range_digests:
+                continue
+            heads += store.list_heads(bucket, after_key, PAGE_HEAD_COUNT - len(heads), key_range)
+            if len(heads) == PAGE_HEAD_COUNT:
+                return HeadPage(heads, is_last=False)
     return HeadPage(heads, is_last=True)
 
 

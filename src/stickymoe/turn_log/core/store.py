@@ -7,6 +7,7 @@ from typing import Protocol
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.fences import FenceTable
+from stickymoe.turn_log.core.key_ranges import BucketRanges, KeyRange
 from stickymoe.turn_log.core.records import Entry, Head
 from stickymoe.turn_log.core.shard_map import BUCKETS_PER_SHARD, ShardMap
 
@@ -20,18 +21,28 @@ class DiskFullError(UnavailableError):
 
 
 class RangeDigests:
-    """A two-level hash tree: the XOR of the head checksums of each bucket and of each shard."""
+    """A hash tree: the XOR of the head checksums of each key range, bucket and shard."""
 
     def __init__(self) -> None:
         self.shards: dict[int, int] = {}
         self.buckets: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        self._split_buckets: dict[int, BucketRanges] = {}
 
-    def toggle_checksum(self, bucket: int, checksum: int) -> None:
+    def toggle_checksum(self, bucket: int, key: str, checksum: int) -> None:
         """Add `checksum`, or remove it if it was added before. Empty ranges have no item."""
         shard = bucket // BUCKETS_PER_SHARD
         for digests, index in ((self.shards, shard), (self.buckets[shard], bucket)):
             if digest := digests.pop(index, 0) ^ checksum:
                 digests[index] = digest
+        if bucket in self._split_buckets:
+            self._split_buckets[bucket].toggle_checksum(key, checksum)
+
+    def get_ranges(self, bucket: int) -> BucketRanges:
+        return self._split_buckets.get(bucket) or BucketRanges(self.get_bucket_digest(bucket))
+
+    def split_range(self, bucket: int, start_key: str, digest: int) -> None:
+        self._split_buckets[bucket] = self.get_ranges(bucket)
+        self._split_buckets[bucket].split_range(start_key, digest)
 
     def get_bucket_digest(self, bucket: int) -> int:
         return self.buckets[bucket // BUCKETS_PER_SHARD].get(bucket, 0)
@@ -78,8 +89,10 @@ class Store(Protocol):
     def get_entries(self, key: str, start_index: int, max_bytes: float = math.inf) -> list[Entry]:
         """Stop after the first entry at which the payloads reach `max_bytes`."""
 
-    def list_heads(self, bucket: int, after_key: str, limit: int) -> list[tuple[str, Head]]:
-        """Return the first `limit` heads of `bucket` whose keys sort after `after_key`."""
+    def list_heads(
+        self, bucket: int, after_key: str, limit: int, key_range: KeyRange | None = None
+    ) -> list[tuple[str, Head]]:
+        """Return the first `limit` heads after `after_key`, in `key_range` or all of `bucket`."""
 
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
         """Store `head`, and make its log end with `last_entries` at `head.length`.
