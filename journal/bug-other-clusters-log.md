@@ -8,16 +8,27 @@ finder and the fix's author are models, so this account is model-labelled.
 fences and tombstones.
 
 **Fix.** The log stores a hash of the certificate authority's public key, and a node refuses another
-one. A copy keeps it, and a salvage checks it even if the header is damaged. A log of format 1 is
-bound when it is first opened.
+one. A copy keeps it, and a salvage checks it even if the header is damaged.
 
 **Failed attempt.** Binding the new file before a salvage: after the refusal, the rightful cluster
 could no longer open the directory.
 
-**Still open.** A log of format 1 holds nothing that names its cluster. A foreign one therefore
-looks like the node's own old backup, which must open. Fences cannot decide it: an old backup shares
-no incarnation with the present ones either.
+**Format 1.** Such a log names no cluster, and the first fix bound it to whichever opened it. It now
+stays closed until a node of another site finds something random in both logs: an incarnation in a
+ballot or fence, or the digest of a first turn, which has a timestamp. If no peer does and two sites
+have data, the file is renamed and the node starts empty. If no peer has data, it opens.
+
+**Rejected.** A marker beside the credentials: a new machine has none, and it would refuse a whole
+cluster's restore. Fences alone: an old backup shares none with the present ones. Refusing to start:
+a node's own backup shares nothing either once all of its dialogues are deleted. Asking only the
+peers that run at that moment: the first node to start would never be checked.
+
+**Limits.** A cluster that was created from a copy of another's format-1 data has the same origin. A
+cluster without any key cannot tell a foreign log from its only backup. Two foreign sites confirm
+each other unless a bound log with data answers. Format 2 has none of these limits.
 
 **Cost.** The first start must be able to write. A new authority needs a manual step at each node.
+With a format-1 log, a node reads its heads twice, and does not listen before a second site runs. No
+deletion reaches a renamed file, which is kept because it may be another cluster's only copy.
 
-**Test.** `tests/turn_log/test_cluster_identity.py`, with one expected failure for the open case.
+**Test.** `tests/turn_log/test_cluster_identity.py` and `tests/turn_log/test_log_confirmer.py`.

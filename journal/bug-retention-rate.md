@@ -13,8 +13,13 @@ sweep interval longer than the previous one. The scan sleeps only as long as a p
 **Rejected.** A single sweeper per shard would never expire a dialogue that its replica lacks or
 cannot read.
 
-**Cost.** A sweep uses the log's thread for up to half of the time. Its duration still grows with
-the number of keys, tombstones included.
+**Second cause.** A sweep read every key, so tombstones and index records, which stay for good, made
+it slower with the log's age. The store now keeps the row ids of its stored dialogues in memory, and
+fills that set while it reads the heads at the start. An index in the file was rejected: each write
+would change one more page, and its damage would hide dialogues from the sweep.
 
-**Test.** The last three tests of `tests/dialogues/test_retention.py`. The last one is expected to
-fail: skipping tombstones needs an index, and so a new log format.
+**Cost.** A sweep uses the log's thread for up to half of the time, and reads the last turn of each
+stored dialogue. The set takes two bytes per dialogue.
+
+**Test.** The last three tests of `tests/dialogues/test_retention.py`, and
+`tests/turn_log/test_dialogue_listing.py`.

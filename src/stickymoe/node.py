@@ -110,7 +110,8 @@ class Node:
     async def run(self, stop_event: asyncio.Event) -> None:
         """Components close in reverse order, so running turns finish on a working node."""
         async with contextlib.AsyncExitStack() as stack:
-            await self._start_services(stack)
+            if not await self._start_services(stack, stop_event):
+                return
             background_task = asyncio.create_task(self._dialogues.run_background_tasks())
             background_task.add_done_callback(lambda _task: stop_event.set())
             stack.callback(background_task.cancel)
@@ -243,7 +244,10 @@ class Node:
             self._placement.get_local_experts(),
         )
 
-    async def _start_services(self, stack: contextlib.AsyncExitStack) -> None:
+    async def _start_services(
+        self, stack: contextlib.AsyncExitStack, stop_event: asyncio.Event
+    ) -> bool:
+        """Return False if `stop_event` interrupted the start."""
         stack.push_async_callback(self._turn_log.close)  # Serves peers until the transport closes.
         for service in (
             self._integrity,
@@ -256,9 +260,25 @@ class Node:
             self._placement,
             self._speed_monitor,
         ):
-            await service.start()
             if service is not self._turn_log:
+                await service.start()
                 stack.push_async_callback(service.close)
+            elif not await self._start_turn_log(stop_event):
+                return False
+        return True
+
+    async def _start_turn_log(self, stop_event: asyncio.Event) -> bool:
+        """A log of format 1 waits for another site, without a timeout."""
+        start_task = asyncio.create_task(self._turn_log.start())
+        stop_task = asyncio.create_task(stop_event.wait())
+        try:
+            await asyncio.wait([start_task, stop_task], return_when=asyncio.FIRST_COMPLETED)
+            if start_task.done():
+                start_task.result()
+            return start_task.done()
+        finally:
+            start_task.cancel()
+            stop_task.cancel()
 
     async def _wait_for_peers(self) -> None:
         deadline = time.monotonic() + LISTEN_DELAY_LIMIT_S

@@ -236,9 +236,6 @@ async def test_the_replicas_share_the_expired_dialogues(cluster):
     assert sum(counts) == 30 and min(counts) > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a sweep reads every key, so it slows with age"
-)
 async def test_a_sweep_does_not_read_purged_dialogues(cluster, monkeypatch):
     node, scanned_keys = cluster.nodes[0], []
     list_last_entries = node.log._worker.list_last_entries

@@ -57,6 +57,7 @@ def test_log_of_another_cluster_is_refused_and_kept(tmp_path, has_damaged_header
 
 def test_unbound_log_joins_the_first_cluster_that_can_write_to_it(tmp_path):
     save_turn(tmp_path, None)
+    (tmp_path / "accept-authority-none").touch()
     with limit_file_size(0), pytest.raises(UnavailableError, match="storage failed"):
         create_bound_file(tmp_path, OTHER_ID).open_store()
 
@@ -68,6 +69,7 @@ def test_upgraded_log_is_refused_by_the_previous_format(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
         released_file = save_turn(tmp_path, None)
+    (tmp_path / "accept-authority-none").touch()
     assert_turn_is_readable(tmp_path, OWN_ID)
 
     with monkeypatch.context() as patch, pytest.raises(UsageError, match="has format_version=2"):
@@ -76,9 +78,6 @@ def test_upgraded_log_is_refused_by_the_previous_format(tmp_path, monkeypatch):
     assert_turn_is_readable(tmp_path, OWN_ID)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a log of format 1 does not name its cluster"
-)
 def test_log_that_an_earlier_release_of_another_cluster_wrote_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(sqlite_store, "FORMAT_VERSION", 1)

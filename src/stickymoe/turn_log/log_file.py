@@ -3,6 +3,7 @@
 import logging
 import math
 import os
+import secrets
 import shutil
 from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -10,7 +11,12 @@ from pathlib import Path
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.log_identity import get_acceptance_path
+from stickymoe.turn_log.log_identity import (
+    NO_AUTHORITY_ID,
+    LogSummary,
+    UnconfirmedLogError,
+    get_acceptance_path,
+)
 from stickymoe.turn_log.salvage import copy_intact_records
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import PageReader, open_pages
@@ -21,6 +27,7 @@ logger = logging.getLogger(__name__)
 LOG_FILE_NAME = "turn-log.sqlite"
 QUARANTINE_FILE_NAME = "turn-log.corrupt"
 COPY_FILE_NAME = "turn-log.copy"
+REJECTED_FILE_PREFIX = "turn-log.rejected-"
 _MAX_FILE_BYTES_PER_USED_BYTE = 3
 _FILE_SUFFIXES = ("-wal", "")
 
@@ -39,6 +46,9 @@ class LogFile:
         authority_id: str | None = None,
     ) -> None:
         self.path = directory / LOG_FILE_NAME
+        self.unconfirmed_summary: LogSummary | None = None
+        """While it is set, `open_store` fails. `confirm_file` and `reject_file` clear it."""
+        self._is_confirmed = False
         self._quarantine_path = directory / QUARANTINE_FILE_NAME
         self._copy_path = directory / COPY_FILE_NAME
         self._fingerprint = fingerprint
@@ -48,6 +58,8 @@ class LogFile:
 
     def open_store(self) -> SqliteStore:
         """Raises UnavailableError if the disk fails, and UsageError for a foreign file."""
+        if self.unconfirmed_summary is not None:
+            raise UnconfirmedLogError(self.path)
         # SQLite reports a failed read as corruption, so only a repeated error counts as damage.
         with suppress(CorruptLogError):
             return self._open_verified_store()
@@ -57,6 +69,29 @@ class LogFile:
             self.report_damage(str(error))
             self.quarantine_file()
             return self._open_verified_store()
+
+    def has_acceptance_file(self) -> bool:
+        return get_acceptance_path(self.path, NO_AUTHORITY_ID).exists()
+
+    def confirm_file(self) -> None:
+        """Let `open_store` bind a file that names no cluster."""
+        self._is_confirmed = True
+        self.unconfirmed_summary = None
+
+    def reject_file(self) -> None:
+        """Rename the unconfirmed file, so that `open_store` creates an empty one."""
+        rejected_path = self.path.with_name(REJECTED_FILE_PREFIX + secrets.token_hex(4))
+        with translate_errors():
+            for suffix in _FILE_SUFFIXES:
+                with suppress(FileNotFoundError):
+                    Path(f"{self.path}{suffix}").replace(f"{rejected_path}{suffix}")
+            _sync_directory(self.path.parent)
+        reason = (
+            "it names no cluster and shares no record with the other sites, so the node starts "
+            "empty; no deletion reaches the renamed file: move or delete it"
+        )
+        logger.error("turn log was rejected", extra={"path": str(rejected_path), "reason": reason})
+        self.unconfirmed_summary = None
 
     def report_damage(self, reason: str) -> None:
         logger.error("turn log is corrupt", extra={"path": str(self.path), "reason": reason})
@@ -125,6 +160,8 @@ class LogFile:
             installed.load_metadata(self._fingerprint)
             installed.digests, installed.fences = copy.digests, copy.fences
             installed.key_hashes, installed.tombstoned_keys = copy.key_hashes, copy.tombstoned_keys
+            installed.ballot_incarnations = store.ballot_incarnations
+            installed.dialogue_row_ids = copy.dialogue_row_ids
             cleanup.pop_all()
         return installed
 
@@ -154,6 +191,7 @@ class LogFile:
             if self._quarantine_path.exists():
                 self._salvage_file(store)
             if authority_id is not None and not is_bound:
+                self._check_confirmation(store)
                 store.commit_cluster(authority_id)
             for path in self.path.parent.glob(get_acceptance_path(self.path, "*").name):
                 path.unlink()
@@ -162,6 +200,14 @@ class LogFile:
             store.roll_back()
             cleanup.pop_all()
         return store
+
+    def _check_confirmation(self, store: SqliteStore) -> None:
+        """Peers would adopt the keys, fences and shard map of another cluster's file."""
+        is_empty = not (store.digests.shards or store.fences or store.shard_map.version > 0)
+        if is_empty or store.has_cluster() or self._is_confirmed or self.has_acceptance_file():
+            return
+        self.unconfirmed_summary = store.create_summary()
+        raise UnconfirmedLogError(self.path)
 
     def _salvage_file(self, store: SqliteStore) -> None:
         """Copy what still verifies. To the protocol the result is an old disk, which is safe.

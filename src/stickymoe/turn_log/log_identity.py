@@ -9,7 +9,28 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from stickymoe.errors import UsageError
+from stickymoe.turn_log.core.records import Record
 from stickymoe.turn_log.sqlite_database import CorruptLogError
+
+NO_AUTHORITY_ID = "none"
+
+
+class LogSummary(Record, frozen=True):
+    """Logs that share an item of `origin_ids` or `first_digests` were written by one cluster."""
+
+    origin_ids: set[int]
+    first_digests: dict[str, bytes]
+    has_data: bool
+
+
+class UnconfirmedLogError(UsageError):
+    def __init__(self, path: Path) -> None:
+        super().__init__(
+            f"turn log {path} names no cluster, and no other site has confirmed that it is this "
+            "cluster's: start the other nodes; if they run, use this node's own or an empty data "
+            "directory, or, if you are certain that this cluster wrote the log, "
+            f"create the empty file {get_acceptance_path(path, NO_AUTHORITY_ID)}"
+        )
 
 
 def read_authority_id(ca_file: Path) -> str:

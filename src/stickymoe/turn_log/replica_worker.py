@@ -18,6 +18,7 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.disk_thread import DiskThread
 from stickymoe.turn_log.log_file import LogFile
+from stickymoe.turn_log.log_identity import UnconfirmedLogError
 from stickymoe.turn_log.reopening import resume_replica
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
@@ -144,6 +145,7 @@ class ReplicaWorker:
         self._log_file.check_free_space()
         self._close_replica()
         self._log_file.quarantine_file()
+        self._log_file.confirm_file()  # The damage may include the rows that name the cluster.
         self._open_replica()
 
     def find_damaged_shards(self) -> set[int]:
@@ -151,13 +153,13 @@ class ReplicaWorker:
         return self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys))
 
     async def list_last_entries(self, after_id: int) -> list[tuple[int, str, list[Entry]]]:
-        """Return the row id, the key and the last entry, if any, of the next few keys."""
+        """Return the row id, the key and the last entry of the next few stored dialogues."""
 
         def read_page(_replica: Replica) -> list[tuple[int, str, list[Entry]]]:
             store = self.store
             return [
                 (row_id, key, store.get_entries(key, store.get_head(key).decided_length))
-                for row_id, key in store.list_keys(after_id, SCAN_KEY_COUNT)
+                for row_id, key in store.list_dialogue_keys(after_id, SCAN_KEY_COUNT)
             ]
 
         return await self.run_job(read_page)
@@ -290,6 +292,8 @@ class ReplicaWorker:
             if self._replica is None:
                 self._captured_status = self._captured_status._replace(write_error=error.message)
             raise
+        except UnconfirmedLogError as error:
+            raise UnavailableError(f"the turn log of {self._name} is not confirmed") from error
         except CorruptLogError as error:
             self.structural_damage = str(error)
             raise UnavailableError(f"the turn log of {self._name} is corrupt: {error}") from error

@@ -31,14 +31,19 @@ def copy_intact_records(
     """
     index = _RowIndex(pages)
     yield from index.scan_pages()
+    is_bound = False
     for row in map(pages.read_row, index.metadata_positions):
         with suppress(CorruptLogError), translate_errors():
             match row:
                 case [str(stored_id), checksum] if authority_id is not None:
                     check_cluster_row(path, (stored_id, checksum), authority_id)
+                    is_bound = True
                 case [bytes(identity), bytes()]:
                     check_identity(path, identity, destination.identities)
+                    is_bound |= zlib.decompress(identity).decode() == destination.identities[0]
         yield
+    if is_bound and authority_id is not None:
+        destination.commit_cluster(authority_id)
     for row in map(pages.read_row, index.metadata_positions):
         _copy_metadata(row, destination)
         yield

@@ -14,7 +14,7 @@ from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
-from stickymoe.turn_log.core.messages import GetProgress, Read, Register, Request, Vote
+from stickymoe.turn_log.core.messages import Read, Register, Request, Vote
 from stickymoe.turn_log.core.reconfiguration import (
     RebalanceGoal,
     RebalanceStatus,
@@ -29,6 +29,7 @@ from stickymoe.turn_log.core.shard_map import (
     ShardMap,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
+from stickymoe.turn_log.log_confirmer import LogConfirmer
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import read_authority_id
 from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
@@ -205,6 +206,7 @@ class TurnLog:
             config.data_dir, fingerprint, create_initial_map, read_authority_id(config.ca_file)
         )
         self._worker = ReplicaWorker(config.name, self._log_file)
+        self._confirmer = LogConfirmer(transport, self._worker, self._log_file)
         self._environment = NodeEnvironment(config.name, transport, self._worker)
         self._proposers = ProposerPool(self._environment)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
@@ -241,7 +243,7 @@ class TurnLog:
     async def start(self) -> None:
         """Open the file and catch up from the reachable peers, without waiting for the others."""
         try:
-            await self._environment.call(self._environment.name, GetProgress())
+            await self._confirmer.open_log()
         except UnavailableError as error:
             raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
         self._membership.subscribe_liveness(self._handle_liveness_change)
@@ -277,7 +279,7 @@ class TurnLog:
         return DialogueLog(self._proposers.open_proposer(key), self._environment)
 
     async def scan_last_payloads(self) -> AsyncIterator[tuple[str, bytes]]:
-        """Yield each local key with its last payload, which may be stale or undecided.
+        """Yield each local dialogue with its last payload, which may be stale or undecided.
 
         An empty payload is the tombstone of an interrupted deletion, which a read completes.
         """

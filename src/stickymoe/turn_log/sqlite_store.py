@@ -3,8 +3,8 @@
 import math
 import sqlite3
 import zlib
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from functools import partial, reduce
 from itertools import starmap
 from operator import ne, xor
@@ -36,7 +36,13 @@ from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
 from stickymoe.turn_log.directory_id import read_directory_id
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES, ReserveFloor
 from stickymoe.turn_log.key_hashes import KeyHashes
-from stickymoe.turn_log.log_identity import check_cluster_row, check_identity, encode_cluster_row
+from stickymoe.turn_log.log_identity import (
+    LogSummary,
+    check_cluster_row,
+    check_identity,
+    encode_cluster_row,
+)
+from stickymoe.turn_log.row_id_set import RowIdSet
 from stickymoe.turn_log.sqlite_database import CorruptLogError, SqliteDatabase, translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
 
@@ -46,6 +52,9 @@ _PREVIOUS_FORMAT_VERSION = 1
 MAX_ENTRY_COUNT = 1 << 16
 
 _KEYS_PER_QUERY = 256
+_SUMMARY_DIALOGUE_COUNT = 64
+# Occurs in the keys of index records and of the shard map, and in no dialogue's.
+_RECORD_KEY_MARKER = "#"
 # A payload with more wrong bytes than this may have been read from the pages of another row.
 _MAX_FLIPPED_BYTES = 8
 
@@ -76,6 +85,8 @@ class SqliteStore(SqliteDatabase):
         self.fences: FenceTable = {}
         self.digests = RangeDigests()
         self.key_hashes = KeyHashes()
+        self.dialogue_row_ids = RowIdSet()  # The heads of the dialogues that have entries.
+        self.ballot_incarnations: set[int] = set()  # Of all heads that were loaded or written.
         self.damaged_keys: set[str] = set()
         self.damaged_shards: set[int] = set()  # Those in which the scrubber found damaged heads.
         self.tombstoned_keys: set[str] = set()  # Seen with a last entry that is a tombstone.
@@ -106,9 +117,27 @@ class SqliteStore(SqliteDatabase):
         self.shard_map = decode_shard_map(encoded_map)
         self._prepare_writes()
 
+    def has_cluster(self) -> bool:
+        return bool(self.connection.execute("PRAGMA table_info(cluster)").fetchall())
+
+    def create_summary(self, keys: Iterable[str] | None = None) -> LogSummary:
+        """Include the first entries of `keys`, or else of the oldest dialogues."""
+        if keys is None:
+            keys = [key for _, key in self.list_dialogue_keys(0, _SUMMARY_DIALOGUE_COUNT)]
+        first_digests = {}
+        for key in keys:
+            with suppress(DamagedEntriesError):
+                if (entries := self.get_entries(key, 0, max_bytes=1)) and entries[0].payload:
+                    first_digests[key] = entries[0].digest
+        fence_ids = {fence.incarnation for row in self.fences.values() for fence in row.values()}
+        incarnations = (self.ballot_incarnations | fence_ids) - {0}
+        digests = set(self.digests.shards.values())
+        # A log without fences whose keys are all purged has no incarnation.
+        return LogSummary(incarnations or digests, first_digests, bool(incarnations and digests))
+
     def check_cluster(self, authority_id: str) -> bool:
         """Return whether the file names `authority_id`. Raises UsageError for a foreign one."""
-        if not self.connection.execute("PRAGMA table_info(cluster)").fetchall():
+        if not self.has_cluster():
             return False
         match self.connection.execute("SELECT authority_id, checksum FROM cluster").fetchall():
             case [row]:
@@ -153,14 +182,20 @@ class SqliteStore(SqliteDatabase):
         for bucket, key in self.connection.execute("SELECT bucket, key FROM heads"):
             if isinstance(bucket, int) and isinstance(key, str) and is_range_start(key):
                 self.digests.split_range(bucket, key, 0)
-        for bucket, *row in self.connection.execute(
-            "SELECT bucket, key, head, checksum FROM heads"
+        for head_id, bucket, *row in self.connection.execute(
+            "SELECT id, bucket, key, head, checksum FROM heads"
         ):
-            key, _ = decode_head(*row)
+            key, head = decode_head(*row)
             if bucket != get_bucket(key):
                 raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
             self.digests.toggle_checksum(bucket, key, row[-1])
             self.key_hashes.add_key(bucket, key)
+            self._record_ballots(head)
+            if head.length and _RECORD_KEY_MARKER not in key:
+                self.dialogue_row_ids.set_membership(head_id, True)
+
+    def _record_ballots(self, head: Head) -> None:
+        self.ballot_incarnations.update((head.promised.incarnation, head.accepted.incarnation))
 
     def get_head(self, key: str) -> Head:
         return self._find_head(key)[1]
@@ -241,6 +276,15 @@ class SqliteStore(SqliteDatabase):
             (after_id, limit),
         ).fetchall()
 
+    def list_dialogue_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
+        """Like `list_keys`, without reading index records or keys that have no entries."""
+        row_ids = self.dialogue_row_ids.list_ids(after_id, limit)
+        return self.connection.execute(
+            f"SELECT id, key FROM heads WHERE id IN ({', '.join('?' * len(row_ids))}) "
+            "AND typeof(key) = 'text' ORDER BY id",
+            row_ids,
+        ).fetchall()
+
     def iterate_keys(self) -> Iterator[str]:
         """Yield the keys in the order of the file. The store may change between items."""
         last_id = 0
@@ -281,6 +325,7 @@ class SqliteStore(SqliteDatabase):
             raise DamagedEntriesError(f"turn log entries are damaged: {error}") from error
 
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
+        self._record_ballots(head)
         if head.is_purged:
             self.on_purge(key)
         if last_entries and not last_entries[-1].payload:
@@ -293,6 +338,9 @@ class SqliteStore(SqliteDatabase):
             if key in self.damaged_keys and len(last_entries) == head.length:
                 orphaned_id, old_head = self._find_head(key)
                 self._orphan_entries(key)
+                if old_head.length:
+                    self._toggle_dialogue(orphaned_id, key, is_added=False)
+                    self._toggle_dialogue(self._find_head(key)[0], key, is_added=True)
             self._replace_head(key, head, last_entries)
         if can_commit and orphaned_id is not None:
             self._erase_orphaned_entries(orphaned_id, old_head.length, last_entries)
@@ -330,6 +378,8 @@ class SqliteStore(SqliteDatabase):
                 (head_id, bucket, key, msgspec.msgpack.encode(head), checksum),
             )
             head_id = head_id or cursor.lastrowid
+        if bool(head.length) != bool(old_head.length):
+            self._toggle_dialogue(head_id, key, is_added=head.length > 0)
         if head_id is not None:
             start_index = head.length - len(last_entries)
             with self._record_damage(key):
@@ -409,6 +459,12 @@ class SqliteStore(SqliteDatabase):
         add_key, remove_key = self.key_hashes.add_key, self.key_hashes.remove_key
         (add_key if is_added else remove_key)(bucket, key)
         self._undo_actions.append(partial(remove_key if is_added else add_key, bucket, key))
+
+    def _toggle_dialogue(self, head_id: int | None, key: str, is_added: bool) -> None:
+        if head_id is not None and _RECORD_KEY_MARKER not in key:
+            set_membership = partial(self.dialogue_row_ids.set_membership, head_id)
+            set_membership(is_added)
+            self._undo_actions.append(partial(set_membership, not is_added))
 
     def commit_shard_map(self, shard_map: ShardMap) -> None:
         """Also writes a copy for a salvage: a replica that has lost its map erases its shards."""
