@@ -19,12 +19,18 @@ out for minutes during the other site's outage.
 damaged 40 tree pages of running nodes under writes and deletions, and all were repaired. The
 eviction was not tested on a faulty medium.
 
-**Still open.** Text that is deleted during a salvage, or that is in an entry with damaged page
-pointers, stays until the file is replaced. On a large log that exceeds 30 s. Erasing it earlier
-would move the pages that are being read. A damaged WAL still needs the salvage in one step.
+**Second bug.** With checkpoints suspended, text that was deleted during a salvage stayed in the file,
+its WAL and the copy. A deletion now checkpoints as usual, and reaches the copy after the next step.
+The salvage first keeps the old version of each changed leaf in memory, so its rows do not move. Text
+is on overflow pages, which change only when their row is deleted. Zeroing those pages in place was
+rejected: it would break the checksums of the WAL.
 
-**Cost.** A salvage takes about four times as long, and the WAL grows meanwhile. Reads are cold
-after each rescan begins.
+**Limit.** Text under a damaged head, or in an entry with damaged page pointers, stays until the file
+is replaced, because nothing proves which pages are its own. A damaged WAL needs the salvage in one step.
 
-**Test.** `tests/turn_log/test_running_salvage.py`, a race in the simulation, and the expected
-failure `tests/turn_log/test_salvage.py::test_deletion_during_a_salvage_erases_its_text`.
+**Cost.** A salvage takes about four times as long, and 1 KiB of memory per leaf that changes
+meanwhile. The WAL grows between deletions. Reads are cold after each rescan begins.
+
+**Test.** `tests/turn_log/test_running_salvage.py`, a race in the simulation,
+`tests/turn_log/test_salvage.py::test_deletion_during_a_salvage_erases_its_text`, and
+`tests/turn_log/test_erasure_during_repairs.py`.

@@ -1,4 +1,4 @@
-# Unreferenced pages of a restored live copy keep deleted text (open)
+# Unreferenced pages of a restored live copy keep deleted text
 
 **Found by** the model that wrote the turn log's fixes. Another model wrote the test, in one process; the
 labels are model-labelled.
@@ -11,8 +11,17 @@ root page, which the scan reports as damage.
 **Cause.** The old header does not list the text's overflow pages as free, and the new leaf page no longer
 refers to them. The scan visits only rows and free pages.
 
-**Fix.** Not attempted. The scan could compare the number of reachable and free pages with the file's. Back up
-a stopped node, or use an atomic snapshot.
+**Fix.** A file's first scan takes a checksum of each overflow page, walks all tables in row order, and
+reads the pages that it missed again. One that has not changed is unreferenced, and the node copies the log.
 
-**Expected to fail,** in `tests/turn_log/test_open_limits.py`:
-`test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log`.
+**Rejected.** Comparing page counts needs a file that does not change. `PRAGMA quick_check` is eight times
+as fast, but is one step, so it would delay each start by a read of the whole file.
+
+**Failed attempt.** The first version reported live pages that were added during its first pass. A test with
+concurrent writes showed that.
+
+**Cost.** The first scan of a 431 MiB log took 7.7 s of the log's thread instead of 3.2 s (one run), and
+four bytes of memory per page.
+
+**Test.** `tests/turn_log/test_open_limits.py::test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log`
+and `tests/turn_log/test_erasure_during_repairs.py`.

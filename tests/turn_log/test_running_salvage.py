@@ -64,6 +64,12 @@ async def test_damaged_head_is_repaired_while_a_site_without_its_shard_is_down(c
     assert (await damaged.append_payloads(other_key, [b"second"])).payloads == [b"first", b"second"]
 
 
+def inject_write_error(store):
+    write_payload(store, "refused", b"refused")
+    store.write_error = "injected"
+    store.roll_back()
+
+
 @pytest.mark.parametrize("has_failed_write", [False, True])
 async def test_replica_votes_during_a_salvage_and_keeps_those_writes(
     cluster, caplog, monkeypatch, has_failed_write
@@ -85,13 +91,13 @@ async def test_replica_votes_during_a_salvage_and_keeps_those_writes(
     monkeypatch.setattr(LogFile, "salvage_open_store", salvage_slowly)
     await damage_head(damaged)
     await wait_until(started.is_set)
-    path, payloads = damaged.config.data_dir / LOG_FILE_NAME, [b"<later>" * 20_000] * 8
+    payloads = [b"<later>" * 20_000] * 8
     await damaged.append_payloads(other_key, payloads)
     await damaged.log.open_dialogue(deleted_key).delete()
     await damaged.wait_until_stored(deleted_key, [])
-    assert b"<later>" not in path.read_bytes(), "a checkpoint moved the rows of the salvage"
+    assert b"<deleted>" not in damaged.read_disk_bytes()
     if has_failed_write:
-        await damaged.run_on_store(lambda store: setattr(store, "write_error", "injected"))
+        await damaged.run_on_store(inject_write_error)
         await wait_until(lambda: get_status(damaged).write_error is None)
     resumed.set()
 

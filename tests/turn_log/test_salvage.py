@@ -188,9 +188,6 @@ def test_salvage_with_a_read_error_keeps_the_file(log_file, expected, monkeypatc
     assert read_logs(log_file) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a deletion reaches the file only after the salvage"
-)
 def test_deletion_during_a_salvage_erases_its_text(log_file):
     with closing(log_file.open_store()) as store, log_file.open_copy() as copy:
         write_payload(store, "key", b"<secret>")

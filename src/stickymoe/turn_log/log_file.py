@@ -138,8 +138,9 @@ class LogFile:
         self, store: SqliteStore, copy: SqliteStore
     ) -> Generator[None, None, None]:
         """Copy the records that are intact at the first step. `store` may change between steps."""
-        with store.suspend_checkpoints():
-            pages = PageReader(store.reserve.fileno())
+        store.reset_wal()
+        pages = PageReader(store.reserve.fileno())
+        with store.suspend_checkpoints(pages.preserve_leaves):
             for _ in copy_intact_records(self.path, pages, copy, self._authority_id):
                 yield
                 if store.reserve.allows_checkpoints:
@@ -198,6 +199,10 @@ class LogFile:
             with suppress(UnavailableError):  # Reads work without it.
                 store.maintain_files()
             store.roll_back()
+            for load_step in (store.create_tombstone_index, store.load_tombstoned_keys):
+                with suppress(UnavailableError, CorruptLogError), translate_errors():
+                    load_step()  # After an error, the first scan finds the tombstones.
+                store.roll_back()
             cleanup.pop_all()
         return store
 

@@ -1,10 +1,11 @@
 """Erases the shards that moved away, beginning with the dialogues that were deleted meanwhile.
 
 A former holder gets no purge, and its erasure takes time in proportion to the log. So it asks the
-shards' members for their recent purges.
+shards' members for their recent purges, and reads their older ones from the latest backward.
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
@@ -20,6 +21,7 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, NodeEnvironment
 from stickymoe.turn_log.replica_worker import create_incarnation
+from stickymoe.turn_log.sqlite_store import SqliteStore
 
 POLL_INTERVAL_S = 2.0
 MAX_RECENT_PURGES = 65_536
@@ -38,7 +40,20 @@ class PurgePage(Record, frozen=True):
     next_cursor: PurgeCursor
 
 
+class StoredPurgeQuery(Record, frozen=True):
+    shards: set[int]
+    before_id: int | None = None
+
+
+class StoredPurgePage(Record, frozen=True):
+    keys: list[str]
+    next_before_id: int | None
+
+
 LIST_PURGES = Method("turn_log.list_purges", PurgeCursor, PurgePage, is_bulk=True)
+LIST_STORED_PURGES = Method(
+    "turn_log.list_stored_purges", StoredPurgeQuery, StoredPurgePage, is_bulk=True
+)
 
 
 class RecentPurges:
@@ -66,6 +81,7 @@ class MovedShardEraser:
         self.has_moved_shards = False
         self._environment = environment
         self._transport = transport
+        transport.register(LIST_STORED_PURGES, self._serve_stored_purges)
 
     async def erase_periodically(self) -> None:
         while True:
@@ -81,6 +97,7 @@ class MovedShardEraser:
         members = await environment.run_on_replica(_list_members_of_moved_shards)
         self.has_moved_shards = bool(members)
         tasks = [environment.tasks.spawn_task(self._follow_purges(node)) for node in members]
+        tasks += (environment.tasks.spawn_task(self._read_stored_purges(node)) for node in members)
         try:
             while self.has_moved_shards and environment.shard_map.version == map_version:
                 self.has_moved_shards = await environment.run_on_replica(Replica.erase_moved_shards)
@@ -99,12 +116,36 @@ class MovedShardEraser:
                     continue
             await asyncio.sleep(POLL_INTERVAL_S)
 
+    async def _read_stored_purges(self, node: str) -> None:
+        """`RecentPurges` lacks those before its limit, and those before a restart."""
+        before_id = None
+        while True:
+            pause_s, start_s = POLL_INTERVAL_S, time.monotonic()
+            with suppress(RetryableError):
+                shards = await self._environment.run_on_replica(_list_moved_shards)
+                query = StoredPurgeQuery(shards, before_id)
+                page = await self._transport.call(node, LIST_STORED_PURGES, query, CALL_TIMEOUT_S)
+                pause_s = min(pause_s, time.monotonic() - start_s)  # Leaves time for votes.
+                await self._erase_keys(page.keys)
+                if (before_id := page.next_before_id) is None:
+                    return
+            await asyncio.sleep(pause_s)
+
+    async def _serve_stored_purges(self, _peer: str, query: StoredPurgeQuery) -> StoredPurgePage:
+        return await self._environment.run_on_replica(_list_stored_purges, query)
+
     async def _erase_keys(self, keys: list[str]) -> None:
         run_on_replica = self._environment.run_on_replica
         moved_shards = await run_on_replica(_list_moved_shards) if keys else set()
         keys = [key for key in keys if get_shard(key) in moved_shards]
         for offset in range(0, len(keys), PAGE_ERASE_COUNT):
             await run_on_replica(_erase_moved_keys, keys[offset : offset + PAGE_ERASE_COUNT])
+
+
+def _list_stored_purges(replica: Replica, query: StoredPurgeQuery) -> StoredPurgePage:
+    assert isinstance(replica.store, SqliteStore)
+    keys, before_id = replica.store.list_purges(query.before_id, MAX_KEYS_PER_PAGE)
+    return StoredPurgePage([key for key in keys if get_shard(key) in query.shards], before_id)
 
 
 def _list_moved_shards(replica: Replica) -> set[int]:

@@ -138,8 +138,9 @@ class Scrubber:
             with translate_errors(), self._log_file.open_copy() as copy:
                 with _record_changes(store, range(SHARD_COUNT * BUCKETS_PER_SHARD)):
                     with closing(self._log_file.salvage_open_store(store, copy)) as records:
-                        yield from (0 for _ in records)
-                    yield from _copy_recorded_changes(store, copy)
+                        yield from _interleave_erasures(store, copy, (0 for _ in records))
+                    changes = _copy_recorded_changes(store, copy)
+                    yield from _interleave_erasures(store, copy, changes)
                 self._worker.install_copy(copy)
         except CorruptLogError:  # For example, a damaged WAL allows no checkpoint.
             self._worker.salvage_file()
@@ -226,6 +227,7 @@ def verify_store(store: SqliteStore) -> Steps:
     _verify_replaceable_row(store, lambda: has_intact_header(store.reserve.fileno()))
     for table in ("metadata", "metadata_copy"):
         _verify_replaceable_row(store, partial(store.has_intact_metadata, table))
+    _verify_replaceable_row(store, store.has_intact_tombstone_index)
     for key in store.iterate_keys():
         with suppress(DamagedEntriesError):
             store.get_entries(key, 0)
@@ -282,11 +284,20 @@ def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
     """
     with _record_changes(source):
         find_buckets = partial(source.digests.find_different_buckets, copy.digests)
-        for pause_s in _copy_buckets(source, copy, find_buckets, REPAIR_INTERVAL_S):
-            while source.uncopied_erasures:  # A deletion cannot wait for the next pass.
-                _copy_key(source, copy, source.uncopied_erasures.pop())
+        steps = _copy_buckets(source, copy, find_buckets, REPAIR_INTERVAL_S)
+        for pause_s in _interleave_erasures(source, copy, steps):
             copy.commit()
             yield pause_s
+
+
+def _interleave_erasures(source: SqliteStore, copy: SqliteStore, steps: Iterable[float]) -> Steps:
+    """A deletion cannot wait for the next pass."""
+    for pause_s in steps:
+        if source.uncopied_erasures:
+            while source.uncopied_erasures:
+                _copy_key(source, copy, source.uncopied_erasures.pop())
+            copy.commit()
+        yield pause_s
 
 
 def _copy_recorded_changes(source: SqliteStore, copy: SqliteStore) -> Steps:

@@ -3,7 +3,7 @@
 import os
 import sqlite3
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
@@ -87,6 +87,7 @@ class SqliteDatabase:
         self._undo_actions: list[Callable[[], None]] = []
         self._uncommitted_bytes = 0
         self._wal_has_erased_entries = True
+        self._before_checkpoint: Callable[[Iterable[int]], None] | None = None
         self._cleanup = ExitStack()
         self._cleanup.callback(self.connection.close)
 
@@ -127,7 +128,7 @@ class SqliteDatabase:
         """Retry a failed disk, and refill part of the reserve. Returns whether work may remain."""
         with self._record_write_error():
             needs_rows = self.reserve.check_space()
-        if needs_rows or self.write_error or self._needs_wal_reset():
+        if needs_rows or self.write_error or self._wal_has_erased_entries:
             with self._write_rows():
                 self.connection.execute(f"PRAGMA user_version = {self.has_orphaned_entries:d}")
                 if needs_rows:
@@ -146,7 +147,7 @@ class SqliteDatabase:
         """
         with self._record_write_error():
             if not self.connection.in_transaction:
-                if self._needs_wal_reset():
+                if self._wal_has_erased_entries:
                     self.reset_wal()
                 self.connection.execute("BEGIN")
             self.reserve.provide_space(byte_count, floor)
@@ -175,27 +176,32 @@ class SqliteDatabase:
             self.write_error = None
         self._uncommitted_bytes = 0
         self._undo_actions.clear()
-        if self._needs_wal_reset():
+        if self._wal_has_erased_entries:
             with suppress(UnavailableError), self._record_write_error():
                 self.reset_wal()  # `maintain_files` retries it.
 
-    def _needs_wal_reset(self) -> bool:
-        is_allowed = self.reserve.allows_checkpoints or self.write_error is not None
-        return self._wal_has_erased_entries and is_allowed
-
     @contextmanager
-    def suspend_checkpoints(self) -> Iterator[None]:
-        """Keep the database file constant, and all writes in the WAL, until `reset_wal`."""
+    def suspend_checkpoints(
+        self, before_checkpoint: Callable[[Iterable[int]], None]
+    ) -> Iterator[None]:
+        """Let only `reset_wal` change the database file, after it has reported the page numbers.
+
+        A write error ends that, because `before_checkpoint` may be its cause.
+        """
         self.reset_wal()
         self.reserve.set_checkpoints(False)
+        self._before_checkpoint = before_checkpoint
         try:
             yield
         finally:
+            self._before_checkpoint = None
             self.reserve.set_checkpoints(True)
 
     def reset_wal(self) -> None:
         """Write every page of the WAL to the database file, sync that, and erase the WAL."""
-        if not self.reserve.allows_checkpoints:
+        if self._before_checkpoint is not None and self.write_error is None:
+            self._before_checkpoint(self._wal.iterate_page_numbers(PAGE_BYTES))
+        elif not self.reserve.allows_checkpoints:
             self.reserve.set_checkpoints(True)
         [(is_blocked, _, _)] = self.connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
         assert not is_blocked, "no other connection can use the exclusively locked file"

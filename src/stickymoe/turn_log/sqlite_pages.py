@@ -8,7 +8,7 @@ The layout is that of https://www.sqlite.org/fileformat2.html. The caller must v
 import math
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -39,14 +39,20 @@ class PageReader:
         self._wal_pages = {} if wal_descriptor is None else _index_committed_frames(wal_descriptor)
         file_page_count = math.ceil(os.fstat(descriptor).st_size / PAGE_BYTES)
         self.page_count = max([file_page_count, *self._wal_pages])
+        self._preserved_leaves: dict[int, bytes] = {}  # Empty for a page that was not a leaf.
+
+    def preserve_leaves(self, page_numbers: Iterable[int]) -> None:
+        """Call before the pages are overwritten, so that all positions stay valid.
+
+        Overflow pages need no copy: they change only after their row is deleted.
+        """
+        for page_number in page_numbers:
+            if page_number <= self.page_count and page_number not in self._preserved_leaves:
+                self._preserved_leaves[page_number] = self._read_leaf(page_number)
 
     def list_row_prefixes(self, page_number: int) -> list[tuple[int, Row]]:
         """Return the position of each row of a page, and the part of the row that is on it."""
-        page = self._read_page(page_number)
-        # Overflow and free pages begin with a page number. Any other type is a damaged one.
-        is_damaged_type = page[0] > self.page_count >> 24 and page[0] not in _OTHER_TREE_TYPES
-        if page[0] != _TABLE_LEAF_TYPE and not is_damaged_type:
-            return []
+        page = self._read_leaf(page_number)
         pointers = page[_LEAF_HEADER_BYTES:][: 2 * int.from_bytes(page[3:5])]
         return [
             ((page_number - 1) * PAGE_BYTES + offset, _decode_row(_split_cell(page, offset)[0]))
@@ -56,7 +62,7 @@ class PageReader:
 
     def read_row(self, position: int) -> Row:
         page_index, offset = divmod(position, PAGE_BYTES)
-        prefix, overflow_bytes, page_number = _split_cell(self._read_page(page_index + 1), offset)
+        prefix, overflow_bytes, page_number = _split_cell(self._read_leaf(page_index + 1), offset)
         parts = [prefix]
         while overflow_bytes > 0 and 0 < page_number <= self.page_count:
             page = self._read_page(page_number)
@@ -64,6 +70,15 @@ class PageReader:
             overflow_bytes -= OVERFLOW_PAGE_BYTES
             page_number = int.from_bytes(page[:4])
         return _decode_row(b"".join(parts))
+
+    def _read_leaf(self, page_number: int) -> bytes:
+        """Return no bytes for a page of another kind."""
+        if page_number in self._preserved_leaves:
+            return self._preserved_leaves[page_number]
+        page = self._read_page(page_number)
+        # Overflow and free pages begin with a page number. Any other type is a damaged one.
+        is_damaged_type = page[0] > self.page_count >> 24 and page[0] not in _OTHER_TREE_TYPES
+        return page if page[0] == _TABLE_LEAF_TYPE or is_damaged_type else b""
 
     def _read_page(self, page_number: int) -> bytes:
         file_location = self._descriptor, (page_number - 1) * PAGE_BYTES

@@ -58,8 +58,11 @@ _RECORD_KEY_MARKER = "#"
 # A payload with more wrong bytes than this may have been read from the pages of another row.
 _MAX_FLIPPED_BYTES = 8
 
+# SQLite maintains it under any release, so it needs no format version.
+_TOMBSTONE_INDEX = "CREATE INDEX tombstones ON entries (id) WHERE length(payload) = 0"
+_SELECT_TOMBSTONES = "SELECT id FROM entries INDEXED BY tombstones WHERE length(payload) = 0"
 # entries.id is heads.id * MAX_ENTRY_COUNT + the slot index, so a log is one range of rows.
-_SCHEMA = """
+_SCHEMA = f"""
 BEGIN;
 CREATE TABLE metadata (identity BLOB, shard_map BLOB);
 CREATE TABLE heads (
@@ -69,6 +72,7 @@ CREATE TABLE heads (
 CREATE TABLE entries (
     id INTEGER PRIMARY KEY, parent_digest BLOB, digest BLOB, padding BLOB, payload BLOB
 );
+{_TOMBSTONE_INDEX};
 """
 # A blob sorts after all text, so a NULL end_key is unbounded.
 _IN_KEY_RANGE = "bucket = ? AND key >= ? AND key < coalesce(?, x'')"
@@ -85,6 +89,7 @@ class SqliteStore(SqliteDatabase):
         self.fences: FenceTable = {}
         self.digests = RangeDigests()
         self.key_hashes = KeyHashes()
+        self.has_checked_page_references = False
         self.dialogue_row_ids = RowIdSet()  # The heads of the dialogues that have entries.
         self.ballot_incarnations: set[int] = set()  # Of all heads that were loaded or written.
         self.damaged_keys: set[str] = set()
@@ -186,6 +191,8 @@ class SqliteStore(SqliteDatabase):
             "SELECT id, bucket, key, head, checksum FROM heads"
         ):
             key, head = decode_head(*row)
+            if not isinstance(head_id, int):
+                raise CorruptLogError("the schema of table heads is damaged")
             if bucket != get_bucket(key):
                 raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
             self.digests.toggle_checksum(bucket, key, row[-1])
@@ -193,6 +200,34 @@ class SqliteStore(SqliteDatabase):
             self._record_ballots(head)
             if head.length and _RECORD_KEY_MARKER not in key:
                 self.dialogue_row_ids.set_membership(head_id, True)
+
+    def _has_tombstone_index(self) -> bool:
+        return bool(self.connection.execute("PRAGMA index_info(tombstones)").fetchall())
+
+    def create_tombstone_index(self) -> None:
+        """Add it to a file of an earlier release."""
+        if not self._has_tombstone_index():
+            with self._write_rows(floor=ReserveFloor.PAYLOAD):
+                self.connection.execute(_TOMBSTONE_INDEX)
+            self.commit()
+
+    def has_intact_tombstone_index(self) -> bool:
+        if not self._has_tombstone_index():
+            return True
+        return all(
+            self.connection.execute(
+                "SELECT length(payload) FROM entries WHERE id = ?", row
+            ).fetchall()
+            == [(0,)]
+            for row in self.connection.execute(_SELECT_TOMBSTONES).fetchall()
+        )
+
+    def load_tombstoned_keys(self) -> None:
+        rows = self.connection.execute(
+            f"SELECT key FROM heads WHERE id IN (SELECT id / ? FROM ({_SELECT_TOMBSTONES}))",
+            (MAX_ENTRY_COUNT,),
+        )
+        self.tombstoned_keys.update(key for (key,) in rows)
 
     def _record_ballots(self, head: Head) -> None:
         self.ballot_incarnations.update((head.promised.incarnation, head.accepted.incarnation))
@@ -213,6 +248,18 @@ class SqliteStore(SqliteDatabase):
             ],
         )
         return {key for (key,) in rows}
+
+    def list_purges(self, before_id: int | None, row_count: int) -> tuple[list[str], int | None]:
+        """Return the purged keys among `row_count` rows, and the `before_id` of earlier ones.
+
+        The result is one row, because each row of a cursor waits for the GIL.
+        """
+        [(encoded_keys, first_id)] = self.connection.execute(
+            "SELECT json_group_array(key) FILTER (WHERE head = ? AND typeof(key) = 'text'), "
+            "min(id) FROM (SELECT id, key, head FROM heads WHERE id < ? ORDER BY id DESC LIMIT ?)",
+            (msgspec.msgpack.encode(PURGED_HEAD), before_id or math.inf, row_count),
+        ).fetchall()
+        return msgspec.json.decode(encoded_keys, type=list[str]), first_id
 
     def _find_head(self, key: str) -> tuple[int | None, Head]:
         bucket = get_bucket(key)
@@ -384,16 +431,21 @@ class SqliteStore(SqliteDatabase):
             start_index = head.length - len(last_entries)
             with self._record_damage(key):
                 self._replace_entries(head_id, start_index, old_head, last_entries)
+        if head.is_purged and old_head.length:
+            self._move_to_last_row(key)  # For the order of `list_purges`.
+
+    def _move_to_last_row(self, key: str) -> None:
+        self.connection.execute(
+            "UPDATE heads SET id = (SELECT max(id) + 1 FROM heads) WHERE bucket = ? AND key = ?",
+            (get_bucket(key), key),
+        )
 
     def _orphan_entries(self, key: str) -> None:
         """Move `key` to an unused range of rows.
 
         Deleting damaged rows would follow their page pointers, and fail or free other rows' pages.
         """
-        self.connection.execute(
-            "UPDATE heads SET id = (SELECT max(id) + 1 FROM heads) WHERE bucket = ? AND key = ?",
-            (get_bucket(key), key),
-        )
+        self._move_to_last_row(key)
         self.connection.execute("PRAGMA user_version = 1")
         self.has_orphaned_entries = True
         self.damaged_keys.remove(key)

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT, SqliteStore
+from stickymoe.turn_log.unreferenced_pages import find_unreferenced_pages
 
 _KEYS_PER_STEP = 64
 _MAX_ROW_ID = (1 << 63) - 1
@@ -23,6 +24,23 @@ def scan_for_stray_data(store: SqliteStore) -> Iterator[bool]:
     """Yield whether each step found any. `store` may change between steps."""
     yield from _scan_entry_rows(store)
     yield from _scan_free_pages(store.reserve.fileno())
+    if not store.has_checked_page_references:  # Only a restore leaves such pages.
+        yield from _scan_page_references(store)
+        store.has_checked_page_references = True
+
+
+def _scan_page_references(store: SqliteStore) -> Iterator[bool]:
+    def list_table_roots() -> list[int]:
+        rows = store.connection.execute(
+            "SELECT CAST(rootpage AS INTEGER) FROM sqlite_master WHERE type = 'table' AND rootpage"
+        )
+        return [root_number for (root_number,) in rows]
+
+    descriptor, trunk_numbers = store.reserve.fileno(), set[int]()
+    for page_numbers in find_unreferenced_pages(descriptor, list_table_roots):
+        if not trunk_numbers.issuperset(page_numbers):
+            trunk_numbers = _list_trunks(descriptor) or set()
+        yield not trunk_numbers.issuperset(page_numbers)
 
 
 def _scan_entry_rows(store: SqliteStore) -> Iterator[bool]:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 _CHUNK_BYTES = 64 << 10
 _HEADER_BYTES = 32
+_FRAME_HEADER_BYTES = 24
 _RENAMED_SUFFIX = ".reserve"
 
 
@@ -42,6 +43,14 @@ class WalFile:
         if byte_count > self._allocated_bytes:
             os.posix_fallocate(self._file.fileno(), 0, byte_count)
             self._allocated_bytes = byte_count
+
+    def iterate_page_numbers(self, page_bytes: int) -> Iterator[int]:
+        """Yield the page number of each frame since the last `erase_frames`."""
+        frame_bytes = _FRAME_HEADER_BYTES + page_bytes
+        with open(self._file.fileno(), "rb", buffering=_CHUNK_BYTES, closefd=False) as file:
+            file.seek(_HEADER_BYTES)
+            while page_number := int.from_bytes(file.read(frame_bytes)[:4]):
+                yield page_number
 
     def erase_frames(self) -> None:
         """Call directly after a complete checkpoint."""
