@@ -10,6 +10,6 @@ all three logs.
 **Fix.** The store notes each tombstone that it writes or scans. A replica reads any key that still ends in one after a
 sweep interval, which completes the deletion.
 
-**Cost.** After a restart of all three replicas, this waits for one's first scan to reach the key.
+**Cost.** A restart needs [an index](bug-late-erasure-on-large-logs.md) to find the tombstones again.
 
 **Test.** `tests/turn_log/test_deleted_text.py::test_replicas_complete_an_interrupted_deletion`.

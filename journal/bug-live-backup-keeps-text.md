@@ -14,7 +14,7 @@ copied, as after damage. Copying after every unclean start would be complete, bu
 **Failed attempt.** The first row scan ended only at an empty page of keys, so steady writes kept it from reaching the
 free pages.
 
-**Cost.** Each scan reads the free pages. Pages that a torn copy leaves neither used nor free are not found; that case is
-open.
+**Cost.** Each scan reads the free pages. Pages that are neither used nor free need
+[another check](bug-unreferenced-pages-keep-text.md).
 
 **Test.** `tests/turn_log/test_stray_data.py`.

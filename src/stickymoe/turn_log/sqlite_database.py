@@ -2,6 +2,7 @@
 
 import os
 import sqlite3
+import traceback
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -56,6 +57,7 @@ def translate_errors() -> Iterator[None]:
     except OSError as error:
         raise UnavailableError(f"turn log storage failed: {error}") from error
     except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error, UnicodeDecodeError) as error:
+        traceback.clear_frames(error.__traceback__)  # An unfinished cursor blocks checkpoints.
         name = getattr(error, "sqlite_errorname", type(error).__name__)
         code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_OK)
         if code & 0xFF not in _CORRUPTION_CODES and code != sqlite3.SQLITE_IOERR_SHORT_READ:
