@@ -1,18 +1,38 @@
-# Under overload, a starved node is silent and is not marked slow (open)
+# Under overload, a starved node was silent and was marked slow late
 
 **Found.** The audit's `shedding` plan with 400 clients. The auditor and this account's author are
 models, so it is model-labelled.
 
-**How it shows.** In two rounds on eight CPUs, a node with a tenth of its CPU time became slow after
-about 75 s and 160 s. The first left a new turn unanswered for 15 s.
+**How it showed.** On eight CPUs, a node with a tenth of its CPU time became slow after 75 to 160 s, and
+left new turns unanswered for over 15 s.
 
-**Cause.** By its log, the first node saw every peer as dead for 36 s, and its TLS handshakes timed out.
-It measured a speed of 0.09, but the comparison needs answers from two peers. The likely reason is that
-clients' and replicas' requests alone need more time than its event loop gets. That was not profiled.
+**Cause.** The node's event loop needed 450 ms of CPU time per second and got 45, so an iteration took
+2 to 9 s. Profiles and per-iteration message counts showed five causes.
 
-**Considered, not built.** Counting silent peers as faster ones would mark every node slow after a
-stall of a shared machine, and would not make the loop answer. A fix has to refuse connections and log
-requests before they cost the loop any time.
+1. Peers sent about 500 votes and 30 clock calls per second. No caller waits for a third replica, so nothing slowed them.
+2. uvloop accepts one connection per listener and iteration. 500 clients waited in the listen backlog, and peers'
+   connections timed out there for 40 s. TLS handshakes took a quarter of the loop's time.
+3. Its heartbeats were late, so the node saw every peer as dead, and had nobody to compare its speed with. A check
+   also took eight iterations, and an earlier false alarm could postpone it by 32 s.
+4. A slow node refused a turn only after a quorum read, because the turn might be a replay.
+5. A new connection needs five iterations to reach a handler.
 
-**Test.** `tests/transport/test_speed_monitor.py::test_node_that_is_too_starved_to_keep_its_connections_becomes_slow`
-is expected to fail. It covers the detection; only the audit shows the silence.
+**Fix.**
+
+1. A replica that is or recently was slow or dead, and has unanswered calls, gets a vote request only if the others are
+   insufficient or 0.5 s late. Purges are always sent. Timestamps prefer peers that are not slow.
+2. All three listeners accept in batches.
+3. After a timer is 1 s late, a blocking probe decides whether the node is *saturated*. It then asks peers that seem dead
+   too, and becomes slow if it has lost them all.
+4. A saturated node runs four client requests at once, and answers the others with `unavailable`. `busy` would be wrong for a replay.
+5. Without TLS, that answer is written in the iteration that first sees the request.
+
+**Failed attempts.** Each step alone left a violation. With 1, the node was still not slow after 45 s. With 1 to 3, and a queue
+of 3 s for requests, it flapped between slow and ready. With 1 to 4, a new turn was silent in the fourth round.
+
+**Cost.** A saturated node also refuses replays and reads. For 10 s after a replica returns, it may miss writes that two other
+sites have, until its next repair pass. A pause of over 1 s is followed by a probe that blocks the loop for 0.3 s.
+Requests that were running when the starvation began, and new HTTPS connections, can still wait for over 15 s.
+
+**Tests.** `tests/dialogues/test_saturated_node.py`, `tests/transport/test_acceptor.py`, and the last three of
+`tests/transport/test_speed_monitor.py`.

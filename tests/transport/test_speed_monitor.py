@@ -150,9 +150,6 @@ def test_a_thread_that_holds_the_gil_does_not_lower_the_speed():
     assert busy_speed > idle_speed / speed_monitor.PEER_SPEED_RATIO
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the speed check needs answers from two peers"
-)
 async def test_node_that_is_too_starved_to_keep_its_connections_becomes_slow(cluster):
     meters, views, _ = cluster
     views[0]._transport.set_blocked_sites(["edge-2", "edge-3", "edge-4"])
@@ -160,3 +157,26 @@ async def test_node_that_is_too_starved_to_keep_its_connections_becomes_slow(clu
     meters[0].speed = 0.05
     await meters[0].wait_for_probes(CHECK_COUNT)
     assert views[0].is_slow(FIRST)
+
+
+async def test_isolated_node_on_a_busy_machine_is_not_slow(cluster):
+    meters, views, _ = cluster
+    views[0]._transport.set_blocked_sites(["edge-2", "edge-3", "edge-4"])
+    await wait_until(lambda: not any(views[0].is_alive(f"edge-{index}-0") for index in (2, 3, 4)))
+    meters[0].speed, meters[0].usage = 0.2, 0.3
+    await meters[0].wait_for_probes(3)
+    assert not views[0].is_slow(FIRST)
+
+
+async def test_stalled_loop_asks_peers_that_seem_dead(cluster, monkeypatch):
+    meters, views, _ = cluster
+    for view in views[1:3]:
+        await view.close()
+    await wait_until(lambda: not any(views[0].is_alive(f"edge-{index}-0") for index in (2, 3)))
+    meters[0].speed = 0.2
+    monkeypatch.setattr(speed_monitor, "_MIN_BACKLOG_DELAY_S", -1)
+    monkeypatch.setattr(speed_monitor, "_MIN_STALL_DELAY_S", -1)
+    await wait_until(lambda: views[0].is_slow(FIRST))
+    assert [view.is_saturated for view in views] == [True, False, False, False]
+    meters[0].speed = meters[0].usage = 1.0
+    await wait_until(lambda: not views[0].is_slow(FIRST) and not views[0].is_saturated)

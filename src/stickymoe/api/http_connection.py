@@ -12,6 +12,7 @@ from aiohttp.http import HttpProcessingError, RawRequestMessage
 from aiohttp.streams import EMPTY_PAYLOAD
 
 from stickymoe.api.protocol import create_error_response, has_valid_key
+from stickymoe.api.slow_node_limiter import REFUSAL_BYTES, SlowNodeLimiter
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.errors import InvalidRequestError
 
@@ -57,16 +58,29 @@ class UnauthenticatedBudget:
 class HttpConnection(web.RequestHandler):
     """Reads aiohttp's private queue of requests, so pyproject.toml bounds aiohttp's version."""
 
-    __slots__ = ("_budget", "_is_authenticated", "_key_store", "_last_body", "handshake_socket")
+    __slots__ = (
+        "_budget",
+        "_is_authenticated",
+        "_key_store",
+        "_last_body",
+        "_limiter",
+        "handshake_socket",
+    )
 
     def __init__(
-        self, server: web.Server, key_store: KeyStore, budget: UnauthenticatedBudget, **options: Any
+        self,
+        server: web.Server,
+        key_store: KeyStore,
+        budget: UnauthenticatedBudget,
+        limiter: SlowNodeLimiter,
+        **options: Any,
     ) -> None:
         # aiohttp would also inflate the body of a refused request.
         super().__init__(server, auto_decompress=False, **options)
         self.handshake_socket: socket.socket | None = None
         self._key_store = key_store
         self._budget = budget
+        self._limiter = limiter
         self._last_body: StreamReader = EMPTY_PAYLOAD
         self._is_authenticated = False
 
@@ -88,6 +102,8 @@ class HttpConnection(web.RequestHandler):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
+        if self._limiter.should_refuse_data(data) and self._try_send_refusal():
+            return
         self._is_authenticated &= self._is_receiving_body()
         queued_count = len(self._messages)
         super().data_received(data)
@@ -105,6 +121,15 @@ class HttpConnection(web.RequestHandler):
             self._budget.release_bytes(self)
         elif data:
             self._budget.add_bytes(self, len(data))
+
+    def _try_send_refusal(self) -> bool:
+        """A TLS connection stays open, because a new handshake costs more than a middleware."""
+        transport, is_idle = self.transport, self._waiter is not None and not self._waiter.done()
+        if transport is None or not is_idle or transport.get_extra_info("ssl_object") is not None:
+            return False
+        transport.write(REFUSAL_BYTES)
+        self.force_close()
+        return True
 
     def _is_receiving_body(self) -> bool:
         return not (self._last_body.is_eof() or self._last_body.exception())

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Protocol
 
 from aiohttp import web
+from aiohttp.typedefs import Middleware
 
 from stickymoe.api.admin_routes import AdminRoutes
 from stickymoe.api.dialogue_routes import DialogueRoutes
@@ -15,12 +16,14 @@ from stickymoe.api.http_connection import HttpConnection, UnauthenticatedBudget
 from stickymoe.api.openai.routes import OpenAiRoutes
 from stickymoe.api.protocol import check_expectation, convert_errors, create_json_response
 from stickymoe.api.request_limiter import create_request_limiter
-from stickymoe.api.tls_handshake import accept_tls_connections
+from stickymoe.api.slow_node_limiter import SlowNodeLimiter
+from stickymoe.api.tls_handshake import attach_connection
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.tasks import TaskSet
+from stickymoe.transport.acceptor import Acceptor
 from stickymoe.transport.resolver import create_listeners
 from stickymoe.transport.transport import Transport
 
@@ -52,7 +55,7 @@ class HttpServer:
         self._node = node
         self._key_store = key_store
         self._tls_tasks = TaskSet()
-        self._servers: list[asyncio.Server] = []
+        self._acceptor: Acceptor | None = None
         routes = [
             *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
             *OpenAiRoutes(dialogues, key_store, config.topology.model).list_routes(),
@@ -60,7 +63,12 @@ class HttpServer:
             *extra_routes,
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
-        middlewares = [convert_errors, create_request_limiter(key_store)]
+        self._limiter = SlowNodeLimiter(lambda: dialogues.shedder.is_saturated)
+        middlewares: list[Middleware] = [
+            self._limiter.limit_requests,
+            convert_errors,
+            create_request_limiter(key_store),
+        ]
         application = web.Application(middlewares=middlewares)
         application.add_routes([web.get("/health", self._get_health), *routes])
         self._runner = web.AppRunner(
@@ -82,27 +90,20 @@ class HttpServer:
             server,
             self._key_store,
             budget,
+            self._limiter,
             loop=loop,
             access_log=None,
             keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
         )
-        for listener in listeners:
-            if self._ssl_context is None:
-                self._servers.append(
-                    await loop.create_server(
-                        create_connection, sock=listener, backlog=LISTEN_BACKLOG
-                    )
-                )
-            else:
-                listener.listen(LISTEN_BACKLOG)
-                self._tls_tasks.spawn_essential_task(
-                    accept_tls_connections(listener, self._ssl_context, create_connection, budget)
-                )
+        serve_socket = partial(attach_connection, self._ssl_context, create_connection, budget)
+        self._acceptor = Acceptor(
+            listeners, LISTEN_BACKLOG, serve_socket, self._tls_tasks, self._limiter.refuse_socket
+        )
 
     async def close(self) -> None:
         """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
-        for server in self._servers:
-            server.close()
+        if self._acceptor is not None:
+            self._acceptor.close()
         await self._tls_tasks.cancel_tasks()
         await asyncio.gather(
             self._dialogues.home.finish_running_turns(SHUTDOWN_TIMEOUT_S), self._runner.cleanup()

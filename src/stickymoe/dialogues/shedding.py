@@ -21,6 +21,10 @@ class TurnShedder:
     def is_shedding(self) -> bool:
         return self._membership.is_slow(self._node_name)
 
+    @property
+    def is_saturated(self) -> bool:
+        return self._membership.is_saturated
+
     def _create_error(self) -> UnavailableError:
         return UnavailableError(f"node {self._node_name} is slow: retry at another site")
 

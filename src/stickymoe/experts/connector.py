@@ -19,6 +19,7 @@ from stickymoe.experts.sockets import attach_channel, detach_channel
 from stickymoe.experts.state import PEER_SLOT_COUNT, Exchange
 from stickymoe.native.atomic import create_lock
 from stickymoe.tasks import TaskSet
+from stickymoe.transport.acceptor import Acceptor
 from stickymoe.transport.link_emulator import LinkState
 from stickymoe.transport.resolver import create_listeners, get_address_family
 from stickymoe.transport.transport import Transport
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 _HANDSHAKE_TIMEOUT_S = 5.0
 _MAX_PENDING_HANDSHAKES = 1024
+_LISTEN_BACKLOG = 128
 _MAINTENANCE_INTERVAL_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
 _MAX_REDIAL_DELAY_S = 1.0
@@ -72,14 +74,17 @@ class Connector:
         self._attachments: dict[int, _Attachment] = {}
         self._handshake_timeouts: dict[socket.socket, asyncio.Timeout] = {}
         self._tasks = TaskSet()
+        self._acceptor: Acceptor | None = None
 
     def start(self) -> None:
         address = self._config.address
-        for listener in create_listeners(address.host, address.expert_port):
-            self._tasks.spawn_essential_task(self._accept_connections(listener))
+        listeners = create_listeners(address.host, address.expert_port)
+        self._acceptor = Acceptor(listeners, _LISTEN_BACKLOG, self._serve_channel, self._tasks)
         self._tasks.spawn_essential_task(self._maintain_channels())
 
     async def close(self) -> None:
+        if self._acceptor is not None:
+            self._acceptor.close()
         await self._tasks.cancel_tasks()
 
     def connect(self, node_name: str, peer_index: int) -> list[asyncio.Task[None]]:
@@ -90,18 +95,6 @@ class Connector:
             )
             for connection in range(self._exchange.peers[peer_index].connection_count)
         ]
-
-    async def _accept_connections(self, listener: socket.socket) -> None:
-        with listener:
-            while True:
-                try:
-                    tcp_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
-                except OSError as error:
-                    logger.warning("expert listener failed", extra={"error": str(error)})
-                    await asyncio.sleep(_MAX_REDIAL_DELAY_S)
-                    continue
-                self._tasks.spawn_task(self._serve_channel(tcp_socket))
-                await asyncio.sleep(0)  # Starts the task, which counts its handshake.
 
     async def _authenticate_peer(self, tcp_socket: socket.socket) -> tuple[SSL.Connection, str]:
         """End the oldest handshake if too many are pending, so that idle ones block no member."""

@@ -40,6 +40,8 @@ class Membership:
 
     def __init__(self, transport: Transport) -> None:
         config = transport.config
+        # Whether this node is starved of CPU time, and its event loop has a backlog. Not gossiped.
+        self.is_saturated = False
         self._transport = transport
         self._core = GossipCore(config.name, time.time_ns() // 1000, random.Random())
         self._core.set_nodes(
@@ -147,6 +149,7 @@ class Membership:
             is_alive = self.is_alive(node)
             fields = {"peer": node, "is_alive": is_alive, "is_slow": self.is_slow(node)}
             logger.info("peer liveness changed", extra=fields)
+            self._transport.set_peer_available(node, self.is_available(node))
             for callback in self._liveness_callbacks:
                 asyncio.get_running_loop().call_soon(callback, node, is_alive)
         for node, heartbeat in self._core.create_heartbeats():

@@ -84,6 +84,9 @@ class OutgoingConnection(Connection):
         except msgspec.DecodeError as error:
             raise self._create_error(f"invalid response to {method.name}: {error}") from None
 
+    def count_pending_calls(self) -> int:
+        return len(self._calls)
+
     def send_notification(self, method_name: str, payload: bytes) -> None:
         self._record_use()
         self.send_message(frames.Notification(method_name, payload), len(payload))

@@ -1,6 +1,8 @@
 """What a node knows about one peer, across all connections to it."""
 
 import logging
+import math
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -12,6 +14,8 @@ logger = logging.getLogger(__name__)
 
 _MIN_RTT_SAMPLES = 3
 _MAX_RTT_SAMPLES = 6
+# A starved peer alternates between alive and dead until it has found that it is slow.
+_SUSPICION_TTL_S = 10.0
 
 
 class Peer:
@@ -28,6 +32,18 @@ class Peer:
         self.is_reachable = True
         self._on_reachability = on_reachability
         self._last_protocol_error = ""
+        self._suspicion_end_s = -math.inf
+
+    @property
+    def is_suspected(self) -> bool:
+        """Whether the peer is dead or slow, or was within `_SUSPICION_TTL_S`."""
+        return time.monotonic() < self._suspicion_end_s
+
+    def set_available(self, is_available: bool) -> None:
+        if is_available:
+            self._suspicion_end_s = min(self._suspicion_end_s, time.monotonic() + _SUSPICION_TTL_S)
+        else:
+            self._suspicion_end_s = math.inf
 
     def get_rtt_s(self) -> float:
         """Return the minimum of the recent samples, or the topology's value without enough."""

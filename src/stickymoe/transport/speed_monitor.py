@@ -12,6 +12,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from stickymoe.config.node_config import NodeAddress
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import get_monotonic_ns
 from stickymoe.tasks import TaskSet
@@ -35,6 +36,9 @@ MIN_BACKOFF_S, MAX_BACKOFF_S = 1.0, 32.0
 _SAMPLE_INTERVAL_S = 0.25
 _MIN_SYMPTOM_DURATION_S = 0.7
 _MAX_TIMER_DELAY_S = 0.003
+# With the first timer error, the event loop has a backlog. With the second, it misses heartbeats.
+_MIN_BACKLOG_DELAY_S, _MIN_STALL_DELAY_S = 0.25, 1.0
+_MAX_ISOLATED_SPEED = 0.1
 _BUSY_USAGE = 0.5
 # Three periods of a cgroup's CPU quota.
 _PROBE_DURATION_NS = 300_000_000
@@ -95,6 +99,8 @@ class SpeedMonitor:
     def __init__(self, transport: Transport, membership: Membership, meter: CpuMeter) -> None:
         self._transport, self._membership, self._meter = transport, membership, meter
         self._usage, self._speed = 0.0, 1.0
+        self._backoff_s = MIN_BACKOFF_S
+        self._has_had_peers = False
         self._tasks = TaskSet()
         self._answers: dict[str, bool | None] = {}
         self._verdict_event = asyncio.Event()
@@ -117,22 +123,26 @@ class SpeedMonitor:
             self._membership.set_slow(False)
 
     async def _wait_for_slowness(self) -> None:
-        backoff_s = MIN_BACKOFF_S
+        self._backoff_s = MIN_BACKOFF_S
         while True:
             start_time = time.monotonic()
             await self._wait_for_symptom()
             if time.monotonic() - start_time > MAX_BACKOFF_S:
-                backoff_s = MIN_BACKOFF_S
+                self._backoff_s = MIN_BACKOFF_S
             if await self._confirm_slowness():
                 return
             logger.info("speed check passed", extra={"speed": round(self._speed, 3)})
-            await self._sample_for(backoff_s)
-            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+            start_time = time.monotonic()
+            while time.monotonic() - start_time < self._backoff_s:  # A sample may reset it.
+                await self._take_sample()
+            self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
 
     async def _wait_for_symptom(self) -> None:
         """Return once timers have been late for a while, although the process is not busy."""
         start_time = time.monotonic()
         while time.monotonic() - start_time < _MIN_SYMPTOM_DURATION_S:
+            if self._membership.is_saturated:
+                return
             if await self._take_sample() < _MAX_TIMER_DELAY_S or self._usage >= _BUSY_USAGE:
                 start_time = time.monotonic()
 
@@ -149,7 +159,23 @@ class SpeedMonitor:
         start_clocks, delay_s = self._meter.read_clocks(), get_aligned_delay_s(_SAMPLE_INTERVAL_S)
         await asyncio.sleep(delay_s)
         self._usage = self._meter.get_usage(start_clocks)
-        return abs(time.monotonic() - start_clocks[0] - delay_s)
+        error_s = abs(time.monotonic() - start_clocks[0] - delay_s)
+        self._update_saturation(error_s)
+        if not self._has_had_peers:
+            self._has_had_peers = len(self._select_peers(False)) >= _MIN_FASTER_PEER_COUNT
+        return error_s
+
+    def _update_saturation(self, timer_error_s: float) -> None:
+        """The probe blocks, because one in a thread would take three iterations of seconds each."""
+        membership = self._membership
+        if timer_error_s < _MIN_BACKLOG_DELAY_S or self._usage >= SLOW_SPEED:
+            membership.is_saturated = False
+        elif self._is_slow():
+            membership.is_saturated = True
+        elif timer_error_s > _MIN_STALL_DELAY_S and not membership.is_saturated:
+            self._speed = self._meter.measure_speed()
+            if self._speed < SLOW_SPEED:
+                membership.is_saturated, self._backoff_s = True, MIN_BACKOFF_S
 
     async def _confirm_slowness(self) -> bool:
         """Probe again afterwards: a stall of a shared machine may end before the peers' probes.
@@ -165,22 +191,40 @@ class SpeedMonitor:
     async def _wait_for_recovery(self) -> None:
         fast_count = 0
         while fast_count < RECOVERY_CHECK_COUNT:
-            await asyncio.sleep(RECOVERY_CHECK_INTERVAL_S if fast_count else SLOW_CHECK_INTERVAL_S)
+            await self._sample_for(
+                RECOVERY_CHECK_INTERVAL_S if fast_count else SLOW_CHECK_INTERVAL_S
+            )
             fast_count = 0 if await self._is_slower_than_peers() else fast_count + 1
 
     async def _is_slower_than_peers(self) -> bool:
-        self._speed = await asyncio.to_thread(self._meter.measure_speed)
+        """A saturated node sends late heartbeats, so it also asks peers that it sees as dead."""
+        is_saturated = self._membership.is_saturated
+        if not is_saturated or self._is_slow():
+            self._speed = await asyncio.to_thread(self._meter.measure_speed)
         if self._speed >= RECOVERED_SPEED:
             return False
         peer_speed = min(max(PEER_SPEED_RATIO * self._speed, MIN_PEER_SPEED), MAX_PEER_SPEED)
-        self._answers = dict.fromkeys(self._select_peers())
+        self._answers = dict.fromkeys(self._select_peers(includes_dead_peers=is_saturated))
         self._verdict_event.clear()
         for node in self._answers:
             self._transport.send_notification(node, _CHECK_SPEED, peer_speed)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_ANSWER_TIMEOUT_S):
                 await self._verdict_event.wait()
-        return self._has_faster_peers()
+        is_starved = is_saturated or self._speed < _MAX_ISOLATED_SPEED
+        return self._has_faster_peers() or (is_starved and self._has_lost_peers())
+
+    def _has_lost_peers(self) -> bool:
+        """A node may be too starved for a TLS handshake. Without peers it serves no turn anyway."""
+        answers = list(self._answers.values())
+        is_undecided = len(answers) - answers.count(False) >= _MIN_FASTER_PEER_COUNT
+        if is_undecided and self._is_slow():
+            return True
+        has_live_peer = any(self._membership.is_alive(node.name) for node in self._list_peers())
+        return self._has_had_peers and not has_live_peer and False not in answers
+
+    def _is_slow(self) -> bool:
+        return self._membership.is_slow(self._transport.config.name)
 
     def _has_faster_peers(self) -> bool:
         return list(self._answers.values()).count(True) >= _MIN_FASTER_PEER_COUNT
@@ -191,15 +235,20 @@ class SpeedMonitor:
             if self._has_faster_peers() or None not in self._answers.values():
                 self._verdict_event.set()
 
-    def _select_peers(self) -> list[str]:
-        """Return one available node of each of the nearest other sites."""
+    def _list_peers(self) -> list[NodeAddress]:
         config = self._transport.config
+        return [node for node in config.nodes if node.site != config.address.site]
+
+    def _select_peers(self, includes_dead_peers: bool) -> list[str]:
+        """Return one node of each of the nearest other sites. Available ones take precedence."""
+        is_available = self._membership.is_available
         nodes = {
             node.site: node.name
-            for node in config.nodes
-            if node.site != config.address.site and self._membership.is_available(node.name)
+            for node in sorted(self._list_peers(), key=lambda node: is_available(node.name))
+            if includes_dead_peers or is_available(node.name)
         }
         sites = sorted(nodes, key=lambda site: self._transport.get_link_state(site).rtt_ns)
+        sites.sort(key=lambda site: not is_available(nodes[site]))
         return [nodes[site] for site in sites[:_COMPARED_PEER_COUNT]]
 
     def _receive_check(self, peer: str, speed: float) -> None:

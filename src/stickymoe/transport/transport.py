@@ -1,19 +1,24 @@
 """A node's RPC endpoint: listens for peers and connects to them on demand."""
 
 import asyncio
+import contextlib
+import socket
+import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import UsageError
 from stickymoe.ticks import get_aligned_delay_s
+from stickymoe.transport.acceptor import Acceptor
 from stickymoe.transport.connection import TICK_INTERVAL_S, ConnectionContext
 from stickymoe.transport.frames import MAX_ITEM_BYTES, encode_payload
 from stickymoe.transport.incoming import Handlers, IncomingConnection
 from stickymoe.transport.link_emulator import LinkState, schedule_frame
 from stickymoe.transport.outgoing import CLOCK_REFRESH_INTERVAL_NS, OutgoingConnection
 from stickymoe.transport.peer import Peer
-from stickymoe.transport.resolver import Resolver, list_local_addresses
+from stickymoe.transport.resolver import Resolver, create_listeners
 from stickymoe.transport.rpc import (
     ItemCallback,
     Method,
@@ -28,6 +33,7 @@ from stickymoe.transport.tls import create_tls_context
 
 _HANDSHAKE_TIMEOUT_S = 5.0
 _LISTEN_BACKLOG = 1024
+MIN_CONGESTED_CALL_COUNT = 2
 
 
 class Transport:
@@ -50,20 +56,15 @@ class Transport:
         if self.config.topology.emulate_links:
             schedule_frame(LinkState(), 0, 0, 0)  # compile before any timeout is running
         address = self.config.address
-        self._context = ConnectionContext(self._fingerprint, PreciseTimer())
+        tls_context = create_tls_context(self.config, is_server=True)
         try:
-            self._server = await asyncio.get_running_loop().create_server(
-                lambda: IncomingConnection(self._context, self._handlers, self._get_active_peer),
-                list_local_addresses(address.host),
-                address.peer_port,
-                backlog=_LISTEN_BACKLOG,
-                ssl=create_tls_context(self.config, is_server=True),
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
-            )
+            listeners = create_listeners(address.host, address.peer_port)
         except OSError as error:
-            self._context.timer.close()
             endpoint = f"{address.host}:{address.peer_port}"
             raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
+        self._context = ConnectionContext(self._fingerprint, PreciseTimer())
+        serve_socket = partial(self._attach_connection, tls_context)
+        self._server = Acceptor(listeners, _LISTEN_BACKLOG, serve_socket, self._context.tasks)
         self._is_running = True
         self._context.tasks.spawn_essential_task(self._check_timeouts())
         self._context.tasks.spawn_task(self.resolver.prefetch_addresses())
@@ -137,6 +138,18 @@ class Transport:
         """Call `callback(node, is_reachable)` when a peer in use stops or resumes answering."""
         self._reachability_callbacks.append(callback)
 
+    def set_peer_available(self, node: str, is_available: bool) -> None:
+        self._get_peer(node).set_available(is_available)
+
+    def is_congested(self, node: str) -> bool:
+        """Return whether `node` was recently dead or slow, and has unanswered calls."""
+        connection = self._outgoing.get((node, False))
+        return (
+            connection is not None
+            and connection.count_pending_calls() >= MIN_CONGESTED_CALL_COUNT
+            and connection.peer.is_suspected
+        )
+
     def get_rtt_s(self, node: str) -> float:
         return self._get_peer(node).get_rtt_s()
 
@@ -164,6 +177,15 @@ class Transport:
         for connection in list(self._context.connections):
             if connection.has_dropped_frames and not connection.peer.link.is_blocked:
                 connection.close("frames were dropped while the site was blocked")
+
+    async def _attach_connection(self, tls_context: ssl.SSLContext, client: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: IncomingConnection(self._context, self._handlers, self._get_active_peer),
+                client,
+                ssl=tls_context,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
+            )
 
     def _get_link(self, site: str) -> SiteLink:
         if site not in self._links:
