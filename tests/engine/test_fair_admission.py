@@ -136,3 +136,35 @@ async def test_a_tenants_shorter_replies_do_not_starve_its_longest(tmp_path, clo
         await wait_until(lambda: not node.engine.get_load().running_count)
         assert not submit_request(node, second)
         assert submit_request(node, longest)
+
+
+@pytest.mark.parametrize(
+    ("prompt_length", "max_tokens", "other_max_tokens"),
+    [(8900, 10, 1000), (2, 4000, 2000)],
+    ids=["memory", "long-replies"],
+)
+async def test_overlapping_replies_of_minutes_do_not_starve_a_large_turn(
+    tmp_path, clock, prompt_length, max_tokens, other_max_tokens
+):
+    large = create_request("tenant/large", prompt_length, max_tokens=max_tokens)
+    async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
+        controller, reservations, retry_s = node.engine._admission, {}, 1
+        for clock.now_s in range(900):
+            if (ended := reservations.pop(clock.now_s - 120, None)) is not None:
+                controller.release(ended)
+            other = create_request(f"tenant/{clock.now_s}", 2, max_tokens=other_max_tokens)
+            is_due = clock.now_s >= max(reservations, default=-60) + 60
+            if is_due and (started := try_call(controller.reserve, other, 0)):
+                controller.confirm_reservation(started)
+                reservations[clock.now_s] = started
+            if clock.now_s < retry_s:
+                continue
+            try:
+                reservation = controller.reserve(large, 0)
+            except BusyError as error:
+                retry_s = clock.now_s + error.retry_after_s
+                continue
+            if not reservations:
+                return
+            retry_s = clock.now_s + controller.revoke_reservation(reservation)  # It got no lease.
+        pytest.fail("the turn was refused for 900 s")

@@ -5,6 +5,7 @@ time and KV memory. Rebuilds are rationed apart: their refusals are no sign of o
 `StarvationGuard` exempts a turn from these limits once they have refused it for long.
 """
 
+import math
 import sys
 import time
 from collections import Counter, defaultdict
@@ -76,7 +77,9 @@ class AdmissionController:
         self._guard = StarvationGuard()
         self._kv_capacity_tokens = kv_capacity_tokens
         self._long_reply_tokens = Counter[str]()
-        self._long_reply_guards = defaultdict[str, StarvationGuard](StarvationGuard)
+        self._long_reply_guards = defaultdict[str, StarvationGuard](
+            lambda: StarvationGuard(math.inf)
+        )
         self._priority_plans: dict[PrefillClass, PrefillPlan] = {}
 
     def reserve(self, request: GenerationRequest, num_cached_tokens: int) -> Reservation:

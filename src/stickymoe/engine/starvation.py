@@ -13,22 +13,26 @@ _OLD_WAIT_FRACTION = 0.75
 # A client that honours `Retry-After` returns within the first time. A new dialogue also tries other
 # nodes, so its wait is remembered for longer.
 _MAX_RETRY_INTERVAL_S, _WAITER_TTL_S = 30.0, 90.0
-# A reservation refuses all other turns, and the running ones may last for minutes.
-_MAX_RESERVATION_S, _RESERVATION_TTL_S = 20.0, 5.0
+# A reservation refuses all other turns, so a turn's first is short. Each that ends in vain doubles
+# the next, until it outlasts a reply of 1,024 tokens at 150 ms each.
+_FIRST_RESERVATION_S, _MAX_RESERVATION_S, _RESERVATION_TTL_S = 20.0, 160.0, 5.0
 _MAX_RESERVED_TIME_FRACTION = 1 / 4
 
 
 class _Waiter(NamedTuple):
     first_refusal_s: float
     last_refusal_s: float
+    reservation_s: float = _FIRST_RESERVATION_S
 
 
 class StarvationGuard:
-    def __init__(self) -> None:
+    def __init__(self, max_reservation_s: float = _MAX_RESERVATION_S) -> None:
+        self._max_reservation_s = max_reservation_s
         self._waiters: OrderedDict[str, _Waiter] = OrderedDict()
         self._next_admission_s = self._next_reservation_s = -math.inf
         self._reserving_key: str | None = None
         self._reservation_start_s = self._reservation_end_s = -math.inf
+        self._reservation_deadline_s = -math.inf
 
     def record_refusal(self, key: str, now_s: float) -> None:
         waiters = self._waiters
@@ -65,16 +69,22 @@ class StarvationGuard:
             if now_s < self._next_reservation_s:
                 return False
             self._reserving_key, self._reservation_start_s = key, now_s
-        self._reservation_end_s = min(
-            now_s + _RESERVATION_TTL_S, self._reservation_start_s + _MAX_RESERVATION_S
-        )
+            duration_s = self._waiters.get(key, _Waiter(now_s, now_s)).reservation_s
+            self._reservation_deadline_s = now_s + min(duration_s, self._max_reservation_s)
+        self._reservation_end_s = min(now_s + _RESERVATION_TTL_S, self._reservation_deadline_s)
         return True
 
     def is_memory_reserved(self, now_s: float) -> bool:
         if self._reserving_key is not None and now_s > self._reservation_end_s:
-            self._waiters.pop(self._reserving_key, None)  # It must not delay the others again.
+            self._restart_wait(self._reserving_key)
             self._end_reservation(self._reservation_end_s)
         return self._reserving_key is not None
+
+    def _restart_wait(self, key: str) -> None:
+        """Let the other waiters go first, because the reservation of `key` has delayed them."""
+        waiter, end_s = self._waiters.pop(key, None), self._reservation_end_s
+        if waiter is not None and end_s == self._reservation_deadline_s:
+            self._waiters[key] = _Waiter(end_s, end_s, 2 * waiter.reservation_s)
 
     def _end_reservation(self, end_s: float) -> None:
         start_s, self._reserving_key = self._reservation_start_s, None
