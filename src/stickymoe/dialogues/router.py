@@ -10,9 +10,16 @@ from msgspec.structs import replace
 from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.home import Home
-from stickymoe.dialogues.messages import Handover, Redirect, TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.messages import (
+    RUNNING_OTHER_REQUEST,
+    Handover,
+    Redirect,
+    TextSink,
+    TurnCall,
+    TurnOutcome,
+)
 from stickymoe.dialogues.shedding import TurnShedder
-from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.errors import BusyError, TurnConflictError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
 from stickymoe.transport.rpc import ItemCallback, Method, PeerUnavailableError
@@ -126,6 +133,12 @@ class TurnRouter:
             # `busy` promises that nothing was applied, but a failed home may have saved the turn.
             message = f"home {failed_nodes[0]} failed, and its replacement is busy: {error}"
             raise UnavailableError(message, error.retry_after_s) from error
+        except TurnConflictError as error:
+            # Only a claim can show that the failed home's turn will never be saved.
+            may_be_saved = failed_nodes and call.origin.claim_key is None
+            if may_be_saved and error.message.endswith(RUNNING_OTHER_REQUEST):
+                raise UnavailableError(f"home {failed_nodes[0]} failed, and {error}") from error
+            raise
         stream.finish(event)
         return event
 
@@ -149,7 +162,6 @@ class TurnRouter:
                     has_replaced_site = True
                 self.counters["home_failures"] += 1
                 failed_nodes.append(node)
-                call = replace(call, may_wait=True)  # The failed home may have proposed the turn.
                 outcome = Redirect(None)
             except BusyError:
                 if not self._can_start_elsewhere(call, node):
