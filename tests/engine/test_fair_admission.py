@@ -10,7 +10,7 @@ from stickymoe.engine import admission
 from stickymoe.engine.admission import AdmissionController
 from stickymoe.engine.prefill_planning import PrefillPlanner
 from stickymoe.engine.prefill_split import PrefillNode
-from stickymoe.errors import BusyError
+from stickymoe.errors import BusyError, UnavailableError
 from tests.support.configs import create_topology
 from tests.support.engines import MODEL, create_request, start_engines
 from tests.support.waiting import wait_until
@@ -168,3 +168,15 @@ async def test_overlapping_replies_of_minutes_do_not_starve_a_large_turn(
                 return
             retry_s = clock.now_s + controller.revoke_reservation(reservation)  # It got no lease.
         pytest.fail("the turn was refused for 900 s")
+
+
+async def test_a_node_with_a_stalled_disk_lets_refused_turns_move(tmp_path, monkeypatch):
+    async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
+        assert node.kv_cache.acquire("stalled", create_request("stalled", 2).prompt_token_ids, 8000)
+        request = create_request("refused", 4000)
+        assert not submit_request(node, request)
+        with monkeypatch.context() as patch:
+            patch.setattr(type(node.kv_cache), "is_disk_stalled", True)
+            with pytest.raises(UnavailableError, match="disk is stalled"):
+                submit_request(node, request)
+            assert submit_request(node, create_request("small", 2))

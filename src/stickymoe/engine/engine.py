@@ -27,7 +27,7 @@ from stickymoe.engine.prefill_split import PrefillNode
 from stickymoe.engine.segment_client import SegmentClient
 from stickymoe.engine.segment_server import SegmentServer
 from stickymoe.engine.speculation_policy import choose_speculation
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.kernels.packed_model import PackedModel
 from stickymoe.kv_cache.manager import KvCacheManager
@@ -113,16 +113,22 @@ class Engine:
         if not self.dispatcher.has_full_coverage:
             raise UnavailableError("an expert has no reachable replica")
         predecessor = self._last_tasks.get(request.cache_key)
-        generation = EngineGeneration(
-            request,
-            on_tokens,
-            self._executor,
-            self._admission,
-            self._kv_cache,
-            self.segment_client,
-            self.dispatcher.list_sites,
-            predecessor,
-        )
+        try:
+            generation = EngineGeneration(
+                request,
+                on_tokens,
+                self._executor,
+                self._admission,
+                self._kv_cache,
+                self.segment_client,
+                self.dispatcher.list_sites,
+                predecessor,
+            )
+        except BusyError as error:
+            if not self._kv_cache.is_disk_stalled:
+                raise
+            # Stalled I/O keeps its KV blocks without a time limit. `busy` would keep the turn here.
+            raise UnavailableError(f"{error}, and its disk is stalled") from None
         self._tasks.add_task(generation.task)
         self._last_tasks[request.cache_key] = generation.task
         generation.task.add_done_callback(functools.partial(self._remove_task, request.cache_key))
