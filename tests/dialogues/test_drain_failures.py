@@ -1,5 +1,7 @@
 """A drain ends, and its node survives, whatever its targets answer."""
 
+import math
+
 import pytest
 
 from stickymoe.dialogues import drain
@@ -99,3 +101,22 @@ async def test_a_dialogue_whose_next_turn_always_precedes_its_move_leaves(cluste
         drainer.set_draining(True)
         await wait_until(lambda: not drainer.get_status().remaining_dialogues)
     assert (await source.put_turn("d", 1)).home != source.site
+
+
+async def test_a_turn_that_starts_during_its_dialogues_move_delays_the_drain(cluster, monkeypatch):
+    async def start_turn_during_copy(_peer, _key):
+        source.engine.token_limit = 1
+        turns.append(source.put_turn("d", 1))
+        await turns[0].wait_for_tokens(1)
+        return True
+
+    source, turns = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home), []
+    drainer = source.dialogues.drainer
+    monkeypatch.setattr(CopyCosts, "is_copy_faster", lambda *_: True)
+    monkeypatch.setattr(source.copier, "send_cache", start_turn_during_copy)
+    drainer.set_draining(True)
+    await wait_until(lambda: drainer.get_status().moved_dialogues == 1)
+    assert drainer.get_status().remaining_dialogues == 1
+    source.engine.token_limit = math.inf
+    await turns[0]
+    await wait_until(lambda: not drainer.get_status().remaining_dialogues)

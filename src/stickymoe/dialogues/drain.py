@@ -90,9 +90,12 @@ class Drainer:
             self._moved_count = 0
 
     def get_status(self) -> DrainStatus:
+        """A turn that started during its dialogue's move still runs here afterwards."""
         return DrainStatus(
             draining=self._draining.is_set(),
-            remaining_dialogues=len(self._home.list_dialogues()),
+            remaining_dialogues=max(
+                len(self._home.list_dialogues()), self._home.running_turn_count
+            ),
             moved_dialogues=self._moved_count,
         )
 
