@@ -5,10 +5,12 @@ the nodes as failed.
 
 **Cause.** An unstreamed turn sent nothing until its end.
 
-**Fix.** A proxied turn gets status 200 after 50 s, and whitespace until its JSON. `102 Processing` does not
-exist in HTTP/1.0, which nginx sends by default.
+**Fix.** A turn gets status 200 after 50 s, and whitespace until its JSON. `102 Processing` does not
+exist in HTTP/1.0, which nginx 1.22 sends by default.
 
-**Cost.** A failure after those 50 s breaks the connection instead of sending its status. Direct clients are
-not affected.
+**What failed.** The first fix padded only requests with HTTP/1.0 or a forwarding header. Another tester showed that
+nginx 1.31 sends neither, so nothing distinguishes it from a direct client.
+
+**Cost.** A failure after those 50 s breaks the connection instead of sending its status, for direct clients too.
 
 **Test.** `tests/api/test_unstreamed_turns.py`.

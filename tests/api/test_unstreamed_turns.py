@@ -24,21 +24,19 @@ REQUESTS = (
 requires_nginx = pytest.mark.skipif(NGINX_PATH is None, reason="nginx is not installed")
 
 
-async def send_turn(cluster, url, request, headers=None):
+async def send_turn(cluster, url, request):
     """Return the id of the dialogue."""
     method, path, body = request
-    headers = {"Authorization": "Bearer alice"} | (headers or {})
+    headers = {"Authorization": "Bearer alice"}
     options = {"json": body | {"stream": False}, "headers": headers, "raise_for_status": True}
     async with cluster.session.request(method, url + path, **options) as response:
         assert f'"{REPLY}"' in json.dumps(await response.json())
         return response.headers.get("X-Dialogue-Id", "d")
 
 
-def start_turns(cluster, url, **options):
+def start_turns(cluster, url):
     cluster.configure_engines(token_limit=5, forced_reply=REPLY.encode())
-    return [
-        asyncio.create_task(send_turn(cluster, url, request, **options)) for request in REQUESTS
-    ]
+    return [asyncio.create_task(send_turn(cluster, url, request)) for request in REQUESTS]
 
 
 def count_running_generations(cluster):
@@ -53,9 +51,14 @@ async def finish_turns(cluster, turns):
 
 
 @requires_nginx
-async def test_turns_outlast_the_read_timeout_of_nginx(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("http_version", ["1.0", "1.1"])
+async def test_turns_outlast_the_read_timeout_of_nginx(
+    cluster, tmp_path, monkeypatch, http_version
+):
     monkeypatch.setattr("stickymoe.api.unstreamed_reply.PADDING_INTERVAL_S", 1)
-    async with run_nginx(tmp_path / "nginx", cluster.nodes[0].url, READ_TIMEOUT_S) as url:
+    async with run_nginx(
+        tmp_path / "nginx", cluster.nodes[0].url, READ_TIMEOUT_S, http_version
+    ) as url:
         turns = start_turns(cluster, url)
         finished_turns, _ = await asyncio.wait(turns, timeout=1.2 * READ_TIMEOUT_S)
         assert not finished_turns
@@ -63,9 +66,8 @@ async def test_turns_outlast_the_read_timeout_of_nginx(cluster, tmp_path, monkey
     assert cluster.count_generations() == 3
 
 
-@pytest.mark.parametrize("headers", [{}, {"Via": "1.1 proxy"}], ids=["direct", "proxied"])
-async def test_a_disconnect_cancels_the_turn(cluster, headers):
-    turns = start_turns(cluster, cluster.nodes[0].url, headers=headers)
+async def test_a_disconnect_cancels_the_turn(cluster):
+    turns = start_turns(cluster, cluster.nodes[0].url)
     await wait_until(lambda: count_running_generations(cluster) == 3)
     for turn in turns:
         turn.cancel()
@@ -73,14 +75,14 @@ async def test_a_disconnect_cancels_the_turn(cluster, headers):
 
 
 async def test_late_failure_is_a_status_unless_padding_has_begun(cluster, monkeypatch):
+    cluster.configure_engines(token_limit=5, forced_reply=REPLY.encode())
+    unpadded = cluster.nodes[0].put_turn("unpadded", 0, stream=False)
+    await wait_until(lambda: count_running_generations(cluster) == 1)
     monkeypatch.setattr("stickymoe.api.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
-    url = cluster.nodes[0].url
-    proxied = start_turns(cluster, url, headers={"Via": "1.1 proxy"})
-    await wait_until(lambda: count_running_generations(cluster) == 3)
-    direct = cluster.nodes[0].put_turn("direct", 0, stream=False)
+    padded = start_turns(cluster, cluster.nodes[0].url)
     await wait_until(lambda: count_running_generations(cluster) == 4)
     cluster.configure_engines(failure=UnavailableError("no replica"))
-    errors = await asyncio.gather(direct, *proxied, return_exceptions=True)
+    errors = await asyncio.gather(unpadded, *padded, return_exceptions=True)
     assert list(map(type, errors)) == [UnavailableError] + [aiohttp.ClientPayloadError] * 3
 
 
@@ -93,5 +95,5 @@ async def test_padding_waits_for_the_history_lookup(cluster, monkeypatch):
         return await continue_history(*arguments)
 
     monkeypatch.setattr(ChatService, "continue_history", continue_after_delay)
-    turns = start_turns(cluster, cluster.nodes[0].url, headers={"Via": "1.1 proxy"})
+    turns = start_turns(cluster, cluster.nodes[0].url)
     await finish_turns(cluster, turns)

@@ -7,13 +7,12 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 
 from stickymoe.api.protocol import create_json_response, send_chunked_headers, to_service_error
 
-# Below the 60 s for which nginx waits for a byte by default.
+# Below the 60 s for which nginx waits for a byte by default. A proxy need not identify itself.
 PADDING_INTERVAL_S = 50.0
-PROXY_HEADERS = ("Forwarded", "Via", "X-Forwarded-For")
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +25,7 @@ async def send_unstreamed_reply(
     """Run the turn in `build_body`. `get_headers` returns None while they are unknown."""
     turn = asyncio.create_task(build_body)
     try:
-        while _is_proxied(request) and not turn.done():
+        while not turn.done():
             await asyncio.wait([turn], timeout=PADDING_INTERVAL_S)
             if not turn.done() and get_headers() is not None:
                 return await _send_padded_body(request, turn, get_headers)
@@ -36,11 +35,6 @@ async def send_unstreamed_reply(
     finally:
         turn.cancel()
         del turn  # Its exception's traceback refers to this frame: leave no reference cycle.
-
-
-def _is_proxied(request: web.Request) -> bool:
-    """By default nginx adds no header, but is almost alone in sending HTTP/1.0."""
-    return request.version < HttpVersion11 or any(name in request.headers for name in PROXY_HEADERS)
 
 
 async def _send_padded_body(
