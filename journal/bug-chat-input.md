@@ -9,7 +9,9 @@ pipes.
 **Fix.** Canonical mode is off for the whole chat. With stdout redirected there is no readline to edit the
 line, so a cut line is refused instead. Pipes have no commands, and the key is stripped.
 
-A tester showed that Ctrl-Z and `fg` restored canonical mode, so SIGCONT clears it again.
+A tester showed that Ctrl-Z and `fg` restored canonical mode, so SIGCONT clears it again. Another showed that
+this crashed after `bg`, because the SIGCONT of `fg` interrupts the stopped `tcsetattr`. That error is now ignored. Skipping the
+call in the background would not do: bash sends no SIGCONT for the `fg` of a running job.
 
 **Cost.** A script that ended its input with `/exit` now sends it as a message.
 

@@ -71,3 +71,32 @@ async def test_a_pipe_has_no_commands_and_a_key_may_end_with_a_line_break(tmp_pa
         assert_usage_error(await run_chat("ali\nce"), "--api-key")
         assert (await run_chat("alice\r\n")).returncode == 0
         assert await list_messages(cluster) == ["one", "/exit", "two"]
+
+
+async def test_chat_continues_after_it_ran_in_the_background(tmp_path):
+    async with run_dialogue_cluster(tmp_path) as cluster:
+        cluster.configure_engines(token_limit=1)
+        terminal, device = pty.openpty()
+        command = build_command("chat", f"--cluster={tmp_path}", "--dialogue=d", "--max-tokens=4")
+        # With job control, `wait` also returns when the terminal stops the job.
+        marker_path = tmp_path / "in-background"
+        script = f'"$@"; bg; touch {marker_path}; wait %1; fg'
+        shell_command = ["setsid", "--ctty", "bash", "-m", "-c", script, "bash", *command]
+        with subprocess.Popen(shell_command, stdin=device, stdout=device, stderr=device) as shell:
+            os.close(device)
+            reader = threading.Thread(target=discard_output, args=[terminal])
+            reader.start()
+            try:
+                os.write(terminal, b"first\n")
+                await wait_until(cluster.count_generations, 120)
+                os.write(terminal, b"\x1a")  # Ctrl-Z.
+                await wait_until(marker_path.exists)
+                cluster.configure_engines(token_limit=math.inf)
+                os.write(terminal, b"second\n/exit\n")
+                await wait_until(lambda: shell.poll() is not None, 120)
+            finally:
+                shell.kill()
+                reader.join()
+                os.close(terminal)
+        assert shell.returncode == 0
+        assert await list_messages(cluster) == ["first", "second"]

@@ -153,7 +153,9 @@ def _disable_canonical_mode() -> Iterator[None]:
 def _clear_canonical_flag(*_signal_arguments: object) -> None:
     attributes = termios.tcgetattr(sys.stdin)
     attributes[tty.LFLAG] &= ~termios.ICANON
-    termios.tcsetattr(sys.stdin, termios.TCSANOW, attributes)
+    # A background job stops in this call. The next SIGCONT interrupts it, and runs this again.
+    with contextlib.suppress(termios.error):
+        termios.tcsetattr(sys.stdin, termios.TCSANOW, attributes)
 
 
 def _read_message() -> str | None:
