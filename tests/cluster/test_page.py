@@ -332,6 +332,29 @@ async def test_a_rejected_keys_text_is_shown_only_to_its_tenant(
     assert ("private" in await page.evaluate("JSON.stringify(sessionStorage)")) == is_same_tenant
 
 
+async def test_undo_and_redo_do_not_reveal_a_rejected_keys_text(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await reject_key_at_next_turn(page, "private draft")
+    headers = {"X-Tenant-Digest": "other"}
+    await page.route("**/v1/models", lambda route: route.fulfill(headers=headers))
+    await sign_in(page, "API key", cluster.api_key)
+    await expect(page.get_by_role("button", name="Send")).to_be_enabled()
+    for shortcut in ["Control+z"] * 6 + ["Control+Shift+z"] * 6:
+        await page.get_by_label("Message").press(shortcut)
+        assert await page.get_by_label("Message").input_value() == ""
+
+
+async def test_an_unsaved_message_returns_after_a_back_navigation(cluster, page):
+    page.on("dialog", lambda dialog: dialog.accept())
+    await sign_in(page, "API key", cluster.api_key)
+    await start_long_reply(page, "unsaved")
+    await page.get_by_label("Message").fill("draft")
+    await page.goto(f"{cluster.nodes[0].url}/health")
+    await page.go_back()
+    await expect(page.get_by_role("button", name="Send")).to_be_enabled()
+    assert await page.get_by_label("Message").input_value() == "unsaved\n\ndraft"
+
+
 async def test_a_first_message_survives_a_key_rotation(cluster, page):
     await sign_in(page, "API key", cluster.api_key)
     while "tenantDigest" not in await page.evaluate("sessionStorage.dialogue"):

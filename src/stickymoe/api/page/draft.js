@@ -27,6 +27,7 @@ export function withholdDraft() {
   releaseDraft();
   storeDraft(WITHHELD_DRAFT_ITEM);
   clearDraft();
+  input.replaceWith(input); // Chromium keeps an element's undo history until it leaves the DOM.
 }
 
 export function releaseDraft() {
