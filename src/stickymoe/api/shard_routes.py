@@ -9,7 +9,7 @@ from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.topology import MIN_SITE_COUNT, Topology
 from stickymoe.errors import InvalidRequestError, UsageError
 from stickymoe.model.config import ModelConfig
-from stickymoe.placement.groups import count_model_copies
+from stickymoe.placement.groups import count_model_copies, partition_sites
 from stickymoe.schema import RebalanceRequest, ShardAssignment, decode_request
 from stickymoe.turn_log.service import TurnLog
 
@@ -56,8 +56,13 @@ class ShardRoutes:
         sites = [site for site in self._topology.sites if site.name not in removed_names]
         if len(sites) < MIN_SITE_COUNT:  # `rebalance_shards` reports this.
             return
-        if retiring_names and not count_model_copies(sites, self._model_config):
+        copy_counts = (
+            count_model_copies((site for site in group if site in sites), self._model_config)
+            for group in partition_sites(self._topology, self._model_config)
+        )
+        if retiring_names and not any(copy_counts):
             raise InvalidRequestError(
-                f"cannot retire {', '.join(retiring_names)}: the remaining sites have too few "
-                f"expert_slots for model {self._model_config.name!r}; raise them or add a site"
+                f"cannot retire {', '.join(retiring_names)}: every placement group would have too "
+                f"few expert_slots for model {self._model_config.name!r}; raise them, add a site, "
+                "or remove earlier retired sites from the topology"
             )
