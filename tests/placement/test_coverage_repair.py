@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from stickymoe.config.policies import Policies
 from tests.support.configs import create_topology
 from tests.support.placement import start_placement_cluster
 from tests.support.waiting import wait_until
@@ -71,3 +72,12 @@ async def test_a_coordinator_plans_within_the_limits_of_a_restarted_node(tmp_pat
         await restart_node(cluster, "edge-2-0", replace(METRO, sites=sites))
         await cluster.stop_node("edge-4-0")
         await wait_for_repair(cluster)
+
+
+async def test_a_rolling_restart_to_the_striped_policy_keeps_every_expert(tmp_path):
+    async with start_placement_cluster(tmp_path, METRO) as cluster:
+        for name in sorted(cluster.configs):
+            await restart_node(
+                cluster, name, replace(METRO, policies=Policies(placement="striped"))
+            )
+            await wait_for_repair(cluster)

@@ -113,7 +113,7 @@ def test_latency_policy_beats_the_baselines_with_even_load():
     assert np.mean(shares, axis=(0, 1)).max() < 1.25 / 5
 
 
-@pytest.mark.parametrize("policy", ["latency", "eplb"])
+@pytest.mark.parametrize("policy", POLICIES)
 @pytest.mark.parametrize("lost_site", [0, 3])
 def test_four_full_sites_hold_the_model_after_a_loss(policy, lost_site):
     topology = load_scenario("one-metro")
@@ -124,7 +124,7 @@ def test_four_full_sites_hold_the_model_after_a_loss(policy, lost_site):
     target = replan_placement(problem, policy, current, move_count=0)
     assert not current.any(0).all()
     assert run_transition(problem, current, target)[-1].any(0).all()
-    assert replan_placement(problem, "striped", current, QUICK_MOVE_COUNT) is current
+    assert replan_placement(problem, "striped", target, QUICK_MOVE_COUNT) is target
 
 
 @pytest.mark.parametrize("lost_site", range(5))

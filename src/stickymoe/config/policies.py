@@ -44,7 +44,7 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # which shortens turns on a quiet home but can lengthen their slowest gaps. Select it for long
     # links, or where turn time outweighs the gap SLO: journal/speculative-decoding.md.
     speculation: SpeculationPolicy = "auto"
-    # "striped" (static, no repair) and "eplb" (striped with hot replicas) skip the search but wait
+    # "striped" (repairs only) and "eplb" (striped with hot replicas) skip the search but wait
     # longer per token. Select them as baselines only: journal/expert-placement.md.
     placement: PlacementPolicy = "latency"
     # "home" never relays, which saves a hub's CPU but is slower where a direct link is slow or

@@ -65,7 +65,7 @@ def replan_placement(
     A `move_count` of zero permits only a repair.
     """
     is_covered = current[problem.is_central].any(0).all()
-    if policy == "striped" or (move_count == 0 and is_covered):
+    if (policy == "striped" and current.any(0).all()) or (move_count == 0 and is_covered):
         return current
     _, current_cost = optimize_placement(problem, current, current, 0)
     max_cost = current_cost * (1 - _MIN_IMPROVEMENT)
@@ -121,7 +121,7 @@ def _construct_placement(
     placement = cover_experts(problem, current, chunk_size)
     placement = add_replicas(problem, placement, current, ~problem.is_central)
     lacks_copies = problem.needs_second_copy and placement.sum(0).min() < 2
-    # Otherwise central spare slots stay empty: the search fills them better, and "striped" never.
+    # Otherwise central spare slots stay empty: the search fills them better.
     if policy == "eplb" or lacks_copies or current.any():
         placement = add_replicas(problem, placement, current, problem.is_central)
     return placement
