@@ -34,7 +34,7 @@ from stickymoe.tasks import TaskSet, failure_counts, stop_on_failure
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.speed_monitor import CpuMeter, SpeedMonitor
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.bootstrap import create_missing_shard_map
+from stickymoe.turn_log.bootstrap import ClusterIdChecker, create_missing_shard_map
 from stickymoe.turn_log.service import TurnLog
 
 # A node that has not yet heard from its peers would take over their dialogues, so it listens for
@@ -63,9 +63,8 @@ class Node:
         self._membership = membership = Membership(transport)
         meter = CpuMeter(config.site.cores_per_node)
         self._speed_monitor = SpeedMonitor(transport, membership, meter)
-        self._turn_log = TurnLog(
-            config, model.fingerprint, transport, membership, is_joining=config.is_joining
-        )
+        self._turn_log = TurnLog(config, model.fingerprint, transport, membership, is_joining=True)
+        self._cluster_id_checker = ClusterIdChecker(transport, self._turn_log)
         spill_directory = config.data_dir / "kv-cache"
         self._kv_cache = KvCacheManager(
             model.config,
@@ -118,6 +117,7 @@ class Node:
             tasks = TaskSet()
             stack.push_async_callback(tasks.cancel_tasks)
             tasks.spawn_task(create_missing_shard_map(self._transport, self._turn_log))
+            tasks.spawn_essential_task(self._cluster_id_checker.check_until_confirmed())
             await self._wait_for_peers()
             await self._server.start()
             stack.push_async_callback(self._server.close)

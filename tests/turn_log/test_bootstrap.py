@@ -1,12 +1,17 @@
-"""After a change of sites, a new shard map is created only if no node has one."""
+"""A new shard map is created only if no node has one."""
 
 import asyncio
+from contextlib import closing
 
 import pytest
 
 from stickymoe.turn_log import bootstrap
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP
+from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import LogCluster
+from tests.support.log_stores import write_payload
+from tests.support.transports import FINGERPRINT
 from tests.support.waiting import wait_until
 
 
@@ -34,3 +39,17 @@ async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_
         await second.append_payloads("alice/d", [b"turn"])
     finally:
         await cluster.stop()
+
+
+async def test_log_that_lost_its_map_keeps_its_turns(cluster):
+    node = cluster.get_replicas("alice/d")[0]
+    cluster.isolate_node(node)
+    await node.run_on_store(lambda store: write_payload(store, "alice/d", b"only copy"))
+    await node.stop()
+    with closing(LogFile(node.config.data_dir, FINGERPRINT, None).open_store()) as store:
+        store.commit_shard_map(UNKNOWN_SHARD_MAP)
+
+    await node.start(is_joining=True)
+
+    await cluster.wait_until_caught_up()
+    assert await node.get_stored_payloads("alice/d") == [b"only copy"]

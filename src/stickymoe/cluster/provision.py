@@ -49,7 +49,6 @@ def provision_cluster(
 ) -> ClusterFile:
     """Write `nodes/<name>/` for every node and return the contents of cluster.json."""
     addresses = resolve_addresses(topology, directory, base_port)
-    is_joining = has_changed_sites(directory)
     model_revision = read_model_revision(directory, topology.model)
     model_fingerprint = read_pinned_fingerprint(directory)
     if not directory.operator_keys_file.exists() and not directory.list_config_files():
@@ -68,7 +67,6 @@ def provision_cluster(
             api_keys_file=node_directory / API_KEYS_FILE_NAME,
             https=https,
             cpu_ids=cpu_ids,
-            is_joining=is_joining,
             model_revision=model_revision or UNSET,
             model_fingerprint=model_fingerprint or UNSET,
             nodes=addresses,

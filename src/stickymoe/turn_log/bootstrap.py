@@ -1,28 +1,42 @@
-"""Creates the shard map of a cluster whose sites have changed and whose disks are all empty."""
+"""Creates the shard map of a cluster whose disks are all empty, under a random `cluster_id`.
+
+Replicas refuse a peer with another id. So a log from before an earlier start on empty disks cannot
+mix its turns, tombstones and fences with the present ones.
+"""
 
 import asyncio
 import contextlib
+import logging
+import secrets
+from collections import defaultdict
 
-from stickymoe.errors import ServiceError
+from msgspec.structs import replace
+
+from stickymoe.errors import ServiceError, UsageError
+from stickymoe.transport.rpc import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import ExchangeMaps
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.node_environment import METHODS
 from stickymoe.turn_log.service import TurnLog, _get_locations
 
-POLL_INTERVAL_S = 1.0
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.25
+CHECK_INTERVAL_S = 5.0
 CALL_TIMEOUT_S = 10.0
+GET_CLUSTER_ID: Method[None, int] = Method("turn_log.get_cluster_id", type(None), int)
 
 
 async def create_missing_shard_map(transport: Transport, turn_log: TurnLog) -> None:
     """Install version 0 once every configured node has answered that it has no map.
 
-    A node that does not answer may hold the cluster's data. Only the first node creates the map,
-    because its `cluster_id` depends on the creator's list of nodes.
+    A node that does not answer may hold the cluster's data. Only the first node creates the map.
     """
     config = transport.config
     names = sorted(node.name for node in config.nodes)
+    cluster_id = secrets.randbits(63) + 1
 
     async def exchange_maps(node: str, shard_map: ShardMap) -> ShardMap | None:
         response: ShardMap | None = None
@@ -36,6 +50,54 @@ async def create_missing_shard_map(transport: Transport, turn_log: TurnLog) -> N
             if await exchange_maps(name, UNKNOWN_SHARD_MAP) != UNKNOWN_SHARD_MAP:
                 break
         else:
-            shard_map = create_shard_map(_get_locations(config))
+            shard_map = replace(create_shard_map(_get_locations(config)), cluster_id=cluster_id)
             await asyncio.gather(*(exchange_maps(name, shard_map) for name in names))
         await asyncio.sleep(POLL_INTERVAL_S)
+
+
+class ClusterIdChecker:
+    """Reports why a node cannot catch up. Safety does not depend on it."""
+
+    def __init__(self, transport: Transport, turn_log: TurnLog) -> None:
+        self._transport = transport
+        self._turn_log = turn_log
+        transport.register(GET_CLUSTER_ID, self._serve_cluster_id)
+
+    async def check_until_confirmed(self) -> None:
+        """Return once another site has this node's id. Raises UsageError if two share another."""
+        config = self._transport.config
+        peers = [node for node in config.nodes if node.name != config.name]
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            peer_ids = await asyncio.gather(*(self._fetch_cluster_id(peer.name) for peer in peers))
+            sites_by_id = defaultdict[int, set[str]](set)
+            for peer, peer_id in zip(peers, peer_ids, strict=True):
+                if peer_id and peer.site != config.address.site:
+                    sites_by_id[peer_id].add(peer.site)
+            if not (own_id := self._turn_log.shard_map.cluster_id):
+                names = [
+                    peer.name
+                    for peer, peer_id in zip(peers, peer_ids, strict=True)
+                    if peer_id is None
+                ]
+                logger.warning(
+                    "no shard map yet: a cluster with empty disks starts once every node runs",
+                    extra={"unreachable_nodes": names},
+                )
+            elif own_id in sites_by_id:
+                return
+            elif any(len(sites) >= QUORUM_SIZE for sites in sites_by_id.values()):
+                raise UsageError(
+                    f"the turn log in {config.data_dir} has cluster_id={own_id:x}, unlike those "
+                    "of the other sites: the logs began at different starts on empty disks. To "
+                    "keep the other sites' dialogues, start this node with an empty data "
+                    "directory. To return to this log, stop and restore every node"
+                )
+
+    async def _fetch_cluster_id(self, peer: str) -> int | None:
+        with contextlib.suppress(ServiceError):
+            return await self._transport.call(peer, GET_CLUSTER_ID, None, CALL_TIMEOUT_S)
+        return None
+
+    async def _serve_cluster_id(self, _peer: str, _request: None) -> int:
+        return self._turn_log.shard_map.cluster_id

@@ -184,8 +184,8 @@ class DialogueLog:
 class TurnLog:
     """A node's replica of its shards, and its client of all shards.
 
-    A node without a stored shard map computes version 0 from `config.nodes`. Once that list has
-    changed since the cluster's creation, pass `is_joining`: the map then comes from a peer.
+    Without a stored shard map, it computes version 0 from `config.nodes`, or with `is_joining`
+    gets the map from a peer or from bootstrap.py.
     """
 
     def __init__(

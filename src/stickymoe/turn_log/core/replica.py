@@ -101,6 +101,8 @@ class Replica:
             for shard, replicas in shard_map.shards.items()
             if self.name not in replicas.holders
             or shard_map.has_same_replica(previous, shard, self.name)
+            # A salvage may lose the map. A holder since version 0 has one replica in all of them.
+            or not (previous.shards or replicas.get_join_version(self.name))
         }
         while ranges.erase_other_shards(self.store, retained_shards):
             self.store.commit()  # One transaction could exceed the disk's reserve.

@@ -99,7 +99,7 @@ NO_REPLICAS = ReplicaSet(members=())
 
 
 class ShardMap(Record, frozen=True):
-    """One version of the assignment. `cluster_id` is a hash of the nodes of version 0."""
+    """One version of the assignment. `cluster_id` is drawn when version 0 is created."""
 
     cluster_id: int
     version: int

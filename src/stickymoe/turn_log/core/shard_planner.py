@@ -26,7 +26,7 @@ from stickymoe.turn_log.core.shard_state import Role, ShardReport
 
 
 def create_shard_map(nodes: Mapping[str, Location]) -> ShardMap:
-    """Return version 0. Every initial node computes it alone, so it is part of the format."""
+    """Return version 0."""
     locations = dict(sorted(nodes.items()))
     allocator = ShardAllocator(locations, locations, ())
     shards = {}

@@ -1,0 +1,55 @@
+"""A node's shard map comes from its cluster's present history, whatever its configuration."""
+
+import shutil
+import tarfile
+
+from tests.cluster.test_replica_faults import create_request
+from tests.support.cluster import TIMEOUT_S, run_cluster
+from tests.support.waiting import wait_until
+from tests.upgrade import fixture
+
+
+async def test_copy_from_before_a_start_on_empty_disks_is_refused(tmp_path):
+    with run_cluster(tmp_path / "cluster") as cluster:
+        restored_site, *other_sites = cluster.sites
+        node = cluster.get_node(restored_site)
+        async with cluster.connect() as client:
+            for index in range(3):
+                await client.put_turn("reused", index, create_request("old"))
+        await cluster.restart(restored_site)
+        await cluster.wait_until_caught_up()
+        cluster.kill(*cluster.sites)
+        shutil.copytree(node.data_dir, tmp_path / "backup")
+        cluster.wipe(*cluster.sites)
+        await cluster.restart(*cluster.sites)
+        await cluster.wait_until_caught_up()
+        async with cluster.connect(*other_sites) as client:
+            await client.put_turn("reused", 0, create_request("new"))
+            cluster.wipe(restored_site)
+            shutil.copytree(tmp_path / "backup", node.data_dir)
+
+            cluster.local.start_nodes([node.name])
+
+            await wait_until(lambda: not cluster.local.is_running(node.name), TIMEOUT_S)
+            assert "different starts on empty disks" in cluster.read_log(restored_site)
+            cluster.wipe(restored_site)
+            await cluster.restart(restored_site)
+            await cluster.wait_until_caught_up()
+            turns = (await client.get_dialogue("reused")).turns
+        assert [turn.message for turn in turns] == ["<new>"]
+
+
+async def test_empty_disk_joins_although_init_has_no_record_of_the_site_change(tmp_path):
+    with tarfile.open(fixture.get_archive_path("5d0fafb")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    (tmp_path / "balanced" / "manifest.json").unlink()
+    with run_cluster(tmp_path / "balanced", fixture.create_site_topology()) as cluster:
+        wiped_site, other_site, *_ = cluster.sites
+        await cluster.wait_until_caught_up()
+        cluster.wipe(wiped_site)
+
+        await cluster.restart(wiped_site)
+
+        expected = (await cluster.get_status(other_site))["shard_map_version"]
+        assert (await cluster.get_status(wiped_site))["shard_map_version"] == expected
+        await cluster.wait_until_caught_up()
