@@ -98,6 +98,15 @@ def test_copy_keeps_the_cluster(tmp_path):
     assert_only_owner_opens(tmp_path)
 
 
+def test_salvage_does_not_take_a_row_of_empty_values_for_another_cluster(tmp_path):
+    log_file = save_turn(tmp_path, OWN_ID)
+    with closing(log_file.open_store()) as store:
+        store.connection.execute("CREATE TABLE garbage AS SELECT '', 0")
+    log_file.quarantine_file()
+
+    assert_turn_is_readable(tmp_path, OWN_ID)
+
+
 def test_damaged_authority_id_is_not_another_cluster(tmp_path):
     path = save_turn(tmp_path, OWN_ID).path
     flip_bit(path, 8 * path.read_bytes().index(OWN_ID.encode()))

@@ -51,7 +51,7 @@ def get_acceptance_path(log_path: Path, previous_id: object) -> Path:
 
 def check_cluster_row(path: Path, row: tuple[object, object], authority_id: str) -> None:
     """Raise UsageError if `row` names another cluster, and CorruptLogError if it is damaged."""
-    if row != encode_cluster_row(str(row[0])):
+    if not row[0] or row != encode_cluster_row(str(row[0])):  # An empty id has the checksum 0.
         raise CorruptLogError("the row of table cluster does not match its checksum")
     acceptance_path = get_acceptance_path(path, row[0])
     if row[0] != authority_id and not acceptance_path.exists():
