@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord, SavedPrefix
-from stickymoe.dialogues.records import collect_user_keys, decode_record
+from stickymoe.dialogues.records import decode_record, resolve_user_keys
 from stickymoe.dialogues.request_claims import Position, get_request_tag, is_legacy_id
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.errors import NotFoundError, RetryableError
@@ -92,9 +92,9 @@ class BranchBuilder:
         if previous.replaced_length is not None:
             remainder = (system or "")[previous.replaced_length :]
             system = join_paragraphs(sent.system, remainder or None)
-        user_keys = sent.user_keys or collect_user_keys(payloads[: position.index + 1])
+        user_keys = resolve_user_keys(sent.user_keys, payloads[: position.index + 1])
         turn_input = replace(turn_input, system=system, history=prefix.exchanges + sent.exchanges)
-        return TurnPlan(turn_input, tuple(sorted(user_keys)), prefix)
+        return TurnPlan(turn_input, user_keys, prefix)
 
     async def read_prefix(
         self, tenant: Tenant, last_turn: Position, next_message: str | None = None

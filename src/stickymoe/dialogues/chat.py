@@ -30,7 +30,7 @@ from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
-from stickymoe.dialogues.records import decode_context, decode_record
+from stickymoe.dialogues.records import decode_context, decode_record, resolve_user_keys
 from stickymoe.dialogues.request_claims import (
     REQUEST_ID_PATTERN,
     Claim,
@@ -39,6 +39,7 @@ from stickymoe.dialogues.request_claims import (
     build_claim_key,
     create_request_id,
     get_request_tag,
+    has_user_tag,
     may_extend_dialogue,
 )
 from stickymoe.dialogues.service import DialogueService
@@ -141,10 +142,12 @@ class ChatService:
             if not (origin := decode_record(payload).origin).request_id:
                 continue
             returned = exchanges[: imported_count + index + 1]
-            history = History(tenant, origin.user_keys, system, returned)
+            user_keys = resolve_user_keys(origin.user_keys, payloads[:index])
+            history = History(tenant, user_keys, system, returned)
             position, request_tag = Position(dialogue_id, index), get_request_tag(origin.request_id)
             await self._index.refresh_logs(history)
             await self._index.add_turn(history, position, self._branches.read_prefix, request_tag)
+            await self._record_sent_end_users(history, origin.user_keys, dialogue_id)
             if origin.claim_key is not None:
                 claim = Claim(
                     origin.request_digest,
@@ -175,6 +178,8 @@ class ChatService:
             and is_complete
             # Releases without tags recorded no suffixes, and `LegacyIndex` adds only saved ones.
             and bool(record.request_tag)
+            # Releases through 29e2305 recorded a turn that inherited its end user under none.
+            and has_user_tag(record.turns[0].dialogue_id, history.user_keys)
             and not await self._branches.may_have_truncated_reply(record)
         )
         return dataclasses.replace(record, is_exclusive=is_exclusive)
@@ -254,7 +259,8 @@ class ChatService:
             payloads = await self._read_payloads_through(call, last_turn)
         except ServiceError:
             return None
-        return History(call.tenant, call.user_keys, *decode_context(payloads))
+        user_keys = resolve_user_keys(call.user_keys, payloads)
+        return History(call.tenant, user_keys, *decode_context(payloads))
 
     async def _read_payloads_through(self, call: ChatCall, last_turn: Position) -> list[bytes]:
         return await self._dialogues.read_leading_payloads(
@@ -264,7 +270,7 @@ class ChatService:
     async def _record_saved_turn(self, call: ChatCall) -> None:
         with report_busy_as_unavailable():
             payloads = await self._read_payloads_through(call, call.position)
-        user_keys = decode_record(payloads[-1]).origin.user_keys
+        user_keys = resolve_user_keys(decode_record(payloads[-1]).origin.user_keys, payloads)
         history = History(call.tenant, user_keys, *decode_context(payloads))
         await self._index.refresh_logs(history)
         await self._record_history(call, history)
@@ -273,6 +279,16 @@ class ChatService:
         read_prefix = self._branches.read_prefix
         with report_busy_as_unavailable():
             await self._index.add_turn(history, call.position, read_prefix, call.request_tag)
+            await self._record_sent_end_users(history, call.user_keys, call.position.dialogue_id)
+
+    async def _record_sent_end_users(
+        self, history: History, user_keys: tuple[str, ...], dialogue_id: str
+    ) -> None:
+        """A client whose turn inherited its end users may also resend `history` without them."""
+        if user_keys != history.user_keys:
+            history = dataclasses.replace(history, user_keys=user_keys)
+            await self._index.refresh_logs(history)
+            await self._index.add_suffixes(history, dialogue_id)
 
     async def _replay_claim(
         self, call: ChatCall, claim_log: ClaimLog, claim: Claim, context: _Context

@@ -211,10 +211,7 @@ class HistoryIndex:
         if position not in logs.prompt_log.find_turns(logs.key):
             writes.append(logs.prompt_log.add_reply(logs.key, position, request_tag))
         if request_tag:
-            digests = history.compute_suffix_digests()
-            writes.append(
-                self._suffixes.add_turn(history.tenant.name, digests, position.dialogue_id)
-            )
+            writes.append(self.add_suffixes(history, position.dialogue_id))
         await asyncio.gather(*writes)
         while (record := logs.decode_record()).shared_entry is None and record.turns != (position,):
             index, prefix = len(logs.view.payloads), SavedPrefix()
@@ -227,6 +224,11 @@ class HistoryIndex:
             await propose_entry(logs.view, index, entry)
         self._retain_view(logs.key, logs.view)
         return record
+
+    async def add_suffixes(self, history: History, dialogue_id: str) -> None:
+        """Afterwards, no other dialogue has `history` or a suffix of it exclusively."""
+        digests = history.compute_suffix_digests()
+        await self._suffixes.add_turn(history.tenant.name, digests, dialogue_id)
 
     async def restore_shared_prefix(self, record: HistoryRecord) -> SavedPrefix:
         """Return a shared history's token ids, with the newest known dialogue that produced it."""

@@ -12,7 +12,7 @@ import msgspec
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.record_keys import build_record_key
-from stickymoe.dialogues.records import decode_context
+from stickymoe.dialogues.records import decode_context, resolve_user_keys
 from stickymoe.dialogues.request_claims import Position, get_request_tag
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
 from stickymoe.lru import LruCache
@@ -133,17 +133,30 @@ class PromptLogs:
         Returns False if its prompt log is too full to list it.
         """
         tenant_name, _, dialogue_id = call.key.partition("/")
-        turn_input = call.turn_input
-        system, history = (
-            decode_context(payloads) if payloads else (turn_input.system, turn_input.history or ())
-        )
-        key = build_prompt_key(
-            tenant_name, call.origin.user_keys, system, history, turn_input.message
-        )
-        digests = compute_prompt_digests(call.origin.user_keys, history, turn_input.message)
+        system, history = _decode_turn_context(call, payloads)
+        user_keys = resolve_user_keys(call.origin.user_keys, payloads)
+        key = build_prompt_key(tenant_name, user_keys, system, history, call.turn_input.message)
         log, request_tag = self.open_log(key), get_request_tag(call.origin.request_id)
         await asyncio.gather(
             log.add_stream(dialogue_id, request_tag),
-            self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id),
+            self.add_stream_suffixes(call, payloads),
         )
         return log.has_stream(dialogue_id, request_tag)
+
+    async def add_stream_suffixes(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
+        """A client may resend the history with or without the end users that `call` inherits."""
+        tenant_name, _, dialogue_id = call.key.partition("/")
+        _, history = _decode_turn_context(call, payloads)
+        for user_keys in {
+            call.origin.user_keys,
+            resolve_user_keys(call.origin.user_keys, payloads),
+        }:
+            digests = compute_prompt_digests(user_keys, history, call.turn_input.message)
+            await self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id)
+
+
+def _decode_turn_context(
+    call: TurnCall, payloads: Sequence[bytes]
+) -> tuple[str | None, tuple[Exchange, ...]]:
+    turn_input = call.turn_input
+    return decode_context(payloads) if payloads else (turn_input.system, turn_input.history or ())

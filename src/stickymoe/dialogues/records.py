@@ -85,6 +85,11 @@ def collect_user_keys(payloads: Sequence[bytes]) -> set[str]:
     return {key for payload in payloads for key in decode_record(payload).origin.user_keys}
 
 
+def resolve_user_keys(user_keys: tuple[str, ...], payloads: Sequence[bytes]) -> tuple[str, ...]:
+    """A turn that names no end user acts for those of the turns `payloads`, which it follows."""
+    return user_keys or tuple(sorted(collect_user_keys(payloads)))
+
+
 def decode_context(payloads: Sequence[bytes]) -> tuple[str | None, tuple[Exchange, ...]]:
     """Return the system message and the text of all exchanges. `payloads` must not be empty."""
     records = list(map(decode_record, payloads))

@@ -91,9 +91,12 @@ def is_legacy_id(dialogue_id: str) -> bool:
 
 def may_extend_dialogue(dialogue_id: str, user_keys: tuple[str, ...]) -> bool:
     """Return False for a legacy dialogue, and for one that other end users started."""
-    return not is_legacy_id(dialogue_id) and (
-        not user_keys or dialogue_id == _append_user_tag(dialogue_id[:-USER_TAG_LENGTH], user_keys)
-    )
+    return not is_legacy_id(dialogue_id) and (not user_keys or has_user_tag(dialogue_id, user_keys))
+
+
+def has_user_tag(dialogue_id: str, user_keys: tuple[str, ...]) -> bool:
+    """Return whether the request that started the dialogue named exactly `user_keys`."""
+    return dialogue_id == _append_user_tag(dialogue_id[:-USER_TAG_LENGTH], user_keys)
 
 
 def _append_user_tag(prefix: str, user_keys: tuple[str, ...]) -> str:
