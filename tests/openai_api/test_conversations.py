@@ -71,7 +71,7 @@ async def test_index_writes_outlast_preemption_by_other_nodes(cluster, monkeypat
 
     monkeypatch.setattr(Proposer, "append", fail_once_per_record)
     await TurnSender("chat", is_streamed=False).send(cluster.nodes[0], HELLO, user="ann")
-    assert len(preempted_keys) == 3
+    assert len(preempted_keys) == 4
 
 
 async def test_other_end_user_branches_from_a_response_id(cluster):

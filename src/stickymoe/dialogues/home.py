@@ -30,6 +30,7 @@ from stickymoe.dialogues.messages import (
     TurnOrigin,
     TurnOutcome,
 )
+from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.prompt_log import PromptLogs
 from stickymoe.dialogues.records import (
@@ -92,6 +93,7 @@ class Home:
         self._encoder = PromptEncoder(codec.model, codec.context_limit)
         self.user_index = UserIndex(turn_log)
         self._prompt_logs = PromptLogs(turn_log)
+        self._openai_tenants = OpenAiTenants(turn_log)
         self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address
         self._engine = engine
@@ -408,16 +410,20 @@ class Home:
     async def _stream_and_index(
         self, turn: RunningTurn, view: DialogueLog
     ) -> tuple[str, GenerationResult]:
-        """Stream the reply, while the dialogue is added to the index of each new end user."""
-        user_keys = set(turn.call.origin.user_keys) - collect_user_keys(view.payloads[-1:])
-        if not user_keys:
-            return await turn.stream_reply()
+        """Stream the reply, while the turn's index records are written."""
         turn.require_generation()  # A refused turn must not write to the log.
-        indexing = asyncio.create_task(self.user_index.add_dialogue(user_keys, turn.call.key))
+        indexing = asyncio.create_task(self._index_turn(turn.call, view.payloads))
         try:
             return (await asyncio.gather(turn.stream_reply(), indexing))[0]
         finally:
             indexing.cancel()
+
+    async def _index_turn(self, call: TurnCall, payloads: list[bytes]) -> None:
+        if user_keys := set(call.origin.user_keys) - collect_user_keys(payloads[-1:]):
+            await self.user_index.add_dialogue(user_keys, call.key)
+        tenant_name, _, _ = call.key.partition("/")
+        if not call.origin.request_id and await self._openai_tenants.has_tenant(tenant_name):
+            await self._prompt_logs.add_stream_suffixes(call, payloads)
 
     async def _create_record(
         self, turn: RunningTurn, reply: str, result: GenerationResult
