@@ -13,8 +13,7 @@ proposed. A retry can give up an unmarked position at once, and a late attempt t
 it.
 
 **Cost.** Two more round trips before such a turn completes. A retry still waits if its earlier
-attempt ended between the mark and the append, and so does a request whose home fails during it:
-only the slot's decision then excludes a second copy.
+attempt ended between the mark and the append: only the slot's decision then excludes a second copy.
 
 **Tests.** `tests/openai_api/test_idempotency_keys.py`:
 `test_retry_of_a_stopped_turn_does_not_wait_for_another_reply`,
