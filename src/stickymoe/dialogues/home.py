@@ -203,7 +203,7 @@ class Home:
         if turn is not None and not turn.outcome.done():
             turn.abort_generation()
             # Until its quorum read ends, a turn may have started after the deletion.
-            message = DELETED_DURING_TURN if turn.is_streaming else DELETED_BEFORE_TURN
+            message = DELETED_DURING_TURN if turn.has_started else DELETED_BEFORE_TURN
             turn.outcome.set_exception(NotFoundError(message))
         self.release(key)
 
@@ -376,6 +376,7 @@ class Home:
         if (outcome := await self._confirm_history(call, view, turn)) is not None:
             return outcome
         view.check_history(history)
+        turn.report_start()
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
         if call.needs_stream_entry:  # The prefill is already running.
             turn.require_generation()
@@ -388,7 +389,8 @@ class Home:
         if claim_log := self._open_position_claim(call):
             await claim_log.mark_proposed(call.origin.request_id)
         record = await self._create_record(turn, reply, result)
-        view.check_history(history)
+        if not view.is_deleted:  # A deletion at this node empties the shared view.
+            view.check_history(history)
         with report_busy_as_unavailable():
             await view.append(call.index, encode_record(record))
         if view.is_deleted:

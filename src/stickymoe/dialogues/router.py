@@ -11,7 +11,9 @@ from stickymoe.dialogues.balancer import HomeBalancer
 from stickymoe.dialogues.handover import HandoverService
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.messages import (
+    DELETED_DURING_TURN,
     RUNNING_OTHER_REQUEST,
+    TURN_STARTED,
     Handover,
     Redirect,
     TextSink,
@@ -19,7 +21,7 @@ from stickymoe.dialogues.messages import (
     TurnOutcome,
 )
 from stickymoe.dialogues.shedding import TurnShedder
-from stickymoe.errors import BusyError, TurnConflictError, UnavailableError
+from stickymoe.errors import BusyError, NotFoundError, TurnConflictError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
 from stickymoe.transport.rpc import ItemCallback, Method, PeerUnavailableError
@@ -50,6 +52,7 @@ class ResumableSink:
     """
 
     def __init__(self, sink: TextSink, has_expert_coverage: Callable[[str], bool]) -> None:
+        self.has_started_turn = False
         self._home = ""
         self._sink = sink
         self._has_expert_coverage = has_expert_coverage
@@ -65,7 +68,9 @@ class ResumableSink:
 
     def write(self, text: str, token_count: int) -> None:
         """Text that a replacement home repeats becomes a keep-alive too."""
-        if not self._send_unsent(text, token_count) and self._has_expert_coverage(self._home):
+        if token_count == TURN_STARTED:
+            self.has_started_turn = True
+        elif not self._send_unsent(text, token_count) and self._has_expert_coverage(self._home):
             self._sink("", 0)
 
     def finish(self, event: CompleteEvent) -> None:
@@ -94,6 +99,17 @@ class ResumableSink:
             self._sink(unsent_text, unsent_tokens)
             return True
         return False
+
+
+def _select_sink(call: TurnCall, sink: TextSink) -> TextSink | None:
+    if call.is_streamed:
+        return sink
+
+    def forward_start(text: str, token_count: int) -> None:
+        if token_count == TURN_STARTED:
+            sink(text, token_count)
+
+    return forward_start if call.origin.request_id else None
 
 
 class TurnRouter:
@@ -133,6 +149,10 @@ class TurnRouter:
             # `busy` promises that nothing was applied, but a failed home may have saved the turn.
             message = f"home {failed_nodes[0]} failed, and its replacement is busy: {error}"
             raise UnavailableError(message, error.retry_after_s) from error
+        except NotFoundError:
+            if stream.has_started_turn:  # A replacement home cannot know that.
+                raise NotFoundError(DELETED_DURING_TURN) from None
+            raise
         except TurnConflictError as error:
             # Only a claim can show that the failed home's turn will never be saved.
             may_be_saved = failed_nodes and call.origin.claim_key is None
@@ -231,7 +251,7 @@ class TurnRouter:
     async def _call_home(self, node: str, call: TurnCall, stream: ResumableSink) -> TurnOutcome:
         stream.start_attempt(node)
         if node == self._node_name:
-            return await self._handovers.run_turn(call, stream.write if call.is_streamed else None)
+            return await self._handovers.run_turn(call, _select_sink(call, stream.write))
         response = await self._transport.call_stream(
             node, RUN_TURN, call, lambda item: stream.write(*item)
         )
@@ -243,7 +263,7 @@ class TurnRouter:
         def relay_text(text: str, token_count: int) -> None:
             send_item((text, token_count))
 
-        sink = relay_text if call.is_streamed else None
+        sink = _select_sink(call, relay_text)
         if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.
             return RelayResponse()
         async with self._shedder.guard_turn():

@@ -5,7 +5,7 @@ import contextlib
 import copy
 from collections.abc import Awaitable, Callable
 
-from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.messages import TURN_STARTED, TextSink, TurnCall, TurnOutcome
 from stickymoe.engine.interface import (
     Generation,
     GenerationRequest,
@@ -48,7 +48,7 @@ class RunningTurn:
         self._client_count = 0
         self._waiter_count = 0
         self._sinks: list[TextSink] = []
-        self.is_streaming = False
+        self.has_started = self.is_streaming = False
         self._admission: Generation | RetryableError
         try:
             self._admission = engine.submit(request, self._on_tokens)
@@ -70,6 +70,13 @@ class RunningTurn:
                 self.outcome.set_exception(copy.copy(error))
             except Exception as error:
                 self.outcome.set_exception(error)
+
+    def report_start(self) -> None:
+        """Call it once the history is confirmed. A later deletion must not lead to a branch."""
+        self.has_started = True
+        if self.call.origin.request_id and self.call.index:
+            for sink in self._sinks:
+                sink("", TURN_STARTED)
 
     def require_generation(self) -> Generation:
         """Return the admitted generation, or raise the engine's refusal."""
