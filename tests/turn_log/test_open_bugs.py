@@ -28,6 +28,8 @@ def test_shard_is_available_after_a_restart_while_another_replica_is_down():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-two-replaced-nodes.md")
 def test_old_processes_of_two_replaced_nodes_save_no_second_turn():
+    """The successors run on block-level clones, which keep the directories' identities."""
+
     async def replace_two_nodes(cluster):
         for node in "ab":
             cluster.detach_process(node)

@@ -7,7 +7,6 @@ import typer
 
 from stickymoe.cli import options
 from stickymoe.config.cluster_file import load_cluster_file
-from stickymoe.errors import UsageError
 from stickymoe.schema import RebalanceRequest
 
 
@@ -25,7 +24,7 @@ def run_rebalance(
         bool,
         typer.Option(
             "--accept-data-loss",
-            help="Give up the turns and deletions that only the --lost sites may hold.",
+            help="Give up the turns and deletions that only --lost sites or replaced disks hold.",
         ),
     ] = False,
 ) -> None:
@@ -37,8 +36,6 @@ def run_rebalance(
         rebalance_shards,
     )
 
-    if accept_data_loss and not lost_sites:
-        raise UsageError("--accept-data-loss needs at least one --lost site")
     request = RebalanceRequest(
         tuple(retiring_sites or ()), tuple(lost_sites or ()), accept_data_loss
     )

@@ -89,6 +89,10 @@ def _list_problems(status: NodeStatus) -> list[str]:
         problems.append("the turn log's disk is full; free space on it or delete dialogues")
     if status["catching_up_shards"]:
         problems.append(f"{status['catching_up_shards']} log shards are catching up")
+    if log.get("needs_confirmation"):
+        from stickymoe.turn_log.core.directory_trust import CONFIRMATION_HINT
+
+        problems.append(CONFIRMATION_HINT)
     if status["unreachable_nodes"]:
         problems.append(f"cannot reach {', '.join(status['unreachable_nodes'])}")
     if names := status.get("unconnected_expert_nodes"):

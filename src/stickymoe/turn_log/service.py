@@ -260,7 +260,9 @@ class TurnLog:
     def get_statistics(self) -> LogStatistics:
         statistics = self._worker.get_statistics(self.catching_up_shards)
         return replace(
-            statistics, has_residue=statistics.has_residue or self._eraser.has_moved_shards
+            statistics,
+            has_residue=statistics.has_residue or self._eraser.has_moved_shards,
+            needs_confirmation=self._synchronizer.needs_confirmation,
         )
 
     def get_recovery_version(self) -> int:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.catch_up import sync_from_peer
+from stickymoe.turn_log.core.directory_trust import CONFIRMATION_HINT
 from stickymoe.turn_log.core.messages import GetProgress
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -42,6 +43,7 @@ class Synchronizer:
         worker: ReplicaWorker,
         list_other_nodes: Callable[[], Sequence[str]],
     ) -> None:
+        self.needs_confirmation = False
         self._environment = environment
         self._worker = worker
         self._list_other_nodes = list_other_nodes
@@ -114,6 +116,7 @@ class Synchronizer:
                 sync.retry_now.clear()
                 error = await self._try_pass(peer)
                 self._has_synced |= error is None
+                await self._update_needs_confirmation()
                 is_awaited = await self._request_awaited_syncs(peer)
                 if error is None and not is_awaited:
                     continue
@@ -126,6 +129,13 @@ class Synchronizer:
                 delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
         finally:
             del self._pending[peer]
+
+    async def _update_needs_confirmation(self) -> None:
+        with suppress(UnavailableError):
+            is_needed = await self._worker.run_job(lambda replica: replica.needs_confirmation)
+            if is_needed and not self.needs_confirmation:
+                logger.error("turn log needs a confirmation", extra={"reason": CONFIRMATION_HINT})
+            self.needs_confirmation = is_needed
 
     async def _request_awaited_syncs(self, peer: str) -> bool:
         """Return whether `peer` is still awaited. A pass can void earlier ones with other peers."""

@@ -107,6 +107,11 @@ class SimulatedCluster:
         self.disk_images[node].append(self.disk_images[node][image_index])
         self.start_node(node)
 
+    def copy_directory(self, node, image_index=-1):
+        """Let the next process of `node` start on a copy of that image, in another directory."""
+        images = self.disk_images[node]
+        images.append(images[image_index]._replace(directory_id=len(images)))
+
     def detach_process(self, node):
         """Leave the process running, as on a partitioned machine, and free its name."""
         process = self.network.old_processes[node] = self.processes.pop(node)

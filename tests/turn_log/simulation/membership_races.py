@@ -256,6 +256,75 @@ async def restore_backup_beside_replaced_process(cluster):
     await cluster.sync_node("a", "b")
 
 
+async def _save_turns_beside_two_successors(cluster, image_index):
+    """The old a and b reach only each other. Both sides try to save the second turn."""
+    await cluster.save_turn_on("ab")
+    for node in "ab":
+        cluster.detach_process(node)
+        cluster.copy_directory(node, image_index)
+        cluster.start_node(node)
+    cluster.network.old_routes = {("e", "a"), ("e", "b")}
+    await cluster.save_turn_on("ab")
+    cluster.network.heal_links()
+    for restarted_node in "abc":
+        cluster.restart_node(restarted_node)
+        for node in "abcabc":
+            await cluster.sync_node(node, "abc".replace(node, ""))
+        with suppress(UnavailableError):
+            await cluster.save_turn_on("abc")
+    cluster.crash_node("a")
+    cluster.disk_images["a"].append(cluster.network.old_processes.pop("a").crash())
+
+
+@register_race("count_source_in_new_directory")
+async def replace_two_nodes_on_empty_disks(cluster):
+    await _save_turns_beside_two_successors(cluster, image_index=0)
+
+
+@register_race("trust_copied_directory")
+async def replace_two_nodes_on_copies(cluster):
+    await _save_turns_beside_two_successors(cluster, image_index=-1)
+
+
+def _move_directories(cluster, nodes):
+    for node in nodes:
+        cluster.crash_node(node)
+        cluster.copy_directory(node)
+        cluster.start_node(node)
+
+
+@register_race("never_confirm_new_directories", violation="never finished")
+async def confirm_two_moved_directories(cluster):
+    await cluster.save_turn_on("ab")
+    _move_directories(cluster, "ab")
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(RebalanceGoal(create_locations("abc"), accept_data_loss=True))
+
+
+@register_race("store_only_established_trust", violation="never finished")
+async def restart_moved_cluster_after_its_first_catch_up(cluster):
+    await cluster.save_turn_on("bc")
+    _move_directories(cluster, "abc")
+    for node in "bca":
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    assert not cluster.processes["a"].replica.catching_up
+
+
+@register_race("wait_for_new_directory_after_restart", violation="unavailable")
+async def restart_beside_moved_directory(cluster):
+    _move_directories(cluster, "a")
+    cluster.restart_node("b")
+    await cluster.sync_node("b", "acac")
+    await cluster.assert_available()
+
+
+@register_race("distrust_directory_of_learner", violation="never finished")
+async def wipe_member_while_newcomer_restarts(cluster):
+    await cluster.enter_transitional_epoch("ac")
+    cluster.restart_node("d")
+    cluster.restart_node("a", image_index=0)
+
+
 @register_race("ignore_epochs_in_votes")
 async def propose_in_sealed_epoch(cluster):
     await cluster.copy_to_learner()

@@ -31,6 +31,7 @@ class DiskImage(NamedTuple):
     logs: dict
     fences: Mapping = MappingProxyType({})
     unreadable_slots: frozenset = frozenset()
+    directory_id: int = 0
 
     def get_log(self, key):
         """Return (head, entries)."""
@@ -46,6 +47,7 @@ class MemoryStore:
     def __init__(self, image):
         self.disk_state = DiskState.HEALTHY
         self.durable_image = image
+        self.directory_id = image.directory_id
         self.fences = image.fences
         self.shard_map = image.shard_map
         self.digests = RangeDigests()
@@ -82,7 +84,7 @@ class MemoryStore:
             if index:
                 digest = entries[index - 1].digest
                 logs[key] = replace(head, length=index, digest=digest), entries[:index]
-        return DiskImage(image.shard_map, logs, image.fences)
+        return image._replace(logs=logs, unreadable_slots=frozenset())
 
     def get_head(self, key):
         return self._logs[key][0] if key in self._logs else EMPTY_HEAD
@@ -146,8 +148,9 @@ class MemoryStore:
         self.commit()
 
     def commit(self):
-        logs = dict(self._logs)
-        self.durable_image = DiskImage(self.shard_map, logs, self.fences, self.unreadable_slots)
+        self.durable_image = DiskImage(
+            self.shard_map, dict(self._logs), self.fences, self.unreadable_slots, self.directory_id
+        )
 
     def has_uncommitted_writes(self):
         image = self.durable_image

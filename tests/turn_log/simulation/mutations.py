@@ -16,6 +16,7 @@ from stickymoe.turn_log.core import (
     shard_planner,
 )
 from stickymoe.turn_log.core.accept_order import AcceptOrder
+from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.messages import Purge
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
@@ -160,7 +161,42 @@ def compare_third_fence(original, vote, witness):
 
 @register_mutation(memory_store.MemoryStore, "commit_fences")
 def keep_fences_in_memory(original, self, fences):
-    pass
+    def select_trust(items):
+        return {key: value for key, value in items.items() if key.startswith("#")}
+
+    original(self, {shard: select_trust(items) for shard, items in fences.items()})
+
+
+@register_mutation(DirectoryTrust, "may_count_source")
+def count_source_in_new_directory(original, self, level):
+    return True
+
+
+@register_mutation(DirectoryTrust, "__init__")
+def trust_copied_directory(original, self, directory_id, name, replicas, stored):
+    original(self, 0, name, replicas, stored)
+
+
+@register_mutation(DirectoryTrust, "encode_level")
+def store_only_established_trust(original, self):
+    return original(self) if self.level is Trust.ESTABLISHED else {}
+
+
+@register_mutation(DirectoryTrust, "may_count_source")
+def wait_for_new_directory_after_restart(original, self, level):
+    return level is not Trust.NEW
+
+
+@register_mutation(ShardState, "adopt_replicas")
+def distrust_directory_of_learner(original, self, replicas):
+    original(self, replicas)
+    if self.role in (Role.LEARNER, Role.NEWCOMER):
+        self.trust.level = Trust.NEW
+
+
+@register_mutation(data_loss, "_needs_confirmation")
+def never_confirm_new_directories(original, shard, replicas, reports):
+    return False
 
 
 @register_mutation(Replica, "merge_fences")

@@ -283,6 +283,8 @@ class Schedule:
         self.node_with_lost_writes = node
         images = self.cluster.disk_images[node]
         images.append(self.rng.choice([images[0], self.rng.choice(images)]))
+        if len(images) % 2:
+            self.cluster.copy_directory(node)
         self.counts["replaced disks"] += 1
 
     def _crash_after_vote(self, node, request, response):

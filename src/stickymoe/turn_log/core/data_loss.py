@@ -41,7 +41,9 @@ def plan_recovery_map(
     blocked_shards = [
         shard
         for shard, replicas in current.shards.items()
-        if _find_lost_quorum(replicas, lost) or _awaits_lost_source(shard, replicas, lost, reports)
+        if _find_lost_quorum(replicas, lost)
+        or _awaits_lost_source(shard, replicas, lost, reports)
+        or _needs_confirmation(shard, replicas, reports)
     ]
     if not blocked_shards:
         return None
@@ -69,6 +71,13 @@ def _awaits_lost_source(
 ) -> bool:
     roles = [reports[node].shards[shard].role for node in replicas.sources if node in reports]
     return Role.CATCHING_UP in roles and any(node in lost for node in replicas.sources)
+
+
+def _needs_confirmation(
+    shard: int, replicas: ReplicaSet, reports: Mapping[str, ReplicaReport]
+) -> bool:
+    nodes = reports.keys() & replicas.sources
+    return any(reports[node].shards[shard].needs_confirmation for node in nodes)
 
 
 def _remove_lost_nodes(

@@ -62,7 +62,9 @@ class Replica:
                 shards[shard].adopt_replicas(replicas)
             else:
                 fences = self.store.fences.get(shard, {})
-                shards[shard] = ShardState(self.name, self.incarnation, replicas, fences)
+                shards[shard] = ShardState(
+                    self.name, self.incarnation, replicas, fences, self.store.directory_id
+                )
             for node in replicas.holders:
                 shards_by_node[node].append(shard)
         shards_by_node.pop(self.name, None)
@@ -78,12 +80,17 @@ class Replica:
             for shard, state in self.shards.items()
             if state.role is not Role.VOTER and not state.is_ready
         )
+        self.needs_confirmation = any(
+            self.shards[shard].trust.needs_confirmation for shard in self.catching_up
+        )
         awaited = (state.get_awaited_sources() for state in self.shards.values())
         self._awaited_peers = set[str]().union(*awaited)
 
     def _commit_fences(self) -> None:
         self._summarize_shards()
-        fences = {shard: state.fences for shard, state in self.shards.items()}
+        fences = {
+            shard: state.fences | state.trust.encode_level() for shard, state in self.shards.items()
+        }
         if fences != self.store.fences:
             self.store.commit_fences(fences)
 
@@ -172,7 +179,7 @@ class Replica:
         self._check_session(session, reports)
         for shard, report in reports.items():
             self.shards[shard].record_sync(session.peer, report, missing_heads.get(shard, {}))
-        self._summarize_shards()
+        self._commit_fences()
 
     def _promote_partial_voters(self) -> None:
         states = [self.shards[shard] for shard in self.catching_up]

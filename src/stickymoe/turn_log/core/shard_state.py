@@ -13,6 +13,7 @@ epoch casts no more votes in the previous one, so two old members have all of it
 import enum
 from collections.abc import Callable, Mapping
 
+from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.fences import NO_GENERATION, Fences, Generation, merge_fences
 from stickymoe.turn_log.core.records import Head, Record, merge_heads
 from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, ReplicaSet
@@ -39,17 +40,23 @@ class ShardReport(Record, frozen=True):
     is_ready: bool
     generation: Generation
     fences: Fences
+    trust: Trust = Trust.ESTABLISHED
+    needs_confirmation: bool = False
 
 
 class ShardState:
     """`is_ready` means that a learner has its copy, or that a member has sealed the old members."""
 
-    def __init__(self, name: str, incarnation: int, replicas: ReplicaSet, fences: Fences) -> None:
+    def __init__(
+        self, name: str, incarnation: int, replicas: ReplicaSet, fences: Fences, directory_id: int
+    ) -> None:
         self.replicas = replicas
         self.fences = fences
         self.role = Role.LEARNER
         self.generation = Generation(replicas.get_join_version(name))
         self.is_ready = False
+        self.trust = DirectoryTrust(directory_id, name, replicas, fences)
+        self._directory_id = directory_id
         self._name = name
         self._incarnation = incarnation
         self._merged_sources: set[str] = set()
@@ -61,7 +68,8 @@ class ShardState:
         return self.fences.get(self._name, NO_GENERATION) > self.generation
 
     def create_report(self) -> ShardReport:
-        return ShardReport(self.role, self.is_ready, self.generation, self.fences)
+        trust = self.trust.level, self.trust.needs_confirmation
+        return ShardReport(self.role, self.is_ready, self.generation, self.fences, *trust)
 
     def adopt_replicas(self, replicas: ReplicaSet) -> None:
         """Follow a newer map, in which this node has the same join version."""
@@ -70,9 +78,12 @@ class ShardState:
             self._restart_syncs()
         if replicas.recovery_epoch != previous.recovery_epoch:
             self.role = Role.LEARNER
+            self.trust = DirectoryTrust(self._directory_id, self._name, replicas, {})
         self._raise_fences(replicas.fences)
         if self.role is Role.LEARNER and self._name in replicas.sources:
             self._join_sources()
+        if self.role is not Role.CATCHING_UP:  # A new member has had no earlier voter.
+            self.trust.level = Trust.ESTABLISHED
 
     def would_raise_fence(self, node: str, generation: Generation) -> bool:
         return self.role is not Role.LEARNER and generation > self.fences.get(node, NO_GENERATION)
@@ -85,6 +96,9 @@ class ShardState:
     def record_sync(self, node: str, source: ShardReport, missing: Mapping[str, Head]) -> None:
         """The store has all but the `missing` heads that `node` had at `source`, in this epoch."""
         if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
+            return
+        self.trust.record_source(node, source.trust, set(self.replicas.sources) - {self._name})
+        if not self.trust.may_count_source(source.trust):
             return
         if self.role is Role.CATCHING_UP or (source.role is Role.VOTER and not missing):
             for key, head in missing.items():
@@ -157,4 +171,5 @@ class ShardState:
         # After the seal, which any later epoch proves, one voter has all that a newcomer lacks.
         elif self.role is Role.NEWCOMER or not self.get_awaited_sources():
             self.role = Role.PARTIAL_VOTER if self._missing_heads else Role.VOTER
+            self.trust.level = Trust.ESTABLISHED
             self._restart_syncs()

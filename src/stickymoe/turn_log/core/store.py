@@ -62,6 +62,8 @@ class Store(Protocol):
     DamagedEntriesError. The head of that key is intact, so no promise or accept is forgotten.
     """
 
+    directory_id: int
+    """Differs between a data directory and its copies."""
     shard_map: ShardMap
     fences: FenceTable
     digests: RangeDigests

@@ -1,0 +1,59 @@
+"""Whether a replica's earlier voter may still run in another data directory.
+
+The lock on the log file excludes that for the directory in which the replica last caught up, but
+not for an empty one or a copy. If two replicas in such directories caught up from each other, their
+old processes would learn of no fence, and remain a quorum. See journal/bug-two-replaced-nodes.md.
+"""
+
+import enum
+
+from stickymoe.turn_log.core.fences import Fences, Generation
+from stickymoe.turn_log.core.shard_map import ReplicaSet
+
+CONFIRMATION_HINT = (
+    "two replicas of a log shard have empty or copied data directories; start one of them in its "
+    "original directory, or stop their old processes for good and run "
+    "`stickymoe rebalance --accept-data-loss`"
+)
+
+
+class Trust(enum.IntEnum):
+    NEW = enum.auto()
+    """Only a process in an established directory may count a sync from this one."""
+    ALL_NEW = enum.auto()
+    """No source had an established directory: the cluster was created, moved or recovered."""
+    ESTABLISHED = enum.auto()
+    """The replica has caught up or joined in this directory."""
+
+
+class DirectoryTrust:
+    """The level of one replica in one recovery epoch. It only rises."""
+
+    def __init__(self, directory_id: int, name: str, replicas: ReplicaSet, stored: Fences) -> None:
+        self._key_prefix = f"#directory:{directory_id:x}:{replicas.recovery_epoch}"
+        self._replica_id = Generation(replicas.get_join_version(name))
+        self._source_levels: dict[str, Trust] = {}
+        levels = [level for level in Trust if stored.get(self._get_key(level)) == self._replica_id]
+        self.level = max(levels, default=Trust.NEW)
+
+    @property
+    def needs_confirmation(self) -> bool:
+        """Whether only a recovery epoch, or an established directory's return, ends the wait."""
+        source_levels = set(self._source_levels.values())
+        return self.level is Trust.NEW and source_levels >= {Trust.NEW, Trust.ESTABLISHED}
+
+    def encode_level(self) -> Fences:
+        """Return an item to store among the shard's fences. No node's name begins with `#`."""
+        return {self._get_key(self.level): self._replica_id}
+
+    def record_source(self, node: str, level: Trust, other_sources: set[str]) -> None:
+        levels = self._source_levels | {node: level}
+        self._source_levels = levels = {name: levels[name] for name in other_sources & set(levels)}
+        if levels.keys() == other_sources and Trust.ESTABLISHED not in levels.values():
+            self.level = max(self.level, Trust.ALL_NEW)
+
+    def may_count_source(self, level: Trust) -> bool:
+        return self.level is Trust.ESTABLISHED or level is not Trust.NEW
+
+    def _get_key(self, level: Trust) -> str:
+        return f"{self._key_prefix}:{level:d}"

@@ -1,0 +1,110 @@
+"""Replicas whose data directories are empty, copied or moved."""
+
+import asyncio
+import shutil
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.directory_id import read_directory_id
+from tests.support.log_cluster import LogNode
+from tests.support.waiting import wait_until
+from tests.turn_log.test_damage import KEY, save_on_all_replicas
+from tests.turn_log.test_rebalance import rebalance_until_complete
+
+TIMEOUT_S = 120
+
+
+@pytest.fixture(autouse=True)
+def require_birth_times(tmp_path):
+    if subprocess.check_output(["stat", "--printf=%W", tmp_path]) == b"0":
+        pytest.skip("the file system records no birth time")
+
+
+async def move_directories(nodes):
+    for node in nodes:
+        await node.stop()
+        directory = node.config.data_dir
+        original = directory.rename(directory.with_name(f"{directory.name}-original"))
+        shutil.copytree(original, directory)
+    await asyncio.gather(*(node.start() for node in nodes))
+
+
+async def assert_needs_confirmation(node):
+    def is_settled():
+        return node.log.get_statistics().needs_confirmation or not node.log.catching_up_shards
+
+    await wait_until(is_settled, TIMEOUT_S)
+    assert node.log.catching_up_shards, "two successors caught up from each other"
+
+
+def test_directory_keeps_its_id_through_writes_and_a_rename(tmp_path):
+    directory = tmp_path / "data"
+    directory.mkdir()
+    expected = read_directory_id(directory)
+
+    (directory / "file").touch()
+    directory.chmod(0o700)
+
+    assert read_directory_id(directory.rename(tmp_path / "renamed")) == expected
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_two_successors_wait_and_an_original_directory_restores_every_turn(
+    cluster, tmp_path, is_copy
+):
+    *old_nodes, survivor = await save_on_all_replicas(cluster, KEY, [b"first"])
+    successors = []
+    for node in old_nodes:
+        successors.append(LogNode(replace(node.config, data_dir=tmp_path / f"new-{node.name}")))
+        if is_copy:
+            await node.stop()
+            shutil.copytree(node.config.data_dir, successors[-1].config.data_dir)
+            await node.start()
+    await cluster.wait_until_caught_up()
+    cluster.isolate_node(survivor)
+    await old_nodes[0].append_payloads(KEY, [b"only on the old disks"])
+    for node in old_nodes:
+        cluster.isolate_node(node)
+        node.release_address()
+    survivor.transport.set_blocked_sites([])
+    cluster.nodes += successors
+
+    await asyncio.gather(*(node.start() for node in successors))
+
+    await assert_needs_confirmation(successors[1])
+    with pytest.raises(UnavailableError):
+        await survivor.append_payloads(KEY, [b"via the successors"])
+    for node in (*old_nodes, successors[0]):
+        await node.stop()
+    await old_nodes[0].start()
+    await cluster.wait_until_caught_up()
+    assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"only on the old disks"]
+    await wait_until(lambda: not successors[1].log.get_statistics().needs_confirmation)
+
+
+async def test_confirmation_keeps_the_turns_that_only_the_moved_directories_have(cluster):
+    *moved, survivor = await save_on_all_replicas(cluster, KEY, [b"first"])
+    await survivor.stop()
+    await moved[0].append_payloads(KEY, [b"second"])
+    await move_directories(moved)
+    await survivor.start()
+    await assert_needs_confirmation(moved[0])
+
+    await rebalance_until_complete(survivor, timeout_s=TIMEOUT_S, accept_data_loss=True)
+
+    await cluster.wait_until_caught_up()
+    assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"second"]
+
+
+@pytest.mark.parametrize("is_together", [False, True])
+async def test_moved_cluster_needs_no_confirmation(cluster, is_together):
+    replicas = await save_on_all_replicas(cluster, KEY, [b"first"])
+
+    for nodes in [cluster.nodes] if is_together else [[node] for node in replicas]:
+        await move_directories(nodes)
+        await cluster.wait_until_caught_up()
+
+    assert (await replicas[0].read_dialogue(KEY)).payloads == [b"first"]
