@@ -181,7 +181,6 @@ async def test_former_holder_erases_text_after_missing_many_purges(stopped_clust
     await assert_text_is_erased([former_holder])
 
 
-@expect_failure("slow-successor-is-fenced")
 async def test_old_process_does_not_fence_a_successor_that_answers_late(
     cluster, tmp_path, monkeypatch
 ):

@@ -22,6 +22,7 @@ from stickymoe.turn_log.core.messages import (
     ListShard,
     ReadEntries,
     Register,
+    Registration,
     Request,
     ResponseT,
     VoteRequest,
@@ -30,7 +31,7 @@ from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.process_order import ProcessOrder
+from stickymoe.turn_log.process_order import ProcessOrder, read_boot_clock
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
@@ -100,14 +101,20 @@ class NodeEnvironment:
 
     async def call(self, node: str, request: Request[ResponseT]) -> ResponseT:
         if isinstance(request, Register):
-            register = replace(request, uptime_s=self.process_order.get_uptime_s())
-            return cast(ResponseT, await self._send_request(node, register, is_large=False))
+            return cast(ResponseT, await self._send_registration(node, request))
         if _is_transfer(request):
             async with self.transfers.limit_calls(node, request.key):
                 return cast(ResponseT, await self._send_request(node, request, is_large=True))
         return await self._send_request(
             node, request, is_large=isinstance(request, Fetch | ListHeads | ListShard)
         )
+
+    async def _send_registration(self, node: str, request: Register) -> Registration:
+        request_time_s, order = read_boot_clock(), self.process_order
+        request = replace(request, process=order.get_age())
+        response = await self._send_request(node, request, is_large=False)
+        order.starts.check_response(node, response, request_time_s, read_boot_clock())
+        return response
 
     async def _send_request(
         self, node: str, request: Request[ResponseT], is_large: bool

@@ -363,19 +363,21 @@ class TurnLog:
         return [node.name for node in config.nodes if node.name != config.name]
 
     async def _handle_request(self, peer: str, request: Request[Any]) -> Any:
-        if isinstance(request, Register):
-            self._synchronizer.handle_registration(peer, request.incarnation)
-            if await self._is_replaced(request):
-                unregistered = replace(request, generations={})
-                response = await self._environment.call(self._environment.name, unregistered)
-                return replace(response, is_replaced=True)
-        return await self._environment.call(self._environment.name, request)
+        environment = self._environment
+        if not isinstance(request, Register):
+            return await environment.call(environment.name, request)
+        self._synchronizer.handle_registration(peer, request.incarnation)
+        if is_replaced := await self._is_replaced(request):
+            request = replace(request, generations={})
+        response = await environment.call(environment.name, request)
+        process = environment.process_order.get_age()
+        return replace(response, is_replaced=is_replaced, process=process)
 
     async def _is_replaced(self, request: Register) -> bool:
         """Only a request with a token can raise a fence."""
         order = self._environment.process_order
         has_token = request.fence_token is not None
-        return has_token and await order.has_later_process(request.node, request.uptime_s)
+        return has_token and await order.has_later_process(request.node, request.process)
 
     def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
         if is_alive:

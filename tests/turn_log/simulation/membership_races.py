@@ -191,6 +191,22 @@ async def delay_registration_of_one_duplicate(cluster):
     await finish_sync()
 
 
+@register_race(
+    "forget_process_starts", "merge_response_of_replaced_process", violation="successor is fenced"
+)
+async def route_address_back_to_unregistered_process(cluster):
+    cluster.network.checks_process_order = True
+    await _raise_round_without_peers(cluster)
+    old_process = await cluster.replace_process("a", "bc")
+    await cluster.sync_node("b", "a")
+    cluster.network.old_routes = {("b", "a")}
+    await cluster.sync_node("b", "a")
+    await cluster.sync_process(old_process, "b")
+    await cluster.sync_node("a", "b")
+    assert not cluster.processes["a"].replica.is_fenced, "the successor is fenced"
+    assert old_process.replica.is_fenced
+
+
 @register_race("compare_third_fence", violation="unavailable")
 async def crash_after_one_registration(cluster):
     cluster.restart_node("c")

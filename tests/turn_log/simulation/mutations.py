@@ -18,6 +18,7 @@ from stickymoe.turn_log.core import (
 from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.messages import Purge
+from stickymoe.turn_log.core.process_starts import ProcessStarts
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
 from stickymoe.turn_log.core.replica import Replica
@@ -170,6 +171,16 @@ def keep_fences_in_memory(original, self, fences):
 @register_mutation(DirectoryTrust, "may_count_source")
 def count_source_in_new_directory(original, self, level):
     return True
+
+
+@register_mutation(ProcessStarts, "is_replaced")
+def forget_process_starts(original, *_):
+    return False
+
+
+@register_mutation(ProcessStarts, "check_response")
+def merge_response_of_replaced_process(original, self, node, response, *times):
+    original(self, node, replace(response, reports={}), *times)
 
 
 @register_mutation(DirectoryTrust, "__init__")

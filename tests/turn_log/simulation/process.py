@@ -5,7 +5,11 @@ from contextlib import contextmanager, nullcontext
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.messages import ProcessAge, Register
+from stickymoe.turn_log.core.process_starts import ProcessStarts
 from stickymoe.turn_log.core.records import BallotFactory
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.reopening import resume_replica
@@ -28,7 +32,8 @@ class Network:
     They also apply within a node, where they stand for a slow or failed write.
 
     `old_processes` still run under a name that `processes` has too. `old_routes` has the (caller,
-    node) pairs whose requests reach them.
+    node) pairs whose requests reach them. `checks_process_order` adds the comparison of uptimes, on
+    which safety must not depend.
     """
 
     def __init__(self, scheduler, rng):
@@ -38,6 +43,7 @@ class Network:
         self.old_processes = {}
         self.request_counts = Counter()
         self.response_callbacks = []
+        self.checks_process_order = False
         self.heal_links()
 
     def heal_links(self):
@@ -83,11 +89,16 @@ class Network:
             for callback in self.response_callbacks:
                 callback(node, request, response)
 
-        is_old_route = (caller, node) in self.old_routes and node in self.old_processes
-        if process := (self.old_processes if is_old_route else self.processes).get(node):
-            process.submit_job(send_response, Replica.handle_request, request)
-        else:
+        if (process := self.find_process(caller, node)) is None:
             self._send_message(node, caller, UnavailableError("connection refused"), future.resolve)
+        elif self.checks_process_order and isinstance(request, Register):
+            process.submit_job(send_response, process.handle_registration, request)
+        else:
+            process.submit_job(send_response, Replica.handle_request, request)
+
+    def find_process(self, caller, node):
+        is_old_route = (caller, node) in self.old_routes and node in self.old_processes
+        return (self.old_processes if is_old_route else self.processes).get(node)
 
 
 class Process:
@@ -99,6 +110,8 @@ class Process:
         self.replica = Replica(name, network.rng.getrandbits(63), self.store)
         self.ballots = BallotFactory(self.replica.incarnation)
         self._network = network
+        self._process_id, self._start_ms = self.replica.incarnation, network.scheduler.now_ms
+        self._starts = ProcessStarts()
         self._remembered_map = image.shard_map
         self._tasks = []
         self._unreleased_outcomes = []
@@ -168,8 +181,33 @@ class Process:
         self.submit_job(future.resolve, function, *arguments)
         return await future
 
+    def get_age(self):
+        return ProcessAge(self._process_id, self._network.scheduler.now_ms - self._start_ms)
+
+    def handle_registration(self, replica, request):
+        is_replaced = request.fence_token is not None and self._has_later_process(request)
+        response = replica.handle_request(
+            replace(request, generations={}) if is_replaced else request
+        )
+        return replace(response, is_replaced=is_replaced, process=self.get_age())
+
+    def _has_later_process(self, request):
+        network, node = self._network, request.node
+        if self._starts.is_replaced(node, request.process, network.scheduler.now_ms):
+            return True
+        process = network.find_process(self.name, node)
+        if process is None or (self.name, node) in network.blocked_links:
+            raise UnavailableError("the address does not answer")
+        return process.get_age().uptime_s < request.process.uptime_s
+
     async def call(self, node, request):
-        return await self._network.send_request(self.name, node, request)
+        network, request_time_ms = self._network, self._network.scheduler.now_ms
+        if not (network.checks_process_order and isinstance(request, Register)):
+            return await network.send_request(self.name, node, request)
+        request = replace(request, process=self.get_age())
+        response = await network.send_request(self.name, node, request)
+        self._starts.check_response(node, response, request_time_ms, network.scheduler.now_ms)
+        return response
 
     async def broadcast(self, requests, is_sufficient):
         calls = [self._network.send_request(self.name, *item) for item in requests.items()]

@@ -78,6 +78,13 @@ class Purge(VoteRequest, frozen=True):
     """A tombstone is decided: erase the entries, and refuse all later proposals."""
 
 
+class ProcessAge(Record, frozen=True):
+    """The sender of a message, and its uptime when it sent it."""
+
+    process_id: int = 0
+    uptime_s: float = 0.0
+
+
 class Registration(Record, frozen=True):
     """`reports` has the state of each shard after the registration, which needs equal maps."""
 
@@ -90,7 +97,8 @@ class Registration(Record, frozen=True):
     required_token: int | None = None
     """The generations were not registered. Repeat the request with this `fence_token`."""
     is_replaced: bool = False
-    """A process that started later answers at the caller's address."""
+    """A process that started later has answered at the caller's address."""
+    process: ProcessAge = ProcessAge()
 
 
 class Register(Request[Registration], frozen=True):
@@ -106,7 +114,7 @@ class Register(Request[Registration], frozen=True):
     fence_digest: int
     generations: dict[int, Generation]
     fence_token: int | None = None
-    uptime_s: float = 0.0
+    process: ProcessAge = ProcessAge()
 
 
 class SyncScope(Record, frozen=True):
