@@ -91,7 +91,7 @@ async def test_transfer_time_does_not_count_as_a_missing_quorum(reader, monkeypa
 
 
 async def test_large_read_beyond_the_limit_gets_busy(reader, monkeypatch):
-    monkeypatch.setattr(transfer_limiter, "MAX_LARGE_READS", 0)
+    monkeypatch.setattr(transfer_limiter, "MAX_LARGE_READS_PER_TENANT", 0)
     monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
     reader.node.log._environment.transfers = transfer_limiter.TransferLimiter()
 

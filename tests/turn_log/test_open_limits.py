@@ -30,7 +30,7 @@ from stickymoe.turn_log.log_file import LOG_FILE_NAME
 from stickymoe.turn_log.process_order import ProcessOrder
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
-from tests.support.dialogue_cluster import run_dialogue_cluster
+from tests.support.dialogue_cluster import TENANT, run_dialogue_cluster
 from tests.support.log_cluster import LogNode
 from tests.support.waiting import wait_until
 from tests.turn_log.test_deleted_text import erase_nothing
@@ -83,17 +83,29 @@ async def assert_text_is_erased(nodes):
     )
 
 
-@expect_failure("replay-in-transfer-queue")
 async def test_replay_is_not_refused_during_large_reads_of_other_tenants(
     dialogue_cluster, monkeypatch
 ):
+    keys = [f"tenant{index}/dialogue" for index in range(transfer_limiter.MAX_LARGE_READS)]
+    await assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys)
+
+
+@expect_failure("replay-in-transfer-queue")
+async def test_replay_is_not_refused_during_large_reads_of_its_tenant(
+    dialogue_cluster, monkeypatch
+):
+    keys = [f"{TENANT.name}/other"] * transfer_limiter.MAX_LARGE_READS_PER_TENANT
+    await assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys)
+
+
+async def assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys):
     monkeypatch.setattr(entry_reader, "LARGE_READ_BYTES", 0)
     monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
     nodes, message = dialogue_cluster.nodes, "x" * 10_000
     async with AsyncExitStack() as reads:
-        for node, index in product(nodes, range(transfer_limiter.MAX_LARGE_READS)):
+        for node, key in product(nodes, keys):
             limiter = node.log._environment.transfers
-            await reads.enter_async_context(limiter.limit_large_reads(f"tenant{index}/dialogue"))
+            await reads.enter_async_context(limiter.limit_large_reads(key))
         saved = await nodes[0].put_turn("large", 0, message)
         entry_node, home = await stop_node(dialogue_cluster, dialogue_cluster.get_node(saved.home))
         balancer = entry_node.dialogues.balancer

@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
-from contextlib import ExitStack, asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager
 from weakref import WeakValueDictionary
 
 from stickymoe.errors import BusyError, UnavailableError
@@ -42,10 +42,9 @@ class TransferLimiter:
         self._call_semaphores = defaultdict[str, asyncio.Semaphore](
             lambda: asyncio.Semaphore(MAX_CALLS_PER_NODE)
         )
-        self._large_read_semaphore = asyncio.Semaphore(MAX_LARGE_READS)
-        self._tenant_semaphores = defaultdict[str, asyncio.Semaphore](
-            lambda: asyncio.Semaphore(MAX_LARGE_READS_PER_TENANT)
-        )
+        self._large_read_tenants: list[str] = []
+        self._large_read_ended = asyncio.Event()
+        self._tenant_queues = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._activities = WeakValueDictionary[str, TransferActivity]()
 
     def get_activity(self, key: str) -> TransferActivity:
@@ -55,7 +54,8 @@ class TransferLimiter:
     async def limit_calls(self, node: str, key: str) -> AsyncIterator[None]:
         semaphore = self._call_semaphores[node]
         with self.get_activity(key).track_transfer():
-            await _acquire_semaphore(semaphore, f"transfers of turns with node {node}")
+            async with _limit_wait(f"transfers of turns with node {node}"):
+                await semaphore.acquire()
             try:
                 yield
             finally:
@@ -64,19 +64,33 @@ class TransferLimiter:
     @asynccontextmanager
     async def limit_large_reads(self, key: str) -> AsyncIterator[None]:
         """`key` begins with its tenant's name and a slash."""
-        tenant_semaphore = self._tenant_semaphores[key.partition("/")[0]]
-        with ExitStack() as cleanup:
-            with self.get_activity(key).track_transfer():
-                await _acquire_semaphore(tenant_semaphore, "large reads of the tenant")
-                cleanup.callback(tenant_semaphore.release)
-                await _acquire_semaphore(self._large_read_semaphore, "reads of large dialogues")
-                cleanup.callback(self._large_read_semaphore.release)
+        tenant = key.partition("/")[0]
+        with self.get_activity(key).track_transfer():
+            async with (
+                _limit_wait("of the tenant's reads of large dialogues"),
+                self._tenant_queues[tenant],
+            ):
+                while not self._may_start_large_read(tenant):
+                    self._large_read_ended.clear()
+                    await self._large_read_ended.wait()
+        self._large_read_tenants.append(tenant)
+        try:
             yield
+        finally:
+            self._large_read_tenants.remove(tenant)
+            self._large_read_ended.set()
+
+    def _may_start_large_read(self, tenant: str) -> bool:
+        """A tenant's only large read does not wait for those of other tenants."""
+        tenant_count = self._large_read_tenants.count(tenant)
+        has_capacity = len(self._large_read_tenants) < MAX_LARGE_READS
+        return tenant_count < MAX_LARGE_READS_PER_TENANT and (has_capacity or not tenant_count)
 
 
-async def _acquire_semaphore(semaphore: asyncio.Semaphore, description: str) -> None:
+@asynccontextmanager
+async def _limit_wait(description: str) -> AsyncIterator[None]:
     try:
         async with asyncio.timeout(QUEUE_TIMEOUT_S):
-            await semaphore.acquire()
+            yield
     except TimeoutError:
         raise TransferQueueError(f"too many {description} are waiting") from None
