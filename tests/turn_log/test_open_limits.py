@@ -30,7 +30,7 @@ from stickymoe.turn_log.log_file import LOG_FILE_NAME
 from stickymoe.turn_log.process_order import ProcessOrder
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
-from tests.support.dialogue_cluster import TENANT, run_dialogue_cluster
+from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.log_cluster import LogNode
 from tests.support.waiting import wait_until
 from tests.turn_log.test_deleted_text import erase_nothing
@@ -94,7 +94,7 @@ async def test_replay_is_not_refused_during_large_reads_of_other_tenants(
 async def test_replay_is_not_refused_during_large_reads_of_its_tenant(
     dialogue_cluster, monkeypatch
 ):
-    keys = [f"{TENANT.name}/other"] * transfer_limiter.MAX_LARGE_READS_PER_TENANT
+    keys = ["alice/other"] * transfer_limiter.MAX_LARGE_READS_PER_TENANT
     await assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys)
 
 
@@ -119,7 +119,6 @@ async def assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys):
     assert replayed.reply == saved.reply
 
 
-@expect_failure("transfer-delays-quorum-error")
 async def test_large_append_without_a_quorum_fails_within_the_timeout(cluster, monkeypatch):
     slow_replica, *failed_replicas = replicas = cluster.get_replicas(KEY)
     home = next(node for node in cluster.nodes if node not in replicas)

@@ -25,12 +25,13 @@ from stickymoe.turn_log.core.messages import (
     Registration,
     Request,
     ResponseT,
+    Vote,
     VoteRequest,
 )
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.process_order import ProcessOrder, read_boot_clock
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
@@ -147,12 +148,20 @@ class NodeEnvironment:
         calls = set(nodes)
         try:
             while calls and not is_sufficient(responses):
+                if _is_futile([requests[nodes[call]] for call in calls], responses):
+                    break
                 _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
         finally:
             for call in calls:
                 if _is_transfer(requests[nodes[call]]):  # Repair finishes it with one copy.
                     call.get_loop().call_later(CALL_TIMEOUT_S, call.cancel)
         return list(responses)
+
+
+def _is_futile(pending: list[Request[Any]], responses: list[Any]) -> bool:
+    """A small call is awaited even without a possible quorum: its vote may name a newer map."""
+    vote_count = sum(isinstance(vote, Vote) and vote.generation is not None for vote in responses)
+    return vote_count + len(pending) < QUORUM_SIZE and all(map(_is_transfer, pending))
 
 
 def _is_transfer(request: Request[Any]) -> TypeGuard[VoteRequest]:
