@@ -7,9 +7,20 @@ import pytest
 
 from stickymoe.errors import BusyError
 from stickymoe.turn_log import node_environment, service, transfer_limiter
-from stickymoe.turn_log.core.messages import Accept, Fetch, ListHeads, ReadEntries, Vote
+from stickymoe.turn_log.core.messages import (
+    RESPONSE_TYPES,
+    Accept,
+    ExchangeMaps,
+    Fetch,
+    GetReport,
+    ListHeads,
+    ReadEntries,
+    Register,
+    Vote,
+)
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import count_payload_bytes
+from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.node_environment import NodeEnvironment
 from tests.support.waiting import wait_until
 
@@ -129,6 +140,19 @@ async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch):
     await node.start()
 
     await node.wait_until_stored(KEY, PAYLOADS)
+
+
+@pytest.mark.parametrize("request_type", [Register, GetReport, ExchangeMaps])
+async def test_message_about_every_shard_has_no_fixed_timeout(cluster, monkeypatch, request_type):
+    """Up to 100 KB each, which takes 8 s at 0.1 Mbit/s."""
+    node, peer, *_ = cluster.nodes
+    environment = node.log._environment
+    session = await environment.run_on_replica(Replica.begin_sync, peer.name, True)
+    requests = [session.request, GetReport(), ExchangeMaps(environment.shard_map)]
+    (request,) = (request for request in requests if isinstance(request, request_type))
+    monkeypatch.setattr(node_environment, "CALL_TIMEOUT_S", 0)
+
+    assert isinstance(await environment.call(peer.name, request), RESPONSE_TYPES[request_type])
 
 
 async def test_pages_come_from_the_voter_with_the_faster_link(cluster, reader, monkeypatch):

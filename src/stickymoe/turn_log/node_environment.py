@@ -17,7 +17,9 @@ from stickymoe.turn_log.core.environment import ArgumentsT, ResultT
 from stickymoe.turn_log.core.messages import (
     RESPONSE_TYPES,
     Accept,
+    ExchangeMaps,
     Fetch,
+    GetReport,
     ListHeads,
     ListShard,
     ReadEntries,
@@ -38,6 +40,7 @@ from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
 CALL_TIMEOUT_S = 3.0
 BACKOFF_UNIT_S = 0.002
+_LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport)
 
 METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
     request_type: Method(
@@ -106,14 +109,12 @@ class NodeEnvironment:
         if _is_transfer(request):
             async with self.transfers.limit_calls(node, request.key):
                 return cast(ResponseT, await self._send_request(node, request, is_large=True))
-        return await self._send_request(
-            node, request, is_large=isinstance(request, Fetch | ListHeads | ListShard)
-        )
+        return await self._send_request(node, request, isinstance(request, _LARGE_REQUEST_TYPES))
 
     async def _send_registration(self, node: str, request: Register) -> Registration:
         request_time_s, order = read_boot_clock(), self.process_order
         request = replace(request, process=order.get_age())
-        response = await self._send_request(node, request, is_large=False)
+        response = await self._send_request(node, request, is_large=True)
         order.starts.check_response(node, response, request_time_s, read_boot_clock())
         return response
 
