@@ -9,11 +9,6 @@ written to a second disk.
 
 **Fix.** After that write fails, the next attempt reads the other two members. Any quorum is safe.
 
-**Still open.** A full replica that restarts with over 512 missing keys in a shard abstains on the
-shard, which then needs both other replicas. It must remember each missing head, has no disk space
-for them, and its memory must stay bounded. A larger limit would only delay this.
-
 **Cost.** One more attempt.
 
-**Test.** `tests/turn_log/test_full_disk_reads.py`, with one expected failure, and a race in the
-simulation.
+**Test.** `tests/turn_log/test_full_disk_reads.py`, and a race in the simulation.

@@ -2,8 +2,6 @@
 
 from contextlib import suppress
 
-import pytest
-
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import catch_up
 from stickymoe.turn_log.core.messages import Accept, Prepare, Read
@@ -46,11 +44,6 @@ async def test_half_accepted_turn_that_fits_nowhere_blocks_no_read_or_deletion(
     await holder.wait_until_stored(KEY, [])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a full replica that restarts with too many missing keys abstains on their whole shard",
-)
 async def test_restarted_full_replica_votes_on_the_dialogues_that_it_has(cluster, monkeypatch):
     monkeypatch.setattr(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 1)
     full, healthy, stopped = await save_on_all_replicas(cluster, KEY, [b"saved"])

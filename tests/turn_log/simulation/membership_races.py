@@ -677,6 +677,30 @@ async def restore_old_disk_without_space(cluster):
     assert not replica.catching_up
 
 
+@register_race(
+    "vote_on_overflowed_keys", "abstain_on_shard_after_overflow", violation="saved turn|unavailable"
+)
+async def restore_old_disk_with_too_many_missing_keys(cluster):
+    with patch.object(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 0):
+        await restore_old_disk_without_space(cluster)
+
+
+@register_race("recover_without_partial_voters", violation="never finished")
+async def lose_only_holder_of_missing_key(cluster):
+    home = cluster.create_proposer()
+    await cluster.checker.run_take_over(home, "e")
+    with cluster.hold_messages(Accept, "bc"), suppress(UnavailableError):
+        await cluster.checker.run_append(home)
+    cluster.restart_node("c")
+    store = cluster.processes["c"].store
+    store.disk_state = DiskState.NO_PAYLOAD_SPACE
+    await cluster.sync_node("c", "abab")
+    cluster.crash_node("a")
+    store.disk_state = DiskState.HEALTHY
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(cluster.create_goal(lost="a", accept_data_loss=True))
+
+
 @register_race("seal_with_missing_keys")
 async def fill_disk_of_newcomer(cluster):
     await cluster.enter_transitional_epoch("ac")

@@ -18,6 +18,7 @@ from stickymoe.turn_log.core import (
 from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.messages import Purge
+from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
 from stickymoe.turn_log.core.process_starts import ProcessStarts
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
@@ -30,7 +31,7 @@ from tests.turn_log.simulation.process import Process
 MUTATIONS = {
     "vote_on_salvaged_shard": patch.object(reopening, "find_changed_shards", lambda *_: set()),
     "erase_tombstone": patch.object(acceptor, "PURGED_HEAD", EMPTY_HEAD),
-    "catch_up_needs_space": patch.object(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 0),
+    "recover_without_partial_voters": patch.object(data_loss, "CATCH_UP_ROLES", [Role.CATCHING_UP]),
     "finish_with_one_seal": patch.object(shard_planner, "QUORUM_SIZE", 1),
 }
 
@@ -279,12 +280,29 @@ def seal_from_restarted_source(original, self, node, source, missing):
 
 @register_mutation(ShardState, "record_sync")
 def vote_on_missing_keys(original, self, node, source, missing):
-    original(self, node, source, {} if self.role is Role.CATCHING_UP else missing)
+    original(self, node, source, MissingKeys() if self.role is Role.CATCHING_UP else missing)
 
 
 @register_mutation(ShardState, "record_sync")
 def seal_with_missing_keys(original, self, node, source, missing):
-    original(self, node, source, missing if self.role is Role.CATCHING_UP else {})
+    original(self, node, source, missing if self.role is Role.CATCHING_UP else MissingKeys())
+
+
+@register_mutation(ShardState, "record_sync")
+def catch_up_needs_space(original, self, node, source, missing):
+    if not missing:
+        original(self, node, source, missing)
+
+
+@register_mutation(ShardState, "record_sync")
+def abstain_on_shard_after_overflow(original, self, node, source, missing):
+    if missing.overflow is None:
+        original(self, node, source, missing)
+
+
+@register_mutation(KeyFilter, "may_contain")
+def vote_on_overflowed_keys(original, self, key):
+    return False
 
 
 @register_mutation(ShardState, "adopt_replicas")

@@ -11,7 +11,7 @@ from contextlib import nullcontext, suppress
 from unittest.mock import patch
 
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log.core import ranges
+from stickymoe.turn_log.core import catch_up, ranges
 from stickymoe.turn_log.core.messages import (
     Accept,
     ExchangeMaps,
@@ -34,7 +34,11 @@ def run_schedule(seed, has_damage=False, has_small_pages=False):
     """Return counts of what happened. Raises AssertionError on a violation."""
     schedule = Schedule(seed, has_damage)
     page_limits = patch.multiple(ranges, MAX_VOTE_BYTES=1, READ_PAGE_BYTES=1)
-    with page_limits if has_small_pages else nullcontext():
+    head_limit = patch.object(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 0)
+    with (
+        page_limits if has_small_pages else nullcontext(),
+        head_limit if seed % 3 == 0 else nullcontext(),
+    ):
         schedule.cluster.run_scenario(schedule.run_phases())
     return schedule.counts + schedule.cluster.network.request_counts
 

@@ -17,7 +17,8 @@ from stickymoe.turn_log.core.messages import (
     Registration,
     SyncScope,
 )
-from stickymoe.turn_log.core.records import Head, merge_heads
+from stickymoe.turn_log.core.missing_keys import MissingKeys
+from stickymoe.turn_log.core.records import merge_heads
 from stickymoe.turn_log.core.replica import Replica, SyncSession
 from stickymoe.turn_log.core.shard_map import get_bucket, get_shard
 from stickymoe.turn_log.core.store import DiskFullError
@@ -90,7 +91,7 @@ class _SyncPass:
             await self._copy_suffixes([(key, 0) for key in session.damaged_keys])
         shards = [shard for shard, _ in peer_digests.items() - session.shard_digests.items()]
         await self._finish_shards(
-            {shard: {} for shard in self._registration.reports.keys() - shards}
+            {shard: MissingKeys() for shard in self._registration.reports.keys() - shards}
         )
         damaged_shards = self._registration.damaged_shards.intersection(shards)
         shards = [shard for shard in shards if shard not in damaged_shards]
@@ -103,7 +104,7 @@ class _SyncPass:
         if self._disk_full_reason is not None:
             raise DiskFullError(self._disk_full_reason)
 
-    async def _finish_shards(self, missing_heads: dict[int, dict[str, Head]]) -> None:
+    async def _finish_shards(self, missing_heads: dict[int, MissingKeys]) -> None:
         reports = self._registration.reports
         if merged := {shard: reports[shard] for shard in missing_heads if shard in reports}:
             await self._environment.run_on_replica(
@@ -116,7 +117,7 @@ class _SyncPass:
     async def _copy_shards(self, shards: list[int]) -> None:
         """On a full disk the pass continues without entries, so that it applies every deletion."""
         environment, session = self._environment, self._session
-        missing_heads: dict[int, dict[str, Head]] = {shard: {} for shard in shards}
+        missing_heads: dict[int, MissingKeys] = {shard: MissingKeys() for shard in shards}
         scope = self._create_scope(shards)
         after_key: str | None = None
         while True:
@@ -144,15 +145,11 @@ class _SyncPass:
 
 
 def _add_missing_heads(
-    missing_heads: dict[int, dict[str, Head]], page: HeadPage, positions: list[tuple[str, int]]
+    missing_heads: dict[int, MissingKeys], page: HeadPage, positions: list[tuple[str, int]]
 ) -> None:
-    """A shard that lacks too many is removed, so that its sync does not count."""
     peer_heads = dict(page.heads)
     for key, _ in positions:
-        if (shard := get_shard(key)) in missing_heads:
-            missing_heads[shard][key] = peer_heads[key]
-            if len(missing_heads[shard]) > MAX_MISSING_HEADS_PER_SHARD:
-                del missing_heads[shard]
+        missing_heads[get_shard(key)].add_key(key, peer_heads[key], MAX_MISSING_HEADS_PER_SHARD)
 
 
 def _create_listing(replica: Replica, scope: SyncScope, after_key: str | None) -> ListHeads:

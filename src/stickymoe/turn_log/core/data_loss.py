@@ -14,7 +14,7 @@ from stickymoe.turn_log.core.shard_map import (
     exclude_nodes,
     get_shard,
 )
-from stickymoe.turn_log.core.shard_state import Role
+from stickymoe.turn_log.core.shard_state import CATCH_UP_ROLES
 
 # Begins a new log of the map, above any version that the lost nodes may have decided.
 RECOVERY_VERSION_STEP = 100_000
@@ -70,7 +70,8 @@ def _awaits_lost_source(
     shard: int, replicas: ReplicaSet, lost: Collection[str], reports: Mapping[str, ReplicaReport]
 ) -> bool:
     roles = [reports[node].shards[shard].role for node in replicas.sources if node in reports]
-    return Role.CATCHING_UP in roles and any(node in lost for node in replicas.sources)
+    is_catching_up = any(role in CATCH_UP_ROLES for role in roles)
+    return is_catching_up and any(node in lost for node in replicas.sources)
 
 
 def _needs_confirmation(

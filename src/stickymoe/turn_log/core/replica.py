@@ -12,9 +12,10 @@ from stickymoe.turn_log.core import acceptor, messages, ranges
 from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
-from stickymoe.turn_log.core.records import Head, Record
+from stickymoe.turn_log.core.missing_keys import MissingKeys
+from stickymoe.turn_log.core.records import Record
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
-from stickymoe.turn_log.core.shard_state import Role, ShardReport, ShardState
+from stickymoe.turn_log.core.shard_state import CATCH_UP_ROLES, Role, ShardReport, ShardState
 from stickymoe.turn_log.core.store import Store
 
 
@@ -173,12 +174,12 @@ class Replica:
         self,
         session: SyncSession,
         reports: dict[int, ShardReport],
-        missing_heads: dict[int, dict[str, Head]],
+        missing_heads: dict[int, MissingKeys],
     ) -> None:
         """Count the sync for the shards of `reports`, which are merged but for `missing_heads`."""
         self._check_session(session, reports)
         for shard, report in reports.items():
-            self.shards[shard].record_sync(session.peer, report, missing_heads.get(shard, {}))
+            self.shards[shard].record_sync(session.peer, report, missing_heads[shard])
         self._commit_fences()
 
     def _promote_partial_voters(self) -> None:
@@ -270,7 +271,7 @@ class Replica:
         return ranges.list_different_heads(self.store, listing)
 
     def _list_missing_sources(self) -> list[str]:
-        states = [state for state in self.shards.values() if state.role is Role.CATCHING_UP]
+        states = [state for state in self.shards.values() if state.role in CATCH_UP_ROLES]
         return sorted({node for state in states for node in state.get_awaited_sources()})
 
     def _create_report(self) -> messages.ReplicaReport:

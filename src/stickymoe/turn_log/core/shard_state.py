@@ -11,10 +11,11 @@ epoch casts no more votes in the previous one, so two old members have all of it
 """
 
 import enum
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.fences import NO_GENERATION, Fences, Generation, merge_fences
+from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
 from stickymoe.turn_log.core.records import Head, Record, merge_heads
 from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, ReplicaSet
 
@@ -30,6 +31,7 @@ class Role(enum.IntEnum):
     VOTER = enum.auto()
 
 
+CATCH_UP_ROLES = (Role.CATCHING_UP, Role.PARTIAL_VOTER)
 _VOTING_ROLES = (Role.VOTER, Role.PARTIAL_VOTER)
 
 
@@ -61,6 +63,7 @@ class ShardState:
         self._incarnation = incarnation
         self._merged_sources: set[str] = set()
         self._missing_heads: dict[str, Head] = {}
+        self._overflows: dict[str, KeyFilter] = {}  # By the source that has those keys.
         self.adopt_replicas(replicas)
 
     @property
@@ -76,8 +79,10 @@ class ShardState:
         previous, self.replicas = self.replicas, replicas
         if replicas.epoch != previous.epoch:
             self._restart_syncs()
+            if self._overflows:  # Their source may have left the shard.
+                self.role, self._overflows = Role.CATCHING_UP, {}
         if replicas.recovery_epoch != previous.recovery_epoch:
-            self.role = Role.LEARNER
+            self.role, self._missing_heads = Role.LEARNER, {}
             self.trust = DirectoryTrust(self._directory_id, self._name, replicas, {})
         self._raise_fences(replicas.fences)
         if self.role is Role.LEARNER and self._name in replicas.sources:
@@ -93,34 +98,49 @@ class ShardState:
         if self.role is not Role.LEARNER:
             self._raise_fences(fences)
 
-    def record_sync(self, node: str, source: ShardReport, missing: Mapping[str, Head]) -> None:
+    def record_sync(self, node: str, source: ShardReport, missing: MissingKeys) -> None:
         """The store has all but the `missing` heads that `node` had at `source`, in this epoch."""
         if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
             return
         self.trust.record_source(node, source.trust, set(self.replicas.sources) - {self._name})
         if not self.trust.may_count_source(source.trust):
             return
-        if self.role is Role.CATCHING_UP or (source.role is Role.VOTER and not missing):
-            for key, head in missing.items():
-                self._missing_heads[key] = merge_heads(head, self._missing_heads.get(key, head))
+        if self.role is Role.PARTIAL_VOTER:
+            if missing.overflow is None:
+                self._record_missing_keys(node, missing)
+        elif self.role is Role.CATCHING_UP or (source.role is Role.VOTER and not missing):
+            self._record_missing_keys(node, missing)
             self._merged_sources.add(node)
             self._advance_role()
 
     def is_caught_up(self, key: str, get_head: Callable[[str], Head]) -> bool:
+        if self._overflows and any(keys.may_contain(key) for keys in self._overflows.values()):
+            return False
         if self.role is Role.PARTIAL_VOTER and key in self._missing_heads:
             return merge_heads(head := get_head(key), self._missing_heads[key]) == head
         return self.role in _VOTING_ROLES
 
     def promote_partial_voter(self, get_durable_head: Callable[[str], Head]) -> None:
+        if self._overflows:
+            return
         if all(self.is_caught_up(key, get_durable_head) for key in self._missing_heads):
             self.role, self._missing_heads = Role.VOTER, {}
 
     def get_awaited_sources(self) -> set[str]:
         """Return the nodes from which a sync would bring the next role or stage closer."""
+        if self.role is Role.PARTIAL_VOTER:
+            return set(self._overflows)
         if self.is_ready or (self.role in _VOTING_ROLES and not self._is_sealing()):
             return set()
         sources = self.replicas.old_members if self._is_sealing() else self.replicas.sources
         return set(sources) - self._merged_sources - {self._name}
+
+    def _record_missing_keys(self, node: str, missing: MissingKeys) -> None:
+        for key, head in missing.heads.items():
+            self._missing_heads[key] = merge_heads(head, self._missing_heads.get(key, head))
+        self._overflows.pop(node, None)
+        if missing.overflow is not None:
+            self._overflows[node] = missing.overflow
 
     def _join_sources(self) -> None:
         first_generation = Generation(self.generation.join_version, 0, self._incarnation)
