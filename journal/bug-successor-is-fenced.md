@@ -15,8 +15,8 @@ process that is older. A wrong answer only stops a process, so safety uses no cl
 **Rejected.** Accepting only the process at the configured address would lock out a later process for as long as peers
 still reach the earlier one.
 
-**Cost.** Two more round trips per peer at a start. If the successor does not answer within 1.5 s, or a pause stopped
-the old process's clock, the old process still wins.
+**Cost.** Two more round trips per peer at a start. If a pause stopped the old process's clock, the old process
+still wins. See also [a successor that answers late](bug-slow-successor-is-fenced.md).
 
 **Test.** `tests/turn_log/test_replaced_processes.py`, and the mutations `raise_fence_without_token` and
 `merge_response_without_token`.

@@ -46,6 +46,24 @@ def test_old_processes_of_two_replaced_nodes_save_no_second_turn():
     SteppedCluster().run_script(replace_two_nodes)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-slow-successor-is-fenced.md"
+)
+def test_old_process_that_regains_its_address_beside_a_restarted_peer_fences_no_successor():
+    async def route_restarted_peer_to_old_process(cluster):
+        cluster.network.checks_process_order = True
+        cluster.restart_node("a")
+        await cluster.scheduler.sleep(100)
+        old_process = await cluster.replace_process("a", "bc")
+        cluster.network.old_routes = {("b", "a")}
+        cluster.restart_node("b")
+        await cluster.sync_process(old_process, "b")
+        await cluster.sync_node("a", "b")
+        assert not cluster.processes["a"].replica.is_fenced
+
+    SteppedCluster().run_script(route_restarted_peer_to_old_process)
+
+
 def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):
     old_key_count, get_key_hash = 2000, shard_map.xxh3_64_intdigest
     monkeypatch.setattr(

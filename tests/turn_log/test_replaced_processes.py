@@ -2,9 +2,12 @@
 
 import shutil
 
+import pytest
 from msgspec.structs import replace
 
+from stickymoe.errors import UnavailableError
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.core.messages import ProcessAge
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import LogCluster, LogNode
 from tests.support.waiting import wait_until
@@ -36,6 +39,16 @@ async def test_old_process_that_never_caught_up_does_not_fence_its_successor(
 
     await wait_until(lambda: old.log.is_fenced or successor.log.is_fenced)
     assert (old.log.is_fenced, successor.log.is_fenced) == (True, False)
+
+
+async def test_restarted_peer_raises_no_fence_while_the_address_is_silent(cluster):
+    node, peer, *_ = cluster.nodes
+    await node.stop()
+    await peer.stop()
+    await peer.start()
+
+    with pytest.raises(UnavailableError, match="needs an answer"):
+        await peer.log._environment.process_order.has_later_process(node.name, ProcessAge(1, 1e6))
 
 
 async def test_restored_node_gets_the_map_although_its_old_peers_are_gone(tmp_path):

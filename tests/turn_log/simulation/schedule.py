@@ -1,7 +1,8 @@
 """One seeded schedule: clients, faults and operators, and then checks of liveness and repair.
 
 Each seed enables its own subset of the faults, at its own rates. At most one node at a time has
-lost writes, which is the protocol's only assumption.
+lost writes, which is the protocol's only assumption. Odd seeds compare no uptimes, as if all clocks
+were wrong. An old process that is catching up can then take over, which counts as lost writes.
 """
 
 import itertools
@@ -52,6 +53,7 @@ class Schedule:
         initial_nodes = tuple("abcd"[: rng.choice([3, 3, 4])])
         self.cluster = SimulatedCluster(seed, keys, initial_nodes, ("e",) * self.has_operators)
         self.scheduler = self.cluster.scheduler
+        self.cluster.network.checks_process_order = self.has_clocks = seed % 2 == 0
         self.counts = Counter()
         self.homes = rng.sample(self.cluster.nodes, rng.randint(1, 3))
         self.think_time_ms = rng.choice([20, 60, 200])
@@ -107,10 +109,10 @@ class Schedule:
         self.is_fault_phase = False
 
     async def _stop_duplicate(self):
-        """Either disk of a duplicated node may have the later writes, so this is a loss too."""
+        """Without clocks, either disk of a duplicated node may have the later writes."""
         cluster = self.cluster
         for node in list(cluster.network.old_processes):
-            deadline_ms = self.scheduler.now_ms + LIVENESS_TIMEOUT_MS
+            deadline_ms = self.scheduler.now_ms + (0 if self.has_clocks else LIVENESS_TIMEOUT_MS)
             while not self._may_lose_writes(node) and self.scheduler.now_ms < deadline_ms:
                 await self.scheduler.sleep(CALL_TIMEOUT_MS)
                 if cluster.processes[node].replica.is_fenced:
@@ -265,7 +267,7 @@ class Schedule:
             return True
         old = self.cluster.network.old_processes.get(previous)
         is_old_catching_up = old and old.replica.catching_up and not old.replica.is_fenced
-        return self.cluster.is_caught_up(previous) and not is_old_catching_up
+        return self.cluster.is_caught_up(previous) and (self.has_clocks or not is_old_catching_up)
 
     def _damage_entries(self, node):
         """Make one entry of each key unreadable, without notifying the running replica."""

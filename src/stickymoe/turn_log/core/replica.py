@@ -178,9 +178,16 @@ class Replica:
     ) -> None:
         """Count the sync for the shards of `reports`, which are merged but for `missing_heads`."""
         self._check_session(session, reports)
+        recovering = [shard for shard in reports if self.shards[shard].role is Role.CATCHING_UP]
         for shard, report in reports.items():
             self.shards[shard].record_sync(session.peer, report, missing_heads[shard])
-        self._commit_fences()
+        try:
+            self._commit_fences()
+        except Exception:  # A voter's directory must still be established after a restart.
+            for shard in recovering:
+                self.shards[shard].role = Role.CATCHING_UP
+            self._summarize_shards()
+            raise
 
     def _promote_partial_voters(self) -> None:
         states = [self.shards[shard] for shard in self.catching_up]
