@@ -42,7 +42,7 @@ def plan_recovery_map(
         shard
         for shard, replicas in current.shards.items()
         if _find_lost_quorum(replicas, lost)
-        or _awaits_lost_source(shard, replicas, lost, reports)
+        or find_awaited_lost_nodes(shard, replicas, lost, reports)
         or _needs_confirmation(shard, replicas, reports)
     ]
     if not blocked_shards:
@@ -66,12 +66,17 @@ def _find_lost_quorum(replicas: ReplicaSet, lost: Collection[str]) -> list[str]:
     return []
 
 
-def _awaits_lost_source(
+def find_awaited_lost_nodes(
     shard: int, replicas: ReplicaSet, lost: Collection[str], reports: Mapping[str, ReplicaReport]
-) -> bool:
-    roles = [reports[node].shards[shard].role for node in replicas.sources if node in reports]
-    is_catching_up = any(role in CATCH_UP_ROLES for role in roles)
-    return is_catching_up and any(node in lost for node in replicas.sources)
+) -> list[str]:
+    """A damaged replica must catch up too, after its salvage."""
+    lost_sources = [node for node in replicas.sources if node in lost]
+    needs_catch_up = lost_sources and any(
+        reports[node].shards[shard].role in CATCH_UP_ROLES
+        or (shard in reports[node].damaged_shards and node not in lost)
+        for node in reports.keys() & replicas.sources
+    )
+    return lost_sources if needs_catch_up else []
 
 
 def _needs_confirmation(

@@ -186,6 +186,7 @@ class ReplicaReport(Record, frozen=True):
     missing_sources: list[str]
     is_erased: bool
     write_error: str | None
+    damaged_shards: set[int] = msgspec.field(default_factory=set)
 
 
 class GetReport(Request[ReplicaReport], frozen=True):

@@ -13,7 +13,11 @@ import msgspec
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.catch_up import exchange_maps
-from stickymoe.turn_log.core.data_loss import check_lost_nodes, plan_recovery_map
+from stickymoe.turn_log.core.data_loss import (
+    check_lost_nodes,
+    find_awaited_lost_nodes,
+    plan_recovery_map,
+)
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.messages import ExchangeMaps, GetReport, ReplicaReport
 from stickymoe.turn_log.core.proposer import Proposer
@@ -68,6 +72,8 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     }
     silent_nodes = nodes.difference(reports, unerased_nodes, goal.lost)
     waiting_for = {node for report in reports.values() for node in _list_awaited_nodes(report)}
+    for shard, replicas in current.shards.items():
+        waiting_for.update(find_awaited_lost_nodes(shard, replicas, goal.lost, reports))
 
     if goal.accept_data_loss and not silent_nodes:
         recovered = await _recover_shards(environment, current, proposer, goal, reports)

@@ -291,7 +291,11 @@ class Replica:
             self._list_missing_sources(),
             is_erased=not (store.digests.shards or store.has_residue),
             write_error=store.write_error,
+            damaged_shards=self._find_damaged_shards(),
         )
+
+    def _find_damaged_shards(self) -> set[int]:
+        return self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys))
 
     def _register_peer(self, request: messages.Register) -> messages.Registration:
         self._check_cluster_id(request.cluster_id)
@@ -310,7 +314,7 @@ class Replica:
             request.fence_digest != self._compute_fence_digest(request.node),
             reports,
             self._get_shared_digests(request.node),
-            self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys)),
+            self._find_damaged_shards(),
             required_token,
         )
 

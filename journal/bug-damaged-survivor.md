@@ -1,0 +1,16 @@
+# A damaged survivor blocked the removal of a lost site for good
+
+**Found by** a model that read the code. Another model reproduced it in one process, and fixed it; the labels are
+model-labelled.
+
+**How it showed.** One replica was lost. The second had missed a turn, and that dialogue's head was damaged.
+`rebalance --lost --accept-data-loss` had not ended after 120 s.
+
+**Cause.** The salvage waited for the lost replica, and the seal waited for the salvage. The recovery covered only
+survivors that had restarted.
+
+**Fix.** Replicas report their damaged shards. `rebalance` then names the lost node that they need, and
+`--accept-data-loss` recovers them. The option stays necessary: the damaged head may have named a turn whose only other
+copy is lost.
+
+**Test.** `tests/turn_log/test_damaged_survivor.py`.

@@ -1,0 +1,33 @@
+"""A shard that has lost one replica, and whose second is damaged."""
+
+from contextlib import suppress
+
+from stickymoe.turn_log.core.shard_map import get_shard
+from tests.support.waiting import wait_until
+from tests.turn_log.test_damage import KEY, save_on_all_replicas
+from tests.turn_log.test_rebalance import read_when_available, rebalance_until_complete
+
+TIMEOUT_S = 120
+
+
+def damage_head(store):
+    store.connection.execute("UPDATE heads SET checksum = checksum - 1 WHERE key = ?", (KEY,))
+
+
+async def test_recovery_gets_past_a_damaged_and_lagging_survivor(cluster):
+    lost, damaged, intact = await save_on_all_replicas(cluster, KEY, [b"first"])
+    cluster.isolate_node(damaged)
+    await intact.append_payloads(KEY, [b"second"])
+    await lost.stop()
+    await damaged.run_on_store(damage_head)
+    await wait_until(lambda: get_shard(KEY) in damaged.log._worker.store.damaged_shards, TIMEOUT_S)
+    damaged.transport.set_blocked_sites([])
+
+    status = None
+    with suppress(TimeoutError):
+        status = await rebalance_until_complete(
+            intact, TIMEOUT_S, lost_sites=[lost.site], accept_data_loss=True
+        )
+
+    assert status is not None, "the rebalance never finished"
+    assert await read_when_available(damaged, KEY) == [b"first", b"second"]
