@@ -32,7 +32,9 @@ async def test_node_without_shards_keeps_following_the_map(cluster, monkeypatch,
     await rebalance_until_complete(coordinator, retiring_sites=[node.site])
 
     for _ in range(8):
-        errors = fail_first_call(monkeypatch, node.transport, "call", "turn_log.Register", error)
+        errors = fail_first_call(
+            monkeypatch, node.transport, "call_stream", "turn_log.Register", error
+        )
         await wait_until(lambda errors=errors: not errors)
 
 

@@ -31,7 +31,8 @@ class RecordingClient(WatchClient):
         call_stream = node.transport.call_stream
 
         async def record_update(peer, method, update, on_item):
-            self.updates.append((peer, update))
+            if method is watch_server.UPDATE_WATCHES:
+                self.updates.append((peer, update))
             return await call_stream(peer, method, update, on_item)
 
         node.transport.call_stream = record_update
