@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, TypeGuard, cast
 
@@ -22,6 +22,8 @@ from stickymoe.turn_log.core.messages import (
     GetReport,
     ListHeads,
     ListShard,
+    Prepare,
+    Read,
     ReadEntries,
     Register,
     Registration,
@@ -40,6 +42,7 @@ from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
 CALL_TIMEOUT_S = 3.0
 BACKOFF_UNIT_S = 0.002
+CONGESTED_CALL_DELAY_S = 0.5
 _LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport)
 
 METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
@@ -139,19 +142,40 @@ class NodeEnvironment:
         requests: Mapping[str, Request[ResponseT]],
         is_sufficient: Callable[[list[ResponseT]], bool],
     ) -> list[ResponseT]:
+        """A congested node gets a vote request only if the others are insufficient or late.
+
+        No caller waits for the slowest replica, so nothing else would bound its backlog.
+        """
         responses: list[ResponseT] = []
+        nodes: dict[asyncio.Task[None], str] = {}
+        calls: set[asyncio.Task[None]] = set()
 
         async def collect_response(node: str) -> None:
             with suppress(UnavailableError):
                 responses.append(await self.call(node, requests[node]))
 
-        nodes = {self.tasks.spawn_task(collect_response(node)): node for node in requests}
-        calls = set(nodes)
-        try:
+        async def call_nodes(names: Iterable[str]) -> None:
+            nonlocal calls
+            new_calls = {self.tasks.spawn_task(collect_response(node)): node for node in names}
+            nodes.update(new_calls)
+            calls.update(new_calls)
             while calls and not is_sufficient(responses):
                 if _is_futile([requests[nodes[call]] for call in calls], responses):
                     break
                 _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+
+        deferred_nodes = [
+            node
+            for node, request in requests.items()
+            if isinstance(request, Read | Prepare | Accept) and self._transport.is_congested(node)
+        ]
+        try:
+            if deferred_nodes:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(CONGESTED_CALL_DELAY_S):
+                        await call_nodes(node for node in requests if node not in deferred_nodes)
+            if not (deferred_nodes and is_sufficient(responses)):
+                await call_nodes(deferred_nodes or requests)
         finally:
             for call in calls:
                 if _is_transfer(requests[nodes[call]]):  # Repair finishes it with one copy.
