@@ -122,7 +122,9 @@ async def replace_two_sites(deployment, recorder):
     assert_usage_error(await deployment.rebalance_shards("--retire=edge-9"), "edge-9")
     await wait_for_more_turns(recorder)
 
-    assert_usage_error(await deployment.rebalance_shards("--accept-data-loss"), "--lost")
+    needless_recovery = await deployment.rebalance_shards("--accept-data-loss")
+    assert needless_recovery.returncode == 0
+    assert "surviving replicas" not in needless_recovery.stdout
     retirement, _ = await asyncio.gather(
         deployment.rebalance_shards("--retire=edge-1"), restart_at_next_shard_map(cluster, "edge-4")
     )
