@@ -140,7 +140,7 @@ class LocalCluster:
 
     def _is_catching_up(self, name: str) -> bool:
         status = self._fetch_json(name, "/admin/status")
-        return bool(status.get("catching_up_shards") or status.get("unreachable_nodes"))
+        return any(map(status.get, ("catching_up_shards", "unreachable_nodes", "outage")))
 
     def _fetch_json(self, name: str, path: str) -> dict[str, Any]:
         """Return the body of a successful GET, or an empty dict."""

@@ -99,7 +99,7 @@ class DialogueLayer:
             tasks.create_task(self.drainer.move_dialogues_while_draining())
 
     def describe_outage(self) -> str | None:
-        return describe_outage(self._turn_log.shard_map, self.balancer)
+        return describe_outage(self._turn_log, self.balancer)
 
     def raise_if_unable_to_serve(self) -> None:
         self.shedder.raise_if_shedding()

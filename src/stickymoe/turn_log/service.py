@@ -12,6 +12,7 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.abstentions import Abstentions
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
 from stickymoe.turn_log.core.messages import Read, Register, Request, Vote
@@ -208,6 +209,7 @@ class TurnLog:
         self._worker = ReplicaWorker(config.name, self._log_file)
         self._confirmer = LogConfirmer(transport, self._worker, self._log_file)
         self._environment = NodeEnvironment(config.name, transport, self._worker)
+        self.abstentions = Abstentions(membership, self._worker)
         self._proposers = ProposerPool(self._environment)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
         self._scrubber = Scrubber(self._environment, self._worker, self._log_file)
@@ -248,6 +250,7 @@ class TurnLog:
             raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
         self._membership.subscribe_liveness(self._handle_liveness_change)
         tasks = self._environment.tasks
+        tasks.spawn_essential_task(self.abstentions.publish_periodically())
         tasks.spawn_essential_task(self._eraser.erase_periodically())
         tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
         await asyncio.gather(self._synchronizer.start(), self._scrubber.start())

@@ -1,0 +1,53 @@
+"""Gossips the shards on which a live replica does not vote, so that `/health` can count quorums."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from stickymoe.errors import UnavailableError
+from stickymoe.tasks import contain_failure
+from stickymoe.transport.membership import Membership, Topic
+from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import SHARD_COUNT
+from stickymoe.turn_log.core.shard_state import Role
+from stickymoe.turn_log.replica_worker import ReplicaWorker
+
+POLL_INTERVAL_S = 0.25
+# An ordinary start catches up within this time, and then causes no gossip.
+MIN_DURATION_S = 5.0
+
+_ABSTENTIONS = Topic("turn_log.abstentions", bytes)
+_ALL_SHARDS_MASK = (1 << SHARD_COUNT) - 1
+
+
+class Abstentions:
+    def __init__(self, membership: Membership, worker: ReplicaWorker) -> None:
+        self._membership = membership
+        self._worker = worker
+
+    def get_shard_mask(self, node: str) -> int:
+        """Bit `shard` is set if `node` does not vote on it."""
+        return int.from_bytes(self._membership.get_value(_ABSTENTIONS, node) or b"")
+
+    async def publish_periodically(self) -> None:
+        last_voting_s = time.monotonic()
+        while True:
+            if not (self._worker.status.catching_up_shards or self._worker.status.write_error):
+                last_voting_s = time.monotonic()
+            async with contain_failure("publish turn log abstentions"):
+                with suppress(UnavailableError):
+                    is_lasting = time.monotonic() - last_voting_s > MIN_DURATION_S
+                    mask = await self._read_shard_mask() if is_lasting else 0
+                    encoded = mask.to_bytes(SHARD_COUNT // 8).lstrip(b"\0")
+                    self._membership.publish(_ABSTENTIONS, encoded)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _read_shard_mask(self) -> int:
+        if self._worker.status.write_error:
+            return _ALL_SHARDS_MASK
+        return await self._worker.run_job(_compute_shard_mask)
+
+
+def _compute_shard_mask(replica: Replica) -> int:
+    roles = {shard: replica.shards[shard].role for shard in replica.catching_up}
+    return sum(1 << shard for shard, role in roles.items() if role is not Role.PARTIAL_VOTER)
