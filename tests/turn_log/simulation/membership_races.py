@@ -329,9 +329,9 @@ async def restart_moved_cluster_after_its_first_catch_up(cluster):
 @register_race()
 async def fail_disk_at_end_of_first_catch_up(cluster):
     await cluster.save_turn_on("ab")
-    _move_directories(cluster, "a")
-    await cluster.sync_node("a", "b")
-    finish_sync = await cluster.start_delayed_sync("a", "c", ListHeads, "c")
+    cluster.restart_node("a", image_index=0)
+    await cluster.sync_node("a", "cc")
+    finish_sync = await cluster.start_delayed_sync("a", "b", ListHeads, "b")
     cluster.processes["a"].store.disk_state = DiskState.FAILED
     await finish_sync()
     assert cluster.processes["a"].replica.catching_up, "a voter's directory is not established"
