@@ -526,6 +526,28 @@ async def add_lost_nodes_after_data_loss(cluster):
     await cluster.rebalance_shards(goal)
 
 
+@register_race(
+    "keep_copy_from_before_recovery",
+    "erase_copy_before_recovery_has_voter",
+    violation="saved turn|stale read",
+)
+async def restore_survivor_from_before_data_loss(cluster):
+    """The backup of a has three turns, but a had only the first at the recovery."""
+    image_indices = []
+    for _ in range(3):
+        await cluster.save_turn_on("ab")
+        image_indices.append(len(cluster.disk_images["a"]))
+        cluster.disk_images["a"].append(cluster.processes["a"].store.durable_image)
+    for node in "bc":
+        cluster.crash_node(node)
+    cluster.restart_node("a", image_indices[0])
+    await _recover_without_proposers(cluster)
+    await cluster.save_turn_on("ade")
+    assert len(cluster.checker.decided) == 2
+    cluster.restart_node("a", image_indices[-1])
+    await cluster.wait_until_caught_up()
+
+
 @register_race("recover_without_catch_up")
 async def accept_data_loss_that_loses_nothing(cluster):
     await _save_turn_on_newcomer(cluster)

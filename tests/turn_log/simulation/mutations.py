@@ -206,6 +206,16 @@ def distrust_directory_of_learner(original, self, replicas):
         self.trust.level = Trust.NEW
 
 
+@register_mutation(_StepPlanner, "plan_shard")
+def keep_copy_from_before_recovery(original, self, shard, replicas):
+    return replace(original(self, shard, replicas), merged_recovery_epoch=0)
+
+
+@register_mutation(data_loss, "_remove_lost_nodes")
+def erase_copy_before_recovery_has_voter(original, replicas, lost, allocator, version):
+    return replace(original(replicas, lost, allocator, version), merged_recovery_epoch=version)
+
+
 @register_mutation(data_loss, "_needs_confirmation")
 def never_confirm_new_directories(original, shard, replicas, reports):
     return False

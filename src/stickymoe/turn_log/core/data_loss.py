@@ -105,5 +105,10 @@ def _remove_lost_nodes(
     }
     outgoing = extra_sources[0] if extra_sources else None
     return ReplicaSet(
-        members, outgoing=outgoing, epoch=version, fences=fences, recovery_epoch=version
+        members,
+        outgoing=outgoing,
+        epoch=version,
+        fences=fences,
+        recovery_epoch=version,
+        merged_recovery_epoch=replicas.merged_recovery_epoch,
     )

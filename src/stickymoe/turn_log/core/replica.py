@@ -14,7 +14,7 @@ from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.missing_keys import MissingKeys
 from stickymoe.turn_log.core.records import Record
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
+from stickymoe.turn_log.core.shard_map import NO_REPLICAS, UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.core.shard_state import CATCH_UP_ROLES, Role, ShardReport, ShardState
 from stickymoe.turn_log.core.store import Store
 
@@ -98,7 +98,8 @@ class Replica:
     def install_shard_map(self, shard_map: ShardMap) -> None:
         """Adopt `shard_map` if it is newer.
 
-        A new replica starts empty: after a declared data loss, an old copy has another history.
+        A new replica starts empty, and so does one whose disk has missed a recovery: after a
+        declared data loss, an old copy has another history.
         """
         self._check_cluster_id(shard_map.cluster_id)
         previous = self.store.shard_map
@@ -111,6 +112,13 @@ class Replica:
             or shard_map.has_same_replica(previous, shard, self.name)
             # A salvage may lose the map. A holder since version 0 has one replica in all of them.
             or not (previous.shards or replicas.get_join_version(self.name))
+        }
+        retained_shards -= {
+            shard
+            for shard, replicas in shard_map.shards.items()
+            if self.name in replicas.holders
+            and replicas.merged_recovery_epoch
+            > previous.shards.get(shard, NO_REPLICAS).recovery_epoch
         }
         while ranges.erase_other_shards(self.store, retained_shards):
             self.store.commit()  # One transaction could exceed the disk's reserve.

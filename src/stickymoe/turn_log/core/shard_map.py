@@ -67,6 +67,8 @@ class ReplicaSet(Record, frozen=True):
     """Gives each node's join version. A fence of round 0 names a new member's first process."""
     recovery_epoch: int = 0
     """The last epoch that dropped sources without a seal."""
+    merged_recovery_epoch: int = 0
+    """The last recovery epoch that has had a voter. A copy from before it is no longer needed."""
 
     @property
     def is_transitional(self) -> bool:

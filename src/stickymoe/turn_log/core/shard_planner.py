@@ -86,6 +86,8 @@ class _StepPlanner:
             planned = replace(replicas, learner=None, outgoing=None)
         else:
             planned = self._promote_learner(replicas, replicas.learner, reports)
+        if any(report.role is Role.VOTER for report in reports.values()):
+            planned = replace(planned, merged_recovery_epoch=planned.recovery_epoch)
         fences = {node: fence for node, fence in planned.fences.items() if node in planned.holders}
         return replace(planned, fences=fences)
 
