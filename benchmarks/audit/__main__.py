@@ -17,18 +17,22 @@ from pathlib import Path
 import msgspec
 import uvloop
 
+from benchmarks.audit.bursts import plan_burst_rounds
 from benchmarks.audit.conversation_pairs import plan_conversation_rounds
 from benchmarks.audit.deletions import plan_deletion_rounds
 from benchmarks.audit.full_disks import enter_mount_namespace, plan_full_disk_rounds
 from benchmarks.audit.kernel_caches import plan_kernel_cache_rounds
 from benchmarks.audit.log_repairs import plan_log_repair_rounds
+from benchmarks.audit.partial_partitions import plan_partial_partition_rounds
 from benchmarks.audit.rebalances import plan_lost_site_rounds, plan_rebalance_rounds
 from benchmarks.audit.replacements import plan_replacement_rounds
 from benchmarks.audit.restarts import plan_restart_rounds
 from benchmarks.audit.rounds import plan_rounds
 from benchmarks.audit.runner import AuditOptions, Report, audit_local_cluster, audit_running_cluster
+from benchmarks.audit.shared_histories import plan_shared_history_rounds
 from benchmarks.audit.shedding import plan_shedding_rounds
 from benchmarks.audit.slow_sites import plan_slow_site_rounds
+from benchmarks.audit.stalled_disks import plan_stalled_disk_rounds
 from stickymoe.cluster.process import raise_open_file_limit
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.topology import load_topology
@@ -48,6 +52,10 @@ PLANNERS = {
     "deletions": plan_deletion_rounds,
     "kernel-caches": plan_kernel_cache_rounds,
     "conversations": plan_conversation_rounds,
+    "shared-histories": plan_shared_history_rounds,
+    "bursts": plan_burst_rounds,
+    "partial-partitions": plan_partial_partition_rounds,
+    "stalled-disks": plan_stalled_disk_rounds,
 }
 
 

@@ -37,6 +37,7 @@ class Conversation:
     ) -> None:
         self.user = user
         self.history: tuple[Exchange, ...] = ()
+        self.entry_node = ""  # Of each request's first attempt. Empty selects a random node.
         self._id = create_id(rng)
         self._recorder = recorder
         self._rng = rng
@@ -165,7 +166,7 @@ class Conversation:
         await asyncio.gather(*map(self._send_with_retries, senders))
 
     async def _send_with_retries(self, send: Sender) -> Operation:
-        return await send_with_retries(self._recorder, self._rng, send)
+        return await send_with_retries(self._recorder, self._rng, send, self.entry_node)
 
 
 def create_id(rng: random.Random) -> str:

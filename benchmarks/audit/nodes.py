@@ -28,6 +28,7 @@ EXPECTED_ERRORS = (
     ("full_disk", "turn log cannot write"),
     ("full_disk", "turn log disk is full"),
     ("fill_disks", "turn log disk is full"),
+    ("stall_disk", "turn log cannot write"),
     ("replace_node", "turn log is fenced"),
 )
 # Matches the marker of each API's messages, and the system message.

@@ -31,6 +31,8 @@ def build_body(operation: Operation) -> dict[str, object]:
     messages = [
         {"role": role, "content": text} for role, text in (*texts, ("user", request.message))
     ]
+    if not messages[0]["content"]:  # The conversation starts with the assistant's greeting.
+        del messages[0]
     if operation.path == RESPONSES_PATH:
         return body | {
             "input": request.message if operation.previous_response_id else messages,

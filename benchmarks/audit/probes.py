@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections import Counter
@@ -10,7 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 from subprocess import PIPE, STDOUT
 
-from benchmarks.audit.clients import RETRYABLE_OUTCOMES, DialogueClient, Sender
+from benchmarks.audit.clients import RETRY_TIMEOUT_S, RETRYABLE_OUTCOMES, DialogueClient, Sender
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.nodes import fetch_statuses
 from benchmarks.audit.purge import check_purge
@@ -99,11 +100,50 @@ class ProbeRound:
         )
         return probes
 
-    async def check_requests_succeed(
+    async def prepare_next_turns(self, site: str, probe_count: int) -> list[Sender]:
+        """Start dialogues at `site`, their likeliest home, and return the senders of turn 1."""
+        senders: list[Sender] = []
+        for _ in range(probe_count):
+            probe = DialogueClient(self.recorder, self.rng)
+            probe.entry_node = self.injector.cluster.get_node(site).name
+            event = (await probe.run_turn(probe.create_request(PROBE_MESSAGE_CHARACTERS, 1))).event
+            assert event is not None, f"turn 0 of probe {probe.dialogue_id} was rejected"
+            self.coverage["probes with their home at the target site"] += event.home == site
+            senders.append(
+                partial(
+                    self.recorder.put_turn,
+                    tenant=probe.tenant,
+                    dialogue_id=probe.dialogue_id,
+                    index=1,
+                    request=probe.create_request(),
+                )
+            )
+        return senders
+
+    async def check_requests_end(
         self, senders: Sequence[Sender], nodes: Sequence[ClusterNode], context: str
     ) -> None:
+        """`RETRY_TIMEOUT_S` also limits an attempt that keep-alives hold open."""
+        tasks = [
+            asyncio.create_task(self.check_requests_succeed([send], nodes, context, math.inf))
+            for send in senders
+        ]
+        try:
+            await asyncio.wait_for(asyncio.gather(*tasks), RETRY_TIMEOUT_S)
+        except TimeoutError:
+            stalled_count = sum(task.cancelling() > 0 for task in tasks)
+            detail = f"{stalled_count} of {len(tasks)} have no result after {RETRY_TIMEOUT_S:g} s"
+            self.add_finding("stalled", context, detail)
+
+    async def check_requests_succeed(
+        self,
+        senders: Sequence[Sender],
+        nodes: Sequence[ClusterNode],
+        context: str,
+        timeout_s: float = AVAILABILITY_TIMEOUT_S,
+    ) -> None:
         """Each of `senders` must get a definite response from one of `nodes`."""
-        deadline = time.monotonic() + AVAILABILITY_TIMEOUT_S
+        deadline = time.monotonic() + timeout_s
 
         async def send_until_deadline(send: Sender) -> Operation:
             while True:
@@ -115,9 +155,7 @@ class ProbeRound:
         operations = await asyncio.gather(*map(send_until_deadline, senders))
         self.coverage[f"{context}: requests"] += len(operations)
         if failed := [item for item in operations if item.outcome in RETRYABLE_OUTCOMES]:
-            detail = (
-                f"{len(failed)} of {len(operations)} still fail after {AVAILABILITY_TIMEOUT_S:g} s"
-            )
+            detail = f"{len(failed)} of {len(operations)} still fail after {timeout_s:g} s"
             self.add_finding("unavailable", context, f"{detail}: {failed[0].error_message}")
 
     async def check_dialogues_are_readable(self, context: str, *failed_sites: str) -> None:

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.audit.bursts import BURST_ACTIONS, BurstRound
 from benchmarks.audit.checker import check_dialogue, group_by_dialogue
 from benchmarks.audit.clients import OUTSIDER_TENANT, DialogueClient
 from benchmarks.audit.conversation_checker import check_conversations, convert_user_deletions
@@ -32,6 +33,7 @@ from benchmarks.audit.load import generate_load
 from benchmarks.audit.log_repairs import DAMAGE_ACTION, LogRepairRound
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
 from benchmarks.audit.openai_checker import convert_posts
+from benchmarks.audit.partial_partitions import HOME_PARTITION_ACTION, PartialPartitionRound
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
 from benchmarks.audit.purge import check_purge
 from benchmarks.audit.rebalances import REBALANCE_ACTIONS, RebalanceRound
@@ -41,8 +43,10 @@ from benchmarks.audit.replacements import REPLACEMENT_ACTION, ReplacementRound
 from benchmarks.audit.replies import check_replies
 from benchmarks.audit.restarts import RESTART_ACTIONS, RestartRound
 from benchmarks.audit.rounds import RoundRunner
+from benchmarks.audit.shared_histories import SHARED_HISTORY_ACTIONS, SharedHistoryRound
 from benchmarks.audit.shedding import SHEDDING_FAULT, SheddingRound
 from benchmarks.audit.slow_sites import SlowSiteRound
+from benchmarks.audit.stalled_disks import STALL_ACTION, StalledDiskRound
 from benchmarks.audit.tenants import check_tenant_isolation
 from benchmarks.audit.throttling import DUTY_CYCLES_S
 from stickymoe.bench.concurrency import run_bounded
@@ -70,6 +74,10 @@ ROUND_TYPES = {
     KERNEL_DAMAGE_ACTION: KernelCacheRound,
     **dict.fromkeys(PAIR_ACTIONS, ConversationPairRound),
     REPLACEMENT_ACTION: ReplacementRound,
+    **dict.fromkeys(SHARED_HISTORY_ACTIONS, SharedHistoryRound),
+    **dict.fromkeys(BURST_ACTIONS, BurstRound),
+    HOME_PARTITION_ACTION: PartialPartitionRound,
+    STALL_ACTION: StalledDiskRound,
 }
 
 
