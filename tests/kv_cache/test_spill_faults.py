@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import errno
 import os
+import shutil
 import threading
+from types import SimpleNamespace
 
 import pytest
 
@@ -133,3 +135,16 @@ async def test_a_read_times_out_although_its_caller_was_cancelled(manager, monke
             assert started.wait(30)
         read.cancel()
         await wait_until(lambda: manager.is_disk_stalled)
+
+
+async def test_spill_files_leave_a_tenth_of_a_small_disk_free(manager, tmp_path, monkeypatch):
+    def measure_disk(_path):
+        used_bytes = file_bytes * (len(list(tmp_path.glob("*.kv"))) + log_file_count)
+        return SimpleNamespace(total=30 * file_bytes, free=30 * file_bytes - used_bytes)
+
+    file_bytes, log_file_count = manager.get_usage().disk_used_bytes // CACHE_COUNT, 9
+    monkeypatch.setattr(manager_module, "DISK_CHECK_INTERVAL_S", 0.01)
+    monkeypatch.setattr(shutil, "disk_usage", measure_disk)
+    await wait_until(lambda: len(list(tmp_path.glob("*.kv"))) == 18)
+    log_file_count = 2
+    await wait_until(lambda: manager.get_usage().disk_bytes == 25 * file_bytes)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import shutil
 import threading
 import time
 from collections import Counter
@@ -43,6 +44,8 @@ logger = logging.getLogger(__name__)
 DISK_RETRY_INTERVAL_S = 30.0
 DELETE_RETRY_INTERVAL_S = 10.0
 DISK_CHECK_INTERVAL_S = 2.0
+# Spill files leave the lesser of these free, for the growth of the turn log.
+MIN_FREE_BYTES, MIN_FREE_FRACTION = 256 << 20, 0.1
 
 _READER_THREAD_COUNT = 4
 _CLOSE_TIMEOUT_S = 5.0
@@ -82,7 +85,8 @@ class KvCacheManager:
         memory = map_anonymous_pages(block_count * self._stride_bytes)
         self.pool: Pool = memory.reshape(model_config.num_layers, block_count, block_bytes)
         self.prefaulter = Prefaulter(self.pool)
-        self._disk_bytes = disk_bytes
+        self._directory = directory
+        self._disk_bytes = self._max_disk_bytes = disk_bytes
         self._mask = BlockMask(model_config)
         self._store = store = SpillStore(directory, model_config, fingerprint)
         self.layer_groups = store.layer_groups
@@ -120,6 +124,7 @@ class KvCacheManager:
         self.prefaulter.extend_resident_range(0)
         await self.prefaulter.wait_until_resident()
         await self._start_reader_threads()
+        await self._fit_limit_to_disk()
         self._tasks.spawn_essential_task(self._free_space_for_log())
 
     async def close(self) -> None:
@@ -303,6 +308,23 @@ class KvCacheManager:
             await asyncio.sleep(get_aligned_delay_s(DISK_CHECK_INTERVAL_S))
             if self._index.disk_used_bytes and self.is_log_disk_full():
                 self._reduce_disk_limit()
+            await self._fit_limit_to_disk()
+
+    async def _fit_limit_to_disk(self) -> None:
+        """The writer's thread measures, so that the queued writes and deletions are included."""
+        index, used_bytes = self._index, self._index.disk_used_bytes
+        try:
+            self._watchdog.raise_if_stalled()
+            measurement = self._writer.submit(shutil.disk_usage, self._directory)
+            usage = await self._watchdog.wait_for_io(measurement)
+        except OSError:
+            return
+        spare_bytes = usage.free - min(MIN_FREE_BYTES, int(usage.total * MIN_FREE_FRACTION))
+        is_reduced = index.disk_limit_bytes < self._disk_bytes
+        self._disk_bytes = min(max(used_bytes + spare_bytes, 0), self._max_disk_bytes)
+        if not is_reduced or self._disk_bytes < index.disk_limit_bytes:
+            index.disk_limit_bytes = self._disk_bytes
+            index.free_disk_space(0, time.monotonic(), kept_file=None)
 
     async def _free_blocks_after_read(self, read: Future[None], block_ids: list[int]) -> None:
         await asyncio.gather(asyncio.wrap_future(read), return_exceptions=True)
