@@ -149,7 +149,7 @@ async def test_overlapping_replies_of_minutes_do_not_starve_a_large_turn(
     large = create_request("tenant/large", prompt_length, max_tokens=max_tokens)
     async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
         controller, reservations, retry_s = node.engine._admission, {}, 1
-        for clock.now_s in range(900):
+        for clock.now_s in range(180):
             if (ended := reservations.pop(clock.now_s - 120, None)) is not None:
                 controller.release(ended)
             other = create_request(f"tenant/{clock.now_s}", 2, max_tokens=other_max_tokens)
@@ -167,7 +167,7 @@ async def test_overlapping_replies_of_minutes_do_not_starve_a_large_turn(
             if not reservations:
                 return
             retry_s = clock.now_s + controller.revoke_reservation(reservation)  # It got no lease.
-        pytest.fail("the turn was refused for 900 s")
+        pytest.fail("the turn was refused for 180 s")
 
 
 async def test_a_node_with_a_stalled_disk_lets_refused_turns_move(tmp_path, monkeypatch):
@@ -180,3 +180,16 @@ async def test_a_node_with_a_stalled_disk_lets_refused_turns_move(tmp_path, monk
             with pytest.raises(UnavailableError, match="disk is stalled"):
                 submit_request(node, request)
             assert submit_request(node, create_request("small", 2))
+
+
+async def test_a_long_reservation_leaves_the_spare_memory_to_others_and_ends(tmp_path, clock):
+    rebuild = create_rebuild("rebuild", 8900)  # Leaves two blocks.
+    async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
+        assert submit_request(node, create_request("running", 2, max_tokens=1000))
+        for clock.now_s in range(70):
+            assert not submit_request(node, rebuild)
+        admitted = [bool(submit_request(node, create_request(key, 2))) for key in "abc"]
+        assert admitted == [True, True, False]
+        for clock.now_s in range(70, 210):
+            assert not submit_request(node, rebuild)
+        assert submit_request(node, create_request("d", 2))

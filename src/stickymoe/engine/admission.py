@@ -26,6 +26,8 @@ from stickymoe.engine.prefill_planning import (
 )
 from stickymoe.engine.starvation import StarvationGuard
 from stickymoe.errors import BusyError
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.model.config import ModelConfig
 
 _MAX_BACKGROUND_BACKLOG_S = 4.0
@@ -75,6 +77,7 @@ class AdmissionController:
         self._rebuild_waiters = RebuildWaiters()
         self._other_waiters = RebuildWaiters()
         self._guard = StarvationGuard()
+        self._running_turns: dict[Reservation, tuple[float, int]] = {}
         self._kv_capacity_tokens = kv_capacity_tokens
         self._long_reply_tokens = Counter[str]()
         self._long_reply_guards = defaultdict[str, StarvationGuard](
@@ -104,6 +107,7 @@ class AdmissionController:
         self._planner.start_plan(prefill)
         self._limiter.load_s += decode_pass_s
         self.running_count += 1
+        self._running_turns[reservation] = now_s, _count_leased_tokens(request)
         self._long_reply_tokens[request.tenant_name] += _count_long_reply_tokens(request)
         return reservation
 
@@ -117,7 +121,10 @@ class AdmissionController:
         key, now_s = request.cache_key, time.monotonic()
         self._free_resources(reservation)
         self._record_refusal(request)
-        if reservation.has_priority and self._guard.reserve_memory(request.waiter_key, now_s):
+        spare_count = self._kv_capacity_tokens - _count_leased_tokens(request)
+        if reservation.has_priority and self._guard.reserve_memory(
+            request.waiter_key, now_s, spare_count
+        ):
             return 1.0
         is_rebuild = reservation.prefill.queue.is_rebuild
         return (self._rebuild_waiters if is_rebuild else self._other_waiters).add_client(key, now_s)
@@ -168,6 +175,7 @@ class AdmissionController:
         self.finish_prefill(reservation)
         self._limiter.load_s -= reservation.decode_pass_s
         self.running_count -= 1
+        del self._running_turns[reservation]
         self._long_reply_tokens[request.tenant_name] -= _count_long_reply_tokens(request)
 
     def _record_refusal(self, request: GenerationRequest) -> None:
@@ -221,7 +229,8 @@ class AdmissionController:
         return plan
 
     def _admit_turn(self, request: GenerationRequest, num_cached_tokens: int) -> PrefillPlan:
-        if self._guard.is_memory_reserved(time.monotonic()):
+        token_count, running_turns = _count_leased_tokens(request), self._running_turns.values()
+        if self._guard.is_turn_held_back(token_count, running_turns, time.monotonic()):
             raise self._create_refusal(
                 request, "the home's KV memory is reserved for an older turn"
             )
@@ -290,6 +299,10 @@ class AdmissionController:
             backlog_s = sum(backlogs_s.values())
         if backlog_s > limit_s:
             raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued")
+
+
+def _count_leased_tokens(request: GenerationRequest) -> int:
+    return BLOCK_SIZE * count_blocks(len(request.prompt_token_ids) + request.sampling.max_tokens)
 
 
 def _count_long_reply_tokens(request: GenerationRequest) -> int:
