@@ -1,5 +1,6 @@
 """A drain ends, and its node survives, whatever its targets answer."""
 
+import asyncio
 import math
 
 import pytest
@@ -120,3 +121,15 @@ async def test_a_turn_that_starts_during_its_dialogues_move_delays_the_drain(clu
     source.engine.token_limit = math.inf
     await turns[0]
     await wait_until(lambda: not drainer.get_status().remaining_dialogues)
+
+
+async def test_dialogues_without_a_cache_leave_without_waiting_for_a_target(cluster):
+    source = cluster.get_node((await cluster.nodes[0].put_turn("d", 0)).home)
+    source.engine.drop_cache("alice/d")
+    for node in cluster.nodes:
+        node.transport.register_stream(drain.ADOPT, lambda *_: asyncio.Event().wait())
+    drainer = source.dialogues.drainer
+    assert drainer.get_status().remaining_dialogues == 1
+    drainer.set_draining(True)
+    await wait_until(lambda: not drainer.get_status().remaining_dialogues)
+    assert (await source.put_turn("d", 1)).home != source.site

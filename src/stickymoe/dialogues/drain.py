@@ -24,7 +24,7 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 RETRY_INTERVAL_S = 1.0
-MAX_CONCURRENT_MOVES = 4
+MAX_CONCURRENT_MOVES = 8
 # A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
 # this many, the target computes what it lacks, or adopts the dialogue without it.
 MAX_COPY_ATTEMPTS = 3
@@ -126,7 +126,9 @@ class Drainer:
         self._moving_keys.remove(key)
 
     async def _move_between_turns(self, key: str) -> None:
-        if self._postponement_counts[key] >= MAX_POSTPONED_MOVES:
+        """A dialogue without a cache needs no takeover, which costs three quorum operations."""
+        has_state = self._caches.has_primary_cache(key) or self._home.has_running_turn(key)
+        if not has_state or self._postponement_counts[key] >= MAX_POSTPONED_MOVES:
             self._home.release(key)  # A draining node declines a dialogue that has no state here.
             return
         async with self._move_semaphore:
