@@ -9,7 +9,8 @@ the nodes as failed.
 exist in HTTP/1.0, which nginx 1.22 sends by default.
 
 **What failed.** The first fix padded only requests with HTTP/1.0 or a forwarding header. Another tester showed that
-nginx 1.31 sends neither, so nothing distinguishes it from a direct client.
+nginx 1.31 sends neither, so nothing distinguishes it from a direct client. The same tester erased an end user during a
+padded turn. The SDK retried the broken connection and saved the history again, so that error is now sent as the body.
 
 **Cost.** A failure after those 50 s breaks the connection instead of sending its status, for direct clients too.
 

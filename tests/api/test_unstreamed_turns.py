@@ -97,3 +97,21 @@ async def test_padding_waits_for_the_history_lookup(cluster, monkeypatch):
     monkeypatch.setattr(ChatService, "continue_history", continue_after_delay)
     turns = start_turns(cluster, cluster.nodes[0].url)
     await finish_turns(cluster, turns)
+
+
+async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cluster, monkeypatch):
+    """An SDK retries a connection error, which would save the deleted history again."""
+    cluster.configure_engines(forced_reply=REPLY.encode())
+    node = cluster.nodes[0]
+    dialogue_id = await send_turn(cluster, node.url, REQUESTS[1])
+    monkeypatch.setattr("stickymoe.api.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
+    cluster.configure_engines(token_limit=5)
+    async with cluster.session.post(
+        f"{node.url}/v1/chat/completions",
+        json={"messages": build_messages("b", REPLY, "next")},
+        headers={"Authorization": "Bearer alice"},
+    ) as response:
+        await wait_until(lambda: count_running_generations(cluster) == 1)
+        await node.client.delete_dialogue(dialogue_id)
+        [body] = await asyncio.gather(response.json(), return_exceptions=True)
+    assert isinstance(body, dict) and body["error"]["code"] == "not_found"

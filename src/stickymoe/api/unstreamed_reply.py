@@ -9,7 +9,13 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from stickymoe.api.protocol import create_json_response, send_chunked_headers, to_service_error
+from stickymoe.api.protocol import (
+    create_json_response,
+    send_chunked_headers,
+    to_error_event,
+    to_service_error,
+)
+from stickymoe.errors import NotFoundError
 
 # Below the 60 s for which nginx waits for a byte by default. A proxy need not identify itself.
 PADDING_INTERVAL_S = 50.0
@@ -42,7 +48,7 @@ async def _send_padded_body(
     turn: asyncio.Task[object],
     get_headers: Callable[[], dict[str, str] | None],
 ) -> web.StreamResponse:
-    """Commit to 200 and send whitespace, which JSON ignores. A failure breaks the connection."""
+    """Send 200 and whitespace, which JSON ignores. Most failures break the connection."""
     headers = get_headers() or {}
     response = web.StreamResponse(
         headers={"Content-Type": "application/json", "X-Accel-Buffering": "no"} | headers
@@ -53,10 +59,12 @@ async def _send_padded_body(
             await response.write(b" ")
         await asyncio.wait([turn], timeout=PADDING_INTERVAL_S)
     try:
-        body = msgspec.json.encode(turn.result())
+        body: bytes | None = msgspec.json.encode(turn.result())
     except Exception as error:
         logger.info("padded response interrupted", extra={"code": to_service_error(error).code})
-        body = None
+        # A client retries a broken connection, and a POST would save its deleted history again.
+        is_final = isinstance(error, NotFoundError) and request.method == "POST"
+        body = msgspec.json.encode(to_error_event(to_service_error(error))) if is_final else None
     if body is None or get_headers() != headers:
         request.protocol.force_close()
     else:
