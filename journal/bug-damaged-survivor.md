@@ -1,6 +1,6 @@
 # A damaged survivor blocked the removal of a lost site for good
 
-**Found by** a model that read the code. Another model reproduced it in one process, and fixed it; the labels are
+**Found by** a model that read the code. Other models reproduced it on real nodes, and fixed it; the labels are
 model-labelled.
 
 **How it showed.** One replica was lost. The second had missed a turn, and that dialogue's head was damaged.

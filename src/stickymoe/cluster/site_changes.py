@@ -139,7 +139,8 @@ def _describe_status(status: RebalanceStatus, lost_nodes: set[str]) -> str:
         text += f"; waiting for {', '.join(status.waiting_for)}"
     if needed_nodes := sorted(lost_nodes.intersection(status.waiting_for)):
         text += (
-            f". A node that restarted must catch up from the lost {', '.join(needed_nodes)}: "
+            ". A node that restarted or is damaged must catch up from the lost "
+            f"{', '.join(needed_nodes)}: "
             "start that node, with an empty disk if need be, or use --accept-data-loss"
         )
     return text
