@@ -169,3 +169,16 @@ async def test_conversation_with_many_equal_exchanges_keeps_its_dialogue(cluster
             await sender.send(cluster.nodes[0], build_messages(*texts, "status?"))
         ).index == index
         texts += ["status?", "OK"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-repetitive-conversation.md"
+)
+async def test_conversation_with_many_equal_exchanges_continues_its_branch(cluster):
+    sender, texts = TurnSender("chat", is_streamed=False), []
+    cluster.configure_engines(forced_reply=b"OK")
+    for attempt_count in (*[1] * 17, 2, 1, 1):
+        for _ in range(attempt_count):
+            reply = await sender.send(cluster.nodes[0], build_messages(*texts, "status?"))
+        texts += ["status?", "OK"]
+    assert reply.index == 1

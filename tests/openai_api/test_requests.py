@@ -44,6 +44,8 @@ def decode_chat(**fields):
         ({"messages": HELLO + build_messages("a", system="late")}, "messages[1].role='system'"),
         ({"messages": [{"role": "tool", "content": ""}]}, "'tool' at messages[0].role"),
         ({"messages": [{"role": "assistant", "tool_calls": [1]}]}, "tool_calls=[1]"),
+        ({"messages": [{"type": "item_reference", "id": "msg"}]}, "send the message's text"),
+        ({"messages": [{"type": "message", "content": ""}]}, "role"),
         ({"messages": [{"role": "user"}]}, "content is required"),
         ({"messages": build_messages([{"type": "image_url"}])}, "image_url"),
         ({"messages": build_messages("\ud800")}, "messages has invalid Unicode"),

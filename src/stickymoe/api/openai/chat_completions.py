@@ -4,10 +4,11 @@ import time
 
 import msgspec
 
+from stickymoe.api.event_stream import encode_event
 from stickymoe.api.openai.messages import Messages, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.dialogues.request_claims import Position
-from stickymoe.schema import CompleteEvent, MaxTokens, TurnInput, Usage
+from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, TurnInput, Usage
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -57,6 +58,9 @@ class ChatEncoder:
         if self._includes_usage:
             chunks += self._encode_chunk(choices=[], usage=_build_usage(event.usage))
         return chunks + b"data: [DONE]\n\n"
+
+    def encode_error(self, detail: ErrorDetail) -> bytes:
+        return encode_event(b"error", {"type": "error", "error": detail})
 
     def _encode_delta(self, delta: dict[str, object], finish_reason: str | None = None) -> bytes:
         choice = {"index": 0, "delta": delta, "finish_reason": finish_reason}

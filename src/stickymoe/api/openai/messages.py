@@ -22,14 +22,21 @@ class TextPart(Struct):
 class Message(Struct, kw_only=True):
     """Other fields, such as the `id` and `status` of an echoed reply, are ignored."""
 
-    type: Literal["message"] = "message"
-    role: Literal["system", "developer", "user", "assistant"]
+    type: Literal["message", "item_reference"] = "message"
+    role: Literal["system", "developer", "user", "assistant"] | None = None
     content: str | list[TextPart] | None = None
     tool_calls: object = None
     function_call: object = None
     audio: object = None
 
     def __post_init__(self) -> None:
+        if self.type != "message":
+            raise ValueError(
+                f"type={self.type!r} is not supported; "
+                "send the message's text, or use previous_response_id"
+            )
+        if self.role is None:
+            raise ValueError("role is required")
         for name in ("tool_calls", "function_call", "audio"):
             if value := getattr(self, name):
                 raise ValueError(f"{name}={reprlib.repr(value)} is not supported")

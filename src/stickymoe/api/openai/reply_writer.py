@@ -5,18 +5,18 @@ from typing import Protocol
 
 from aiohttp import web
 
-from stickymoe.api.event_stream import EventStream, encode_event
+from stickymoe.api.event_stream import EventStream
 from stickymoe.api.protocol import to_error_event, to_service_error
 from stickymoe.api.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.request_claims import Position
-from stickymoe.schema import CompleteEvent
+from stickymoe.schema import CompleteEvent, ErrorDetail
 
 TurnRunner = Callable[[ChatCall], Awaitable[CompleteEvent]]
 
 
 class ReplyEncoder(Protocol):
-    """A stream is `encode_start`, any number of `encode_text`, and `encode_end`."""
+    """A stream is `encode_start`, any number of `encode_text`, and `encode_end` or an error."""
 
     def build_body(self, event: CompleteEvent) -> dict[str, object]: ...
 
@@ -25,6 +25,8 @@ class ReplyEncoder(Protocol):
     def encode_text(self, text: str) -> bytes: ...
 
     def encode_end(self, event: CompleteEvent) -> bytes: ...
+
+    def encode_error(self, detail: ErrorDetail) -> bytes: ...
 
 
 def build_position_headers(position: Position) -> dict[str, str]:
@@ -69,7 +71,11 @@ class ReplyWriter:
             if not stream.is_started:
                 raise
             detail = to_error_event(to_service_error(error)).error
-            return await stream.finish(encode_event(b"error", {"type": "error", "error": detail}))
+            text_events = stream.take_pending_events()
+            encoder = self._encoder or self._create_encoder(
+                self._call.position, self._call.request_tag
+            )
+            return await stream.finish(text_events + encoder.encode_error(detail))
         finally:
             self._call.stream = None  # Breaks a reference cycle that holds the request body.
         # Events are numbered in the order of their encoding. An empty reply has not started yet.

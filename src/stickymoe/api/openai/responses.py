@@ -14,7 +14,7 @@ from stickymoe.dialogues.branches import PARAGRAPH_SEPARATOR, PreviousTurn, join
 from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.dialogues.request_claims import Position
 from stickymoe.errors import InvalidRequestError, NotFoundError
-from stickymoe.schema import CompleteEvent, MaxTokens, TurnInput, Usage
+from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, TurnInput, Usage
 
 RESPONSE_ID_PATTERN = re.compile(
     r"resp_([0-9a-z]{32})([0-9a-f]{12})?_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
@@ -147,6 +147,11 @@ class ResponseEncoder:
             + self._encode_event("output_item.done", output_index=0, item=self._build_item(event))
             + self._encode_event("completed", response=self.build_body(event))
         )
+
+    def encode_error(self, detail: ErrorDetail) -> bytes:
+        """The SDK's schema has flat fields, but the SDK raises only for a nested `error`."""
+        fields = {"sequence_number": self._sequence_number + 1, "param": None, "error": detail}
+        return encode_event(b"error", {"type": "error", **msgspec.structs.asdict(detail), **fields})
 
     def _build_item(self, event: CompleteEvent) -> dict[str, object]:
         status = "incomplete" if event.finish_reason == "length" else "completed"
