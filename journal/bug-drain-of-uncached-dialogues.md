@@ -7,7 +7,9 @@ model-labelled.
 overloaded cluster, so four at a time moved under two dialogues per second. The earlier fix for postponed moves did not touch this.
 
 **Fix.** A dialogue without a cache is only released. Its next turn selects a new home, as after its view's eviction. Eight moves run at once.
+With that alone, 113 small caches still took 117 s, at one copy per target. So copies of up to 2 MiB no longer wait for each other.
 
 **Cost.** Such dialogues are not counted as moved, and stay at the site if their next turn comes after the drain has been ended.
 
-**Test.** `tests/dialogues/test_drain_failures.py::test_dialogues_without_a_cache_leave_without_waiting_for_a_target`.
+**Tests.** `test_dialogues_without_a_cache_leave_without_waiting_for_a_target` and
+`test_small_caches_are_copied_to_one_target_concurrently` in `tests/dialogues/test_drain_failures.py`.

@@ -133,3 +133,17 @@ async def test_dialogues_without_a_cache_leave_without_waiting_for_a_target(clus
     drainer.set_draining(True)
     await wait_until(lambda: not drainer.get_status().remaining_dialogues)
     assert (await source.put_turn("d", 1)).home != source.site
+
+
+async def test_small_caches_are_copied_to_one_target_concurrently(cluster, monkeypatch):
+    async def stall_copy(_peer, key):
+        copied_keys.add(key)
+        await asyncio.Event().wait()
+
+    source, copied_keys = cluster.nodes[0], set()
+    for index in range(drain.MAX_CONCURRENT_MOVES):
+        await source.put_turn(f"d{index}", 0)
+    monkeypatch.setattr(CopyCosts, "is_copy_faster", lambda *_: True)
+    monkeypatch.setattr(source.copier, "send_cache", stall_copy)
+    source.dialogues.drainer.set_draining(True)
+    await wait_until(lambda: len(copied_keys) == drain.MAX_CONCURRENT_MOVES)

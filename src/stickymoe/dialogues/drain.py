@@ -25,6 +25,8 @@ from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 RETRY_INTERVAL_S = 1.0
 MAX_CONCURRENT_MOVES = 8
+# A larger copy fills its link, and leases much memory. A smaller one mostly waits for round trips.
+MAX_CONCURRENT_COPY_BYTES = 2 << 20
 # A copy fails if a turn starts, the target has no free memory, or the spill file is damaged. After
 # this many, the target computes what it lacks, or adopts the dialogue without it.
 MAX_COPY_ATTEMPTS = 3
@@ -178,8 +180,10 @@ class Drainer:
             await self._move_semaphore.acquire()
 
     async def _copy_cache(self, key: str, target: str) -> bool:
+        size_bytes = self._costs.get_size_bytes(self._caches.count_tokens(key))
+        is_small = size_bytes <= MAX_CONCURRENT_COPY_BYTES
         for _ in range(MAX_COPY_ATTEMPTS):
-            async with self._copy_locks[target]:  # One copy fills a link, and leases all it needs.
+            async with contextlib.nullcontext() if is_small else self._copy_locks[target]:
                 if await self._copier.send_cache(target, key):
                     return True
             async with self._admit_another_move():
