@@ -705,6 +705,7 @@ async def restore_old_disk_without_space(cluster):
     same_shard_key = next(key for key in map(str, count()) if get_shard(key) == get_shard(KEYS[0]))
     with cluster.restrict_votes("bc"):
         await cluster.assert_available(KeyChecker(same_shard_key, cluster.network))
+    assert replica.catching_up, "a replica that lacks a saved turn has caught up"
     replica.store.disk_state = DiskState.HEALTHY
     await cluster.sync_node("c", "aa")
     assert not replica.catching_up

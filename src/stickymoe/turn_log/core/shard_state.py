@@ -190,6 +190,6 @@ class ShardState:
             self.is_ready = len(self._merged_sources) >= QUORUM_SIZE
         # After the seal, which any later epoch proves, one voter has all that a newcomer lacks.
         elif self.role is Role.NEWCOMER or not self.get_awaited_sources():
-            self.role = Role.PARTIAL_VOTER if self._missing_heads else Role.VOTER
+            self.role = Role.PARTIAL_VOTER if self._missing_heads or self._overflows else Role.VOTER
             self.trust.level = Trust.ESTABLISHED
             self._restart_syncs()
