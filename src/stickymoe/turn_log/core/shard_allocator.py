@@ -21,7 +21,10 @@ class ShardAllocator:
     ) -> None:
         sites = sorted({location.site for location in targets.values()})
         if len(sites) < REPLICA_COUNT:
-            raise UsageError(f"the turn log needs at least {REPLICA_COUNT} sites, got {sites}")
+            raise UsageError(
+                f"the turn log needs at least {REPLICA_COUNT} sites, got {sites}; first add sites "
+                "with `stickymoe init --change-sites`, and start their nodes"
+            )
         self.targets = targets
         self._locations = locations
         self._loads = Counter(
