@@ -42,6 +42,7 @@ from stickymoe.turn_log.service import TurnLog
 LISTEN_DELAY_LIMIT_S = 3.0
 READINESS_POLL_INTERVAL_S = 0.05
 KEY_RELOAD_RETRY_DELAY_S = 0.5
+FENCED_DISCONNECT_INTERVAL_S = 5.0
 # A collection pauses every stream for tens of milliseconds, and turns leave few cycles.
 GC_ALLOCATION_THRESHOLD = 50_000
 
@@ -118,6 +119,7 @@ class Node:
             stack.push_async_callback(tasks.cancel_tasks)
             tasks.spawn_task(create_missing_shard_map(self._transport, self._turn_log))
             tasks.spawn_essential_task(self._cluster_id_checker.check_until_confirmed())
+            tasks.spawn_essential_task(self._disconnect_peers_while_fenced())
             await self._wait_for_peers()
             await self._server.start()
             stack.push_async_callback(self._server.close)
@@ -279,6 +281,13 @@ class Node:
         finally:
             start_task.cancel()
             stop_task.cancel()
+
+    async def _disconnect_peers_while_fenced(self) -> None:
+        """A peer resolves this node's host only when it connects, and may get a cached answer."""
+        while True:
+            await asyncio.sleep(FENCED_DISCONNECT_INTERVAL_S)
+            if self._turn_log.is_fenced:
+                self._transport.close_incoming_connections("this process is fenced")
 
     async def _wait_for_peers(self) -> None:
         deadline = time.monotonic() + LISTEN_DELAY_LIMIT_S

@@ -33,9 +33,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     `ca_file`, `certificate_file` and `key_file` are the mutual TLS credentials for peers.
     `api_keys_file` holds the hashed tenant and admin keys. Empty `cpu_ids` means unpinned.
-    `is_joining` is set once `nodes` differs from the initial nodes: a node with an empty disk
-    then gets the shard map from a peer instead of computing it. `model_revision` is the commit of
-    a Hugging Face model, and `model_fingerprint` is that commit's fingerprint.
+    `is_joining` is ignored, and occurs only in files of earlier releases.
+    `model_revision` is the commit of a Hugging Face model, and `model_fingerprint` is that
+    commit's fingerprint.
     """
 
     name: str
@@ -46,7 +46,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     api_keys_file: Path
     https: HttpsConfig | None = None
     cpu_ids: tuple[int, ...] = ()
-    is_joining: bool = False
+    is_joining: bool | msgspec.UnsetType = msgspec.UNSET
     model_revision: str | msgspec.UnsetType = msgspec.UNSET
     model_fingerprint: str | msgspec.UnsetType = msgspec.UNSET
     nodes: tuple[NodeAddress, ...]

@@ -81,6 +81,7 @@ class Connector:
         listeners = create_listeners(address.host, address.expert_port)
         self._acceptor = Acceptor(listeners, _LISTEN_BACKLOG, self._serve_channel, self._tasks)
         self._tasks.spawn_essential_task(self._maintain_channels())
+        self._transport.subscribe_incoming_close(self._close_inbound_channels)
 
     async def close(self) -> None:
         if self._acceptor is not None:
@@ -186,6 +187,11 @@ class Connector:
         finally:
             del self._attachments[index]
             detach_channel(exchange, channel)
+
+    def _close_inbound_channels(self) -> None:
+        for index, attachment in self._attachments.items():
+            if index >= OUTBOUND_CHANNEL_COUNT:
+                attachment.is_closed.set()
 
     async def _maintain_channels(self) -> None:
         while True:

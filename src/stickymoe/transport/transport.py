@@ -49,6 +49,7 @@ class Transport:
         self._peers: dict[str, Peer] = {}
         self._outgoing: dict[tuple[str, bool], OutgoingConnection] = {}
         self._reachability_callbacks: list[Callable[[str, bool], None]] = []
+        self._incoming_close_callbacks: list[Callable[[], None]] = []
         self._is_running = False
 
     async def start(self) -> None:
@@ -137,6 +138,17 @@ class Transport:
     def subscribe_reachability(self, callback: Callable[[str, bool], None]) -> None:
         """Call `callback(node, is_reachable)` when a peer in use stops or resumes answering."""
         self._reachability_callbacks.append(callback)
+
+    def subscribe_incoming_close(self, callback: Callable[[], None]) -> None:
+        self._incoming_close_callbacks.append(callback)
+
+    def close_incoming_connections(self, reason: str) -> None:
+        """Make the peers resolve this node's host again. Subscribers close theirs too."""
+        for connection in list(self._context.connections):
+            if isinstance(connection, IncomingConnection):
+                connection.close(reason)
+        for callback in self._incoming_close_callbacks:
+            callback()
 
     def set_peer_available(self, node: str, is_available: bool) -> None:
         self._get_peer(node).set_available(is_available)
