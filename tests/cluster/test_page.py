@@ -355,6 +355,35 @@ async def test_an_unsaved_message_returns_after_a_back_navigation(cluster, page)
     assert await page.get_by_label("Message").input_value() == "unsaved\n\ndraft"
 
 
+async def test_signing_out_with_a_withheld_draft_needs_confirmation(cluster, page):
+    dialogs = []
+    await sign_in(page, "API key", cluster.api_key)
+    await reject_key_at_next_turn(page, "draft")
+    await page.locator('[href="#cluster"]').click()
+    await sign_in(page, "Admin key", cluster.admin_key)
+    page.once("dialog", lambda dialog: dialogs.append(dialog.type) or dialog.dismiss())
+    await click_button(page, "Sign out")
+    assert dialogs == ["confirm"]
+
+
+async def test_a_dialogue_that_interrupts_the_tenant_check_belongs_to_the_new_key(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    while "tenantDigest" not in await page.evaluate("sessionStorage.dialogue"):
+        await asyncio.sleep(0.05)
+    await reject_key_at_next_turn(page, "first tenant")
+    headers = {"X-Tenant-Digest": "other"}
+    await page.route("**/v1/models", lambda route: route.fulfill(headers=headers))
+    await page.route("**/v1/dialogues/*", lambda route: route.abort(), times=1)
+    await sign_in(page, "API key", cluster.api_key)
+    await expect(page.locator("#history-failure")).to_be_visible()
+    await click_button(page, "New dialogue")
+    await reject_key_at_next_turn(page, "second tenant")
+    await page.unroute("**/v1/models")
+    await sign_in(page, "API key", cluster.api_key)
+    await expect(page.get_by_role("button", name="Send")).to_be_enabled()
+    assert await page.get_by_label("Message").input_value() == ""
+
+
 async def test_a_first_message_survives_a_key_rotation(cluster, page):
     await sign_in(page, "API key", cluster.api_key)
     while "tenantDigest" not in await page.evaluate("sessionStorage.dialogue"):

@@ -198,5 +198,11 @@ getElement("stop").addEventListener("click", (event) => {
   requestController.abort();
   if (event.detail) focusInput(); // After a keyboard click, a second Enter would send the draft.
 });
-getElement("new-dialogue").addEventListener("click", () => runExclusively(startDialogue));
+getElement("new-dialogue").addEventListener("click", () => {
+  if (dialogue.wasKeyRejected) {
+    updateDialogue({ tenantDigest: null }); // It is still the rejected key's.
+    checkKey();
+  }
+  runExclusively(startDialogue);
+});
 getElement("load-history").addEventListener("click", () => runExclusively(loadHistory));

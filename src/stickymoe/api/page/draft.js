@@ -11,6 +11,8 @@ const maxTokensInput = getElement("max-tokens");
 let sentMessage = "";
 
 export const getUnsavedText = () => [sentMessage, input.value].filter(Boolean).join(SEPARATOR);
+export const hasUnsavedText = () =>
+  Boolean(getUnsavedText() || sessionStorage.getItem(WITHHELD_DRAFT_ITEM));
 
 /** Empty the input and return its text, which is kept until it is confirmed or restored. */
 export function takeMessage() {
@@ -66,5 +68,5 @@ maxTokensInput.addEventListener("input", () => {
 });
 window.addEventListener("beforeunload", (event) => {
   // Closing the tab deletes its session storage.
-  if (getUnsavedText() || sessionStorage.getItem(WITHHELD_DRAFT_ITEM)) event.preventDefault();
+  if (hasUnsavedText()) event.preventDefault();
 });

@@ -3,7 +3,7 @@
 import { openChat } from "./chat.js";
 import { openCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
-import { clearDraft, getUnsavedText } from "./draft.js";
+import { clearDraft, hasUnsavedText } from "./draft.js";
 
 const VIEWS = [
   { name: "chat", keyField: "api_key", keyLabel: "API key", open: openChat },
@@ -43,7 +43,7 @@ getElement("key-form").addEventListener("submit", (event) => {
   showView();
 });
 getElement("sign-out").addEventListener("click", () => {
-  if (getUnsavedText() && !confirm("Sign out and discard your unsaved message?")) return;
+  if (hasUnsavedText() && !confirm("Sign out and discard your unsaved message?")) return;
   clearDraft();
   sessionStorage.clear();
   location.reload();
