@@ -26,6 +26,7 @@ from stickymoe.dialogues.branches import (
 )
 from stickymoe.dialogues.busy_errors import report_busy_as_unavailable
 from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord
+from stickymoe.dialogues.home import DELETED_BEFORE_TURN
 from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
@@ -303,9 +304,30 @@ class ChatService:
         try:
             event = await self._replay_position(call, claim, context)
         except NotFoundError:
+            if await self._is_claim_deleted(call, claim_log, context):
+                raise NotFoundError(DELETED_BEFORE_TURN) from None
             return None
-        await self._record_saved_turn(call)
+        try:
+            with report_busy_as_unavailable():
+                await self._record_saved_turn(call)
+        except UnavailableError:
+            # A tagged turn's stream entry already keeps its history out of other conversations.
+            if not call.request_tag:
+                raise
         return event
+
+    async def _is_claim_deleted(
+        self, call: ChatCall, claim_log: ClaimLog, context: _Context
+    ) -> bool:
+        """Return whether a deletion at `call.position` has ended the request. Writes nothing."""
+        if not await self._dialogues.is_deleted(call.tenant, call.position.dialogue_id):
+            return False
+        claim = await claim_log.read_claim()  # Another attempt may have branched meanwhile.
+        if claim is None or claim.is_released or claim.get_turn_position() != call.position:
+            return False
+        if claim.position is None or context.previous is not None:
+            return True
+        return await self._may_have_started(call, claim)
 
     async def _replay_position(
         self, call: ChatCall, claim: Claim, context: _Context
@@ -354,7 +376,11 @@ class ChatService:
             # A branch would save the deleted text again.
             is_turn_deleted = isinstance(error, NotFoundError) and (
                 error.message == DELETED_DURING_TURN
-                or (context.previous is None and await self._may_have_started(call, claim))
+                or (
+                    context.previous is None
+                    and claim.is_pinned
+                    and await self._may_have_started(call, claim)
+                )
             )
             if is_turn_deleted:
                 raise
@@ -367,7 +393,7 @@ class ChatService:
     async def _may_have_started(self, call: ChatCall, claim: Claim) -> bool:
         """Return whether an earlier attempt may have run at `call.position` before its deletion."""
         history, message = call.build_history(call.turn_input), call.turn_input.message
-        return claim.is_pinned and await self._index.may_have_started(history, message, claim)
+        return await self._index.may_have_started(history, message, claim)
 
     async def _run_branch(self, call: ChatCall, claim: Claim, context: _Context) -> CompleteEvent:
         try:
