@@ -16,6 +16,9 @@ on the sent text.
 
 **Cost.** At most nine dialogue reads.
 
+**A remaining miss is intended.** One run in eleven lost the cache at its last turn. The parent's home was at
+51% utilization and well above its peers, so it declined the branch, as it would any new dialogue.
+
 **Tests.** `tests/openai_api/test_altered_histories.py`.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.
