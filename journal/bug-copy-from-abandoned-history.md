@@ -8,7 +8,20 @@ restored from a copy taken between the old one and the rollback. Its turns repla
 **Cause.** The rollback forks the history: all three replicas forget decided slots, and decide them again. Both
 branches have the same `cluster_id`, and a merge prefers the longer log.
 
-**Fix.** None was built. These were considered:
+**Failed attempt.** Each shard counted its starts in three [new directories](bug-two-replaced-nodes.md). A copy with a
+lower count was erased instead of merged. That passed the test below. Four scripted runs in the simulation then gave:
+
+| Run | Unchanged | With the count |
+| --- | --- | --- |
+| The rollback above | Lost | Kept |
+| The same, with files restored into the existing directories | Lost | Lost |
+| The same, with a move of the cluster in the abandoned branch | Lost | Lost |
+| All nodes start on a wrong, older backup, and then get the right one, one at a time | Kept | **Every later turn is erased** |
+
+The first and the last run have the same steps, and differ only in which history the operator wants. So no rule can
+discard either safely; the count was not kept. A fix would have to refuse the copy, which needs the last option below.
+
+These were considered, and not built:
 
 - A new `cluster_id` whenever all nodes start on copies. All nodes must change it together, every older copy would then
   be refused although it is harmless, and a restore in place or from a snapshot is not recognized as a copy.
