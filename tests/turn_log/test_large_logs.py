@@ -155,6 +155,13 @@ async def test_message_about_every_shard_has_no_fixed_timeout(cluster, monkeypat
     assert isinstance(await environment.call(peer.name, request), RESPONSE_TYPES[request_type])
 
 
+async def test_fragmented_accept_has_no_fixed_timeout(cluster, monkeypatch):
+    view = await cluster.nodes[0].append_payloads(KEY, [b"first"])
+    monkeypatch.setattr(node_environment, "CALL_TIMEOUT_S", 0)
+
+    assert await view.append(1, bytes(32 << 10))
+
+
 async def test_pages_come_from_the_voter_with_the_faster_link(cluster, reader, monkeypatch):
     thin = cluster.get_replicas(KEY)[0]
     reader.node.transport.get_link_state(thin.site).ns_per_byte *= 100

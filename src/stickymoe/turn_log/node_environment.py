@@ -41,6 +41,8 @@ from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
 CALL_TIMEOUT_S = 3.0
+# A larger accept is a transfer, which has no fixed timeout.
+SMALL_ACCEPT_BYTES = 16 << 10
 BACKOFF_UNIT_S = 0.002
 CONGESTED_CALL_DELAY_S = 0.5
 _LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport)
@@ -191,5 +193,5 @@ def _is_futile(pending: list[Request[Any]], responses: list[Any]) -> bool:
 
 def _is_transfer(request: Request[Any]) -> TypeGuard[VoteRequest]:
     return isinstance(request, ReadEntries) or (
-        isinstance(request, Accept) and count_payload_bytes(request.entries) > READ_PAGE_BYTES
+        isinstance(request, Accept) and count_payload_bytes(request.entries) > SMALL_ACCEPT_BYTES
     )
