@@ -255,3 +255,13 @@ async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(clus
     await cluster.wait_until_caught_up()
 
     await assert_text_is_erased([node])
+
+
+@expect_failure("log-overload-gives-503")
+async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.turn_log.replica_worker.MAX_QUEUED_JOBS", 0)
+
+    with pytest.raises(RetryableError) as error:
+        await dialogue_cluster.nodes[0].put_turn("dialogue", 0)
+
+    assert error.value.status == 429
