@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.selection import select_standby_nodes
 from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
+from stickymoe.errors import BusyError
 from stickymoe.schema import TurnInput
+from tests.dialogues.test_shedding import set_slow
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import MODEL, FakeCopier, verify_history
 from tests.support.waiting import wait_until
@@ -139,3 +141,23 @@ async def test_a_first_turn_that_changes_its_home_reports_no_cached_tokens(clust
     call = TurnCall(KEY, 0, TurnInput(message="hello"), is_streamed=False)
     event = await new_home.dialogues.home.run_turn(call.exclude_node(old_home.config.name), None)
     assert event.usage.cached_tokens == 0
+
+
+async def test_a_turn_ends_the_slow_copy_that_leases_its_key(cluster, monkeypatch):
+    home, standby, other = await start_long_dialogue(cluster)
+
+    async def fetch_forever(*_arguments, **_options):
+        standby.engine.refusal = BusyError("the key is leased")
+        try:
+            await asyncio.Future()
+        finally:
+            standby.engine.refusal = None
+
+    other.forecast.meets_slo = False
+    await cluster.wait_until_converged()
+    with monkeypatch.context() as patch:
+        patch.setattr(FakeCopier, "fetch_cache", fetch_forever)
+        await home.put_turn("a", 1, message="x" * 4500)
+        await wait_until(lambda: standby.engine.refusal)
+    await set_slow(cluster, home)
+    assert (await standby.put_turn("a", 2)).home == standby.site
