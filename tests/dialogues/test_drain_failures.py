@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter
 
 import pytest
 
@@ -9,6 +10,8 @@ from stickymoe.dialogues import drain
 from stickymoe.dialogues.cache_copies import CopyCosts
 from stickymoe.dialogues.home import Home
 from stickymoe.errors import BusyError, ContextLengthExceededError, InvalidRequestError
+from tests.support.configs import create_topology
+from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.waiting import wait_until
 
 
@@ -147,3 +150,26 @@ async def test_small_caches_are_copied_to_one_target_concurrently(cluster, monke
     monkeypatch.setattr(source.copier, "send_cache", stall_copy)
     source.dialogues.drainer.set_draining(True)
     await wait_until(lambda: len(copied_keys) == drain.MAX_CONCURRENT_MOVES)
+
+
+async def test_copies_that_would_fill_a_small_target_run_one_at_a_time(tmp_path, monkeypatch):
+    async def record_copy(peer, _key):
+        running_counts[peer] += 1
+        observed_counts.append(running_counts[peer])
+        await asyncio.sleep(0.1)
+        running_counts[peer] -= 1
+        return True
+
+    topology = create_topology(3, site_fields={"kv_memory_mib": 4}, max_context_tokens=4096)
+    async with run_dialogue_cluster(tmp_path, topology) as cluster:
+        source, running_counts, observed_counts = cluster.nodes[0], Counter(), []
+        for node in cluster.nodes[1:]:
+            node.forecast.meets_slo = False
+        await cluster.wait_until_converged()
+        for index in range(drain.MAX_CONCURRENT_MOVES):
+            await source.put_turn(f"d{index}", 0, message="x" * 1000)
+        monkeypatch.setattr(CopyCosts, "is_copy_faster", lambda *_: True)
+        monkeypatch.setattr(source.copier, "send_cache", record_copy)
+        source.dialogues.drainer.set_draining(True)
+        await wait_until(lambda: not source.dialogues.drainer.get_status().remaining_dialogues)
+    assert set(observed_counts) == {1}

@@ -16,6 +16,8 @@ from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.records import count_context_tokens
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
 from stickymoe.errors import BusyError, ContextLengthExceededError, RetryableError, ServiceError
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import DrainStatus
 from stickymoe.tasks import contain_failure
@@ -179,11 +181,19 @@ class Drainer:
         finally:
             await self._move_semaphore.acquire()
 
+    def _is_small_copy(self, key: str, target: str) -> bool:
+        """Concurrent copies lease at most half of the KV memory of `target`."""
+        config = self._transport.config
+        memory_bytes = config.topology.get_site(config.get_node(target).site).kv_memory_mib << 20
+        token_count = BLOCK_SIZE * count_blocks(self._caches.count_tokens(key))
+        max_bytes = min(MAX_CONCURRENT_COPY_BYTES, memory_bytes // (2 * MAX_CONCURRENT_MOVES))
+        return self._costs.get_size_bytes(token_count) <= max_bytes
+
     async def _copy_cache(self, key: str, target: str) -> bool:
-        size_bytes = self._costs.get_size_bytes(self._caches.count_tokens(key))
-        is_small = size_bytes <= MAX_CONCURRENT_COPY_BYTES
-        for _ in range(MAX_COPY_ATTEMPTS):
-            async with contextlib.nullcontext() if is_small else self._copy_locks[target]:
+        for attempt in range(1, MAX_COPY_ATTEMPTS + 1):
+            # The last attempt waits for the lock, since concurrent copies may refuse each other.
+            is_concurrent = attempt < MAX_COPY_ATTEMPTS and self._is_small_copy(key, target)
+            async with contextlib.nullcontext() if is_concurrent else self._copy_locks[target]:
                 if await self._copier.send_cache(target, key):
                     return True
             async with self._admit_another_move():
