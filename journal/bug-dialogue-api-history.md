@@ -8,16 +8,21 @@ his history as a chat completion, which extended her dialogue, and his DELETE re
 **Cause.** Turns of the dialogue API had no index records, so the history counted as returned once.
 
 **Fix.** Once a tenant has saved an OpenAI turn, a record says so. Its homes then add each turn of the
-dialogue API to the [trie of prompts](bug-edited-history.md), beside the generation and before the save.
+dialogue API to the [trie of prompts](bug-edited-history.md), beside the generation.
+
+**What failed.** The first version needed that write before the save. A tester showed that an outage of the
+record's shard then failed turns whose own shard was healthy. A turn now waits for it until 1 s after its
+start, and the home retries a failed write in the background.
 
 **Rejected.** Indexing every tenant's turns. It would add a permanent key and a decided write per turn where no
 history can ever be resent. One record per dialogue would make every later turn read the dialogues with its opening.
 
 **Cost.** That key and write, for a tenant that uses both APIs. Otherwise one read per home and second.
-While the record's shard has no quorum, that read can delay a turn's completion by 5 s.
+While a record's shard has no quorum, a turn takes at least 1 s.
 
 **Still open.** Turns that earlier releases saved, or that precede the tenant's first OpenAI turn or follow it
-within a second, are not indexed. Nor is a stream that stops before its write ends. Indexing old turns
+within a second, are not indexed. Nor is a turn whose write is still pending; a home keeps 10,000 of those, in memory.
+Indexing old turns
 would need a scan of every log at a tenant's first OpenAI request, and would miss deleted dialogues.
 
 **Tests.** `tests/openai_api/test_dialogue_api_histories.py`, whose third case is expected to fail.

@@ -1,12 +1,16 @@
 """A history that the dialogue API returned continues no other conversation's dialogue."""
 
+import asyncio
+
 import pytest
 
-from stickymoe.dialogues import openai_tenants
+from stickymoe.dialogues import openai_tenants, turn_indexer
 from stickymoe.dialogues.history_index import is_record_key
+from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.proposer import Proposer
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
+from tests.support.waiting import wait_until
 
 SENDER = TurnSender("chat", is_streamed=False)
 IS_UNINDEXED = pytest.mark.xfail(
@@ -24,6 +28,7 @@ IS_UNINDEXED = pytest.mark.xfail(
 )
 async def test_history_of_the_dialogue_api_continues_no_other(cluster, monkeypatch, steps):
     monkeypatch.setattr(openai_tenants, "ABSENCE_TTL_S", 0)
+    monkeypatch.setattr(turn_indexer, "MAX_INDEX_WAIT_S", 60)
     node, texts = cluster.nodes[0], ["hello", "yes", "next", "yes"]
     cluster.configure_engines(forced_reply=b"yes")
     for step in steps:
@@ -51,3 +56,27 @@ async def test_tenant_without_openai_turns_needs_no_index_record(cluster, monkey
 
         monkeypatch.setattr(Proposer, name, fail_for_records)
         assert (await cluster.nodes[0].put_turn("d", index, key="bob")).index == index
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+async def test_turn_completes_during_an_outage_of_its_index_record(cluster, monkeypatch, is_silent):
+    node, is_healed, add_turn = cluster.nodes[0], asyncio.Event(), StreamSuffixIndex.add_turn
+    indexed_ids = []
+
+    async def add_after_outage(*arguments):
+        if not is_healed.is_set():
+            if is_silent:
+                await is_healed.wait()
+            raise UnavailableError("no quorum")
+        await add_turn(*arguments)
+        indexed_ids.append(arguments[-1])
+
+    cluster.configure_engines(forced_reply=b"yes")
+    other = await SENDER.send(node, build_messages("hello"))
+    monkeypatch.setattr(StreamSuffixIndex, "add_turn", add_after_outage)
+    (outcome,) = await asyncio.gather(node.put_turn("own", 0).task, return_exceptions=True)
+    assert not isinstance(outcome, Exception)
+    is_healed.set()
+    await wait_until(lambda: "own" in indexed_ids)
+    await SENDER.send(node, build_messages("hello", "yes", "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]

@@ -44,6 +44,7 @@ from stickymoe.dialogues.records import (
 from stickymoe.dialogues.request_claims import ClaimLog, get_request_tag
 from stickymoe.dialogues.running_turn import RunningTurn
 from stickymoe.dialogues.standby import StandbyCaches
+from stickymoe.dialogues.turn_indexer import TurnIndexer
 from stickymoe.dialogues.user_index import UserIndex
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, InferenceEngine
 from stickymoe.errors import (
@@ -93,7 +94,9 @@ class Home:
         self._encoder = PromptEncoder(codec.model, codec.context_limit)
         self.user_index = UserIndex(turn_log)
         self._prompt_logs = PromptLogs(turn_log)
-        self._openai_tenants = OpenAiTenants(turn_log)
+        self._turn_indexer = TurnIndexer(
+            OpenAiTenants(turn_log), self._prompt_logs.stream_suffixes, tasks
+        )
         self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address
         self._engine = engine
@@ -423,9 +426,8 @@ class Home:
     async def _index_turn(self, call: TurnCall, payloads: list[bytes]) -> None:
         if user_keys := set(call.origin.user_keys) - collect_user_keys(payloads[-1:]):
             await self.user_index.add_dialogue(user_keys, call.key)
-        tenant_name, _, _ = call.key.partition("/")
-        if not call.origin.request_id and await self._openai_tenants.has_tenant(tenant_name):
-            await self._prompt_logs.add_stream_suffixes(call, payloads)
+        if not call.origin.request_id:
+            await self._turn_indexer.index_turn(call, payloads)
 
     async def _create_record(
         self, turn: RunningTurn, reply: str, result: GenerationResult

@@ -139,20 +139,22 @@ class PromptLogs:
         log, request_tag = self.open_log(key), get_request_tag(call.origin.request_id)
         await asyncio.gather(
             log.add_stream(dialogue_id, request_tag),
-            self.add_stream_suffixes(call, payloads),
+            *(
+                self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id)
+                for digests in compute_stream_digests(call, payloads)
+            ),
         )
         return log.has_stream(dialogue_id, request_tag)
 
-    async def add_stream_suffixes(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
-        """A client may resend the history with or without the end users that `call` inherits."""
-        tenant_name, _, dialogue_id = call.key.partition("/")
-        _, history = _decode_turn_context(call, payloads)
-        for user_keys in {
-            call.origin.user_keys,
-            resolve_user_keys(call.origin.user_keys, payloads),
-        }:
-            digests = compute_prompt_digests(user_keys, history, call.turn_input.message)
-            await self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id)
+
+def compute_stream_digests(call: TurnCall, payloads: Sequence[bytes]) -> list[list[bytes]]:
+    """A client may resend the history with or without the end users that `call` inherits."""
+    _, history = _decode_turn_context(call, payloads)
+    sent_keys = call.origin.user_keys
+    return [
+        compute_prompt_digests(user_keys, history, call.turn_input.message)
+        for user_keys in {sent_keys, resolve_user_keys(sent_keys, payloads)}
+    ]
 
 
 def _decode_turn_context(
