@@ -181,9 +181,11 @@ async def test_stalled_reader_is_disconnected_and_its_turn_is_cancelled(tmp_path
     monkeypatch.setattr("stickymoe.api.server.STALLED_CLIENT_TIMEOUT_MS", 500)
     async with run_dialogue_cluster(tmp_path) as cluster:
         node = cluster.nodes[0]
-        cluster.configure_engines(token_limit=5000)
-        with await open_raw_turn(node, "1.1", 30_000):
-            await wait_until(cluster.count_generations)
+        cluster.configure_engines(token_limit=1)
+        with await open_raw_turn(node, "1.1", 30_000) as client:
+            # Tokens that precede the headers are merged into one event, which fills no buffer.
+            await asyncio.wait_for(asyncio.get_running_loop().sock_recv(client, 1), 30)
+            cluster.configure_engines(token_limit=5000)
             await cluster.wait_until_idle()
             assert node.dialogues.service.statistics.failure_counts["disconnected"] == 1
         with pytest.raises(NotFoundError):
