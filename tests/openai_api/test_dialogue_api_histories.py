@@ -6,9 +6,11 @@ import pytest
 
 from stickymoe.dialogues import openai_tenants, turn_indexer
 from stickymoe.dialogues.history_index import is_record_key
+from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.proposer import Proposer
+from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
 from tests.support.waiting import wait_until
 
@@ -29,6 +31,7 @@ IS_UNINDEXED = pytest.mark.xfail(
 async def test_history_of_the_dialogue_api_continues_no_other(cluster, monkeypatch, steps):
     monkeypatch.setattr(openai_tenants, "ABSENCE_TTL_S", 0)
     monkeypatch.setattr(turn_indexer, "MAX_INDEX_WAIT_S", 60)
+    monkeypatch.setattr(openai_tenants, "MAX_WAIT_S", 60)
     node, texts = cluster.nodes[0], ["hello", "yes", "next", "yes"]
     cluster.configure_engines(forced_reply=b"yes")
     for step in steps:
@@ -80,3 +83,30 @@ async def test_turn_completes_during_an_outage_of_its_index_record(cluster, monk
     await wait_until(lambda: "own" in indexed_ids)
     await SENDER.send(node, build_messages("hello", "yes", "secret"))
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
+
+
+async def test_outage_of_the_tenant_record_holds_no_turn(cluster, monkeypatch):
+    node, is_healed, update_view = cluster.nodes[0], asyncio.Event(), DialogueLog._update_view
+
+    async def hold_tenant_record(view, *arguments):
+        if view._proposer._key == build_record_key("alice", "openai-v1") and not is_healed.is_set():
+            await is_healed.wait()
+            raise UnavailableError("no quorum")
+        return await update_view(view, *arguments)
+
+    async def send_turns():
+        for index in range(2):
+            await SENDER.send(node, build_messages("hello"))
+            await node.put_turn("d", index)
+            for module, name in (
+                (openai_tenants, "MAX_WAIT_S"),
+                (turn_indexer, "MAX_INDEX_WAIT_S"),
+            ):
+                monkeypatch.setattr(module, name, 600)  # Later turns must not wait at all.
+
+    monkeypatch.setattr(DialogueLog, "_update_view", hold_tenant_record)
+    turns = asyncio.create_task(send_turns())
+    await wait_until(turns.done)
+    await turns
+    is_healed.set()
+    await wait_until(lambda: node.dialogues.home.openai_tenants._open_view("alice").payloads)

@@ -243,7 +243,7 @@ class ChatService:
                 history = await reading if is_extension else None
             finally:
                 reading.cancel()
-        await self._index.tenants.add_tenant(call.tenant.name)
+        await self._dialogues.openai_tenants.add_tenant(call.tenant.name)
         if (plan := call.branch) is not None:
             system, exchanges = plan.turn_input.system, plan.turn_input.history or ()
             history = History(call.tenant, plan.user_keys, system, exchanges)

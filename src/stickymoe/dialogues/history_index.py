@@ -18,7 +18,6 @@ from msgspec import UNSET
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.contended_append import propose_entry
-from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
 from stickymoe.dialogues.request_claims import (
@@ -148,7 +147,6 @@ class HistoryIndex:
         self.turn_log = turn_log
         self._prompt_logs = PromptLogs(turn_log)
         self._suffixes = SuffixIndex(turn_log)
-        self.tenants = OpenAiTenants(turn_log)
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES)
         self._latest_dialogue_ids = LruCache[str](LATEST_DIALOGUE_CAPACITY)

@@ -94,8 +94,9 @@ class Home:
         self._encoder = PromptEncoder(codec.model, codec.context_limit)
         self.user_index = UserIndex(turn_log)
         self._prompt_logs = PromptLogs(turn_log)
+        self.openai_tenants = OpenAiTenants(turn_log, tasks)
         self._turn_indexer = TurnIndexer(
-            OpenAiTenants(turn_log), self._prompt_logs.stream_suffixes, tasks
+            self.openai_tenants, self._prompt_logs.stream_suffixes, tasks
         )
         self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address

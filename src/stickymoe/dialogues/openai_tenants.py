@@ -4,40 +4,69 @@ Only such a tenant has a dialogue that a resent history can continue. So only it
 dialogue API, whose histories a client may resend too, need index records.
 """
 
-import contextlib
+import asyncio
 import math
 import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.record_keys import build_record_key
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import RetryableError
+from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 # Bounds the rate at which all homes read one tenant's record.
 ABSENCE_TTL_S = 1.0
+MAX_WAIT_S = 1.0
+RETRY_INTERVAL_S = 1.0
+
+
+class _SharedOperation:
+    """Runs until it succeeds. Callers wait only during its first `MAX_WAIT_S`."""
+
+    def __init__(self, tasks: TaskSet) -> None:
+        self.success_time_s = -math.inf
+        self._tasks = tasks
+        self._task: asyncio.Task[None] | None = None
+        self._deadline_s = -math.inf
+
+    async def run_or_join(self, operation: Callable[[], Awaitable[object]]) -> None:
+        if self._task is None or self._task.done():
+            self._task = self._tasks.spawn_task(self._retry_operation(operation))
+            self._deadline_s = time.monotonic() + MAX_WAIT_S
+        if (timeout_s := self._deadline_s - time.monotonic()) > 0:
+            await asyncio.wait([self._task], timeout=timeout_s)
+
+    async def _retry_operation(self, operation: Callable[[], Awaitable[object]]) -> None:
+        while True:
+            try:
+                await operation()
+                break
+            except RetryableError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+        self.success_time_s = time.monotonic()
 
 
 class OpenAiTenants:
-    """No method raises without a quorum: one shard's outage must not stop a whole tenant."""
+    """One shard's outage must not stop or delay a whole tenant, so no method needs a quorum."""
 
-    def __init__(self, turn_log: TurnLog) -> None:
+    def __init__(self, turn_log: TurnLog, tasks: TaskSet) -> None:
         self._turn_log = turn_log
         self._views: dict[str, DialogueLog] = {}
-        self._next_read_times_s: dict[str, float] = {}
+        self._reads = defaultdict[str, _SharedOperation](partial(_SharedOperation, tasks))
+        self._writes = defaultdict[str, _SharedOperation](partial(_SharedOperation, tasks))
 
     async def add_tenant(self, tenant_name: str) -> None:
         view = self._open_view(tenant_name)
         if not view.payloads:
-            with contextlib.suppress(UnavailableError):
-                await propose_entry(view, 0, True)
+            await self._writes[tenant_name].run_or_join(partial(propose_entry, view, 0, True))
 
     async def has_tenant(self, tenant_name: str) -> bool:
-        view = self._open_view(tenant_name)
-        next_read_s = self._next_read_times_s.get(tenant_name, -math.inf)
-        if not view.payloads and time.monotonic() >= next_read_s:
-            with contextlib.suppress(UnavailableError):
-                await view.read()
-            self._next_read_times_s[tenant_name] = time.monotonic() + ABSENCE_TTL_S
+        view, read = self._open_view(tenant_name), self._reads[tenant_name]
+        if not view.payloads and time.monotonic() >= read.success_time_s + ABSENCE_TTL_S:
+            await read.run_or_join(view.read)
         return bool(view.payloads)
 
     def _open_view(self, tenant_name: str) -> DialogueLog:

@@ -34,6 +34,7 @@ class DialogueService:
         self._shedder = shedder
         self._limiters = defaultdict[str, TurnLimiter](TurnLimiter)
         self.statistics = TurnStatistics()
+        self.openai_tenants = home.openai_tenants
         self.end_users = EndUserService(home, deleter)
 
     async def run_turn(
