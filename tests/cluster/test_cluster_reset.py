@@ -1,10 +1,17 @@
 """A node's shard map comes from its cluster's present history, whatever its configuration."""
 
+import contextlib
 import shutil
 import tarfile
 
+from stickymoe.cluster.directory import ClusterDirectory
+from stickymoe.cluster.local import LocalCluster
+from stickymoe.config.cluster_file import load_cluster_file
 from tests.cluster.test_replica_faults import create_request
-from tests.support.cluster import TIMEOUT_S, run_cluster
+from tests.support.cluster import TIMEOUT_S, RunningCluster, run_cluster
+from tests.support.commands import assert_usage_error, run_command, write_topology_file
+from tests.support.configs import count_ports, create_topology
+from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 from tests.upgrade import fixture
 
@@ -53,3 +60,37 @@ async def test_empty_disk_joins_although_init_has_no_record_of_the_site_change(t
         expected = (await cluster.get_status(other_site))["shard_map_version"]
         assert (await cluster.get_status(wiped_site))["shard_map_version"] == expected
         await cluster.wait_until_caught_up()
+
+
+async def test_new_cluster_can_drop_a_site_that_never_started(tmp_path):
+    base_port = reserve_ports(count_ports(create_topology(4)))
+
+    def run_init(site_count, *options):
+        path = write_topology_file(tmp_path / "topology.toml", create_topology(site_count))
+        options += (f"--topology={path}", f"--data-dir={tmp_path}", f"--base-port={base_port}")
+        return run_command("init", *options)
+
+    def load_cluster():
+        local = LocalCluster(ClusterDirectory(tmp_path), load_cluster_file(tmp_path))
+        cleanup.callback(local.kill_nodes, local.nodes)
+        return RunningCluster(local)
+
+    with contextlib.ExitStack() as cleanup:
+        run_init(4).check_returncode()
+        cluster = load_cluster()
+        sites = cluster.sites[:3]
+        cluster.local.start_nodes(cluster.get_node(site).name for site in sites)
+        await wait_until(
+            lambda: all("node started" in cluster.read_log(site) for site in sites), TIMEOUT_S
+        )
+
+        result = run_command("rebalance", f"--cluster={tmp_path}", "--lost=edge-4")
+        assert_usage_error(result, "start edge-4-0")
+        assert_usage_error(run_init(4, "--change-sites"), "start edge-4-0")
+        run_init(3, "--change-sites").check_returncode()
+
+        cluster.kill(*sites)
+        cluster = load_cluster()
+        await cluster.restart(*sites)
+        async with cluster.connect() as client:
+            assert len((await client.put_turn("d", 0, create_request("d"))).saved_on) >= 2

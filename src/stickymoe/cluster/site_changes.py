@@ -19,19 +19,37 @@ QUERY_TIMEOUT_S = 5.0
 STEP_TIMEOUT_S = REBALANCE_STEP_TIMEOUT_S + QUERY_TIMEOUT_S
 
 
-async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str]) -> None:
-    """Raise UsageError unless `cluster` is running with all of its log shards on `node_names`."""
+async def _fetch_assignments(cluster: ClusterFile) -> tuple[list[ShardAssignment], set[str]]:
+    """Also return the names of the nodes that did not answer."""
     assignments: list[ShardAssignment] = []
+    unreachable_names = {node.name for node in cluster.nodes}
 
-    async def fetch_assignment(url: str) -> None:
-        client = NodeClient(session, url, cluster.admin_key, QUERY_TIMEOUT_S)
+    async def fetch_assignment(node: ClusterNode) -> None:
+        client = NodeClient(session, node.url, cluster.admin_key, QUERY_TIMEOUT_S)
         with contextlib.suppress(ServiceError, ConnectionFailedError):
             assignments.append(await client.request_json("GET", "/admin/shards", ShardAssignment))
+            unreachable_names.remove(node.name)
 
     async with create_session() as session:
-        await asyncio.gather(*(fetch_assignment(node.url) for node in cluster.nodes))
+        await asyncio.gather(*(fetch_assignment(node) for node in cluster.nodes))
+    return assignments, unreachable_names
+
+
+def _check_cluster_can_start(assignments: list[ShardAssignment], awaited_names: set[str]) -> None:
+    if awaited_names and assignments and not any(item.nodes for item in assignments):
+        raise UsageError(
+            "no running node has a shard map, and a new cluster waits for every node: start "
+            f"{', '.join(sorted(awaited_names))}. To drop a site that never ran, remove it from "
+            "the topology, run `init --change-sites`, update the other nodes' files and restart"
+        )
+
+
+async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str]) -> None:
+    """Raise UsageError unless `cluster` is running with all of its log shards on `node_names`."""
+    assignments, unreachable_names = await _fetch_assignments(cluster)
+    _check_cluster_can_start(assignments, unreachable_names.intersection(node_names))
     latest = max(assignments, key=lambda assignment: assignment.map_version, default=None)
-    if latest is None or not latest.nodes:
+    if latest is None:
         raise UsageError("--change-sites needs the running cluster, but no node has answered")
     if removed_nodes := set(latest.nodes).difference(node_names):
         raise UsageError(
@@ -91,6 +109,8 @@ async def rebalance_shards(
                 status = None
             except ServiceError as error:
                 raise UsageError(error.message) from None
+            if status is not None and status.map_version < 0:
+                _check_cluster_can_start(*await _fetch_assignments(cluster))
             if status is None or not status.has_quorum:
                 urls.rotate(-1)
             elif status.is_complete:
