@@ -23,6 +23,8 @@ change at a reboot, and two rebooted sites would then wait for an operator.
 
 **Failed attempt.** One of 9,000 random schedules never caught up. A replica had begun to vote although its failed disk
 could not store its directory, and later counted as new beside another. It now votes only after that write.
+CI then showed that a new cluster's last node could finish its start before two others had caught up from each other.
+It now waits for them too.
 
 **Cost.** Two sites that are moved or restored together need the confirmation. A new cluster takes one more sync pass.
 

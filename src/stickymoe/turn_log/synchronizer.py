@@ -64,7 +64,9 @@ class Synchronizer:
         self._environment.tasks.spawn_essential_task(self._repair_periodically())
         with suppress(TimeoutError):
             async with asyncio.timeout(START_TIMEOUT_S):
-                await asyncio.gather(*map(self._wait_for_mutual_sync, self._worker.status.peers))
+                peers = self._worker.status.peers
+                if all(await asyncio.gather(*map(self._wait_for_mutual_sync, peers))):
+                    await self._wait_for_blocked_syncs({self._environment.name, *peers})
 
     def request_sync(self, peer: str) -> None:
         """Schedule a pass that starts after this call, if `peer` shares a shard with this node."""
@@ -97,16 +99,30 @@ class Synchronizer:
         if has_caught_up:
             logger.info("turn log caught up", extra={"map_version": status.shard_map.version})
 
-    async def _wait_for_mutual_sync(self, peer: str) -> None:
-        """Return early if `peer` is unreachable."""
+    async def _wait_for_mutual_sync(self, peer: str) -> bool:
+        """Return False at once if `peer` is unreachable."""
         name, delay_s = self._environment.name, FIRST_RETRY_DELAY_S
         with suppress(UnavailableError):
             while await self._needs_source(peer, name) or await self._needs_source(name, peer):
                 await asyncio.sleep(delay_s)
                 delay_s += FIRST_RETRY_DELAY_S
+            return True
+        return False
+
+    async def _wait_for_blocked_syncs(self, nodes: set[str]) -> None:
+        """Two peers in new directories catch up from each other only after this node's start."""
+
+        async def wait_for_node(node: str) -> None:
+            with suppress(UnavailableError):
+                while nodes.intersection(
+                    (await self._environment.call(node, GetProgress())).missing_sources
+                ):
+                    await asyncio.sleep(FIRST_RETRY_DELAY_S)
+
+        await asyncio.gather(*map(wait_for_node, nodes))
 
     async def _needs_source(self, node: str, source: str) -> bool:
-        return source in (await self._environment.call(node, GetProgress())).missing_sources
+        return source in (await self._environment.call(node, GetProgress())).unblocked_sources
 
     async def _run_passes(self, peer: str) -> None:
         sync, delay_s = self._pending[peer], FIRST_RETRY_DELAY_S

@@ -55,5 +55,9 @@ class DirectoryTrust:
     def may_count_source(self, level: Trust) -> bool:
         return self.level is Trust.ESTABLISHED or level is not Trust.NEW
 
+    def find_blocked_sources(self) -> set[str]:
+        levels = self._source_levels
+        return {node for node in levels if not self.may_count_source(levels[node])}
+
     def _get_key(self, level: Trust) -> str:
         return f"{self._key_prefix}:{level:d}"

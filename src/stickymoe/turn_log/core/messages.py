@@ -172,6 +172,8 @@ class ExchangeMaps(Request[ShardMap], frozen=True):
 
 class Progress(Record, frozen=True):
     missing_sources: list[str]
+    unblocked_sources: list[str]
+    """Those of `missing_sources` whose sync does not wait for a third node's new directory."""
 
 
 class GetProgress(Request[Progress], frozen=True):

@@ -272,7 +272,9 @@ class Replica:
                 self.install_shard_map(request.shard_map)
                 return self.store.shard_map
             case messages.GetProgress():
-                return messages.Progress(self._list_missing_sources())
+                return messages.Progress(
+                    self._list_missing_sources(), self._list_unblocked_sources()
+                )
             case messages.GetReport():
                 return self._create_report()
         raise TypeError(f"unknown request type {type(request).__name__}")
@@ -288,6 +290,14 @@ class Replica:
     def _list_missing_sources(self) -> list[str]:
         states = [state for state in self.shards.values() if state.role in CATCH_UP_ROLES]
         return sorted({node for state in states for node in state.get_awaited_sources()})
+
+    def _list_unblocked_sources(self) -> list[str]:
+        sources = (
+            state.get_awaited_sources() - state.trust.find_blocked_sources()
+            for state in self.shards.values()
+            if state.role in CATCH_UP_ROLES
+        )
+        return sorted(set[str]().union(*sources))
 
     def _create_report(self) -> messages.ReplicaReport:
         store = self.store
