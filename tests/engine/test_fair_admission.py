@@ -138,6 +138,7 @@ async def test_a_tenants_shorter_replies_do_not_starve_its_longest(tmp_path, clo
         assert submit_request(node, longest)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reservation ends after 20 s")
 @pytest.mark.parametrize(
     ("prompt_length", "max_tokens", "other_max_tokens"),
     [(8900, 10, 1000), (2, 4000, 2000)],
@@ -167,7 +168,7 @@ async def test_overlapping_replies_of_minutes_do_not_starve_a_large_turn(
             if not reservations:
                 return
             retry_s = clock.now_s + controller.revoke_reservation(reservation)  # It got no lease.
-        pytest.fail("the turn was refused for 180 s")
+        raise AssertionError("the turn was refused for 180 s")
 
 
 async def test_a_node_with_a_stalled_disk_lets_refused_turns_move(tmp_path, monkeypatch):
@@ -182,14 +183,18 @@ async def test_a_node_with_a_stalled_disk_lets_refused_turns_move(tmp_path, monk
             assert submit_request(node, create_request("small", 2))
 
 
-async def test_a_long_reservation_leaves_the_spare_memory_to_others_and_ends(tmp_path, clock):
-    rebuild = create_rebuild("rebuild", 8900)  # Leaves two blocks.
+async def test_a_starved_long_reply_holds_back_its_tenant_for_at_most_20_s(tmp_path, clock):
+    longest = create_request("tenant/longest", 2, max_tokens=4000)
     async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
-        assert submit_request(node, create_request("running", 2, max_tokens=1000))
+        assert submit_request(node, create_request("tenant/a", 2, max_tokens=2000))
         for clock.now_s in range(70):
-            assert not submit_request(node, rebuild)
-        admitted = [bool(submit_request(node, create_request(key, 2))) for key in "abc"]
-        assert admitted == [True, True, False]
-        for clock.now_s in range(70, 210):
-            assert not submit_request(node, rebuild)
-        assert submit_request(node, create_request("d", 2))
+            assert not submit_request(node, longest)
+        assert submit_request(node, create_request("tenant/b", 2, max_tokens=2000))
+
+
+async def test_a_turn_that_needs_all_memory_closes_the_node_for_at_most_20_s(tmp_path, clock):
+    async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
+        assert submit_request(node, create_request("noisy/a", 2, max_tokens=1000))
+        for clock.now_s in range(70):
+            assert not submit_request(node, create_request("noisy/b", 8900))
+        assert submit_request(node, create_request("quiet/a", 1000))

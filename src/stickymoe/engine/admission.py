@@ -5,7 +5,6 @@ time and KV memory. Rebuilds are rationed apart: their refusals are no sign of o
 `StarvationGuard` exempts a turn from these limits once they have refused it for long.
 """
 
-import math
 import sys
 import time
 from collections import Counter, defaultdict
@@ -26,8 +25,6 @@ from stickymoe.engine.prefill_planning import (
 )
 from stickymoe.engine.starvation import StarvationGuard
 from stickymoe.errors import BusyError
-from stickymoe.kernels.kv_layout import BLOCK_SIZE
-from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.model.config import ModelConfig
 
 _MAX_BACKGROUND_BACKLOG_S = 4.0
@@ -77,12 +74,9 @@ class AdmissionController:
         self._rebuild_waiters = RebuildWaiters()
         self._other_waiters = RebuildWaiters()
         self._guard = StarvationGuard()
-        self._running_turns: dict[Reservation, tuple[float, int]] = {}
         self._kv_capacity_tokens = kv_capacity_tokens
         self._long_reply_tokens = Counter[str]()
-        self._long_reply_guards = defaultdict[str, StarvationGuard](
-            lambda: StarvationGuard(math.inf)
-        )
+        self._long_reply_guards = defaultdict[str, StarvationGuard](StarvationGuard)
         self._priority_plans: dict[PrefillClass, PrefillPlan] = {}
 
     def reserve(self, request: GenerationRequest, num_cached_tokens: int) -> Reservation:
@@ -107,7 +101,6 @@ class AdmissionController:
         self._planner.start_plan(prefill)
         self._limiter.load_s += decode_pass_s
         self.running_count += 1
-        self._running_turns[reservation] = now_s, _count_leased_tokens(request)
         self._long_reply_tokens[request.tenant_name] += _count_long_reply_tokens(request)
         return reservation
 
@@ -121,10 +114,7 @@ class AdmissionController:
         key, now_s = request.cache_key, time.monotonic()
         self._free_resources(reservation)
         self._record_refusal(request)
-        spare_count = self._kv_capacity_tokens - _count_leased_tokens(request)
-        if reservation.has_priority and self._guard.reserve_memory(
-            request.waiter_key, now_s, spare_count
-        ):
+        if reservation.has_priority and self._guard.reserve_memory(request.waiter_key, now_s):
             return 1.0
         is_rebuild = reservation.prefill.queue.is_rebuild
         return (self._rebuild_waiters if is_rebuild else self._other_waiters).add_client(key, now_s)
@@ -175,7 +165,6 @@ class AdmissionController:
         self.finish_prefill(reservation)
         self._limiter.load_s -= reservation.decode_pass_s
         self.running_count -= 1
-        del self._running_turns[reservation]
         self._long_reply_tokens[request.tenant_name] -= _count_long_reply_tokens(request)
 
     def _record_refusal(self, request: GenerationRequest) -> None:
@@ -229,8 +218,7 @@ class AdmissionController:
         return plan
 
     def _admit_turn(self, request: GenerationRequest, num_cached_tokens: int) -> PrefillPlan:
-        token_count, running_turns = _count_leased_tokens(request), self._running_turns.values()
-        if self._guard.is_turn_held_back(token_count, running_turns, time.monotonic()):
+        if self._guard.is_memory_reserved(time.monotonic()):
             raise self._create_refusal(
                 request, "the home's KV memory is reserved for an older turn"
             )
@@ -299,10 +287,6 @@ class AdmissionController:
             backlog_s = sum(backlogs_s.values())
         if backlog_s > limit_s:
             raise BusyError(f"the home has {backlog_s:.1f} s of prefill queued")
-
-
-def _count_leased_tokens(request: GenerationRequest) -> int:
-    return BLOCK_SIZE * count_blocks(len(request.prompt_token_ids) + request.sampling.max_tokens)
 
 
 def _count_long_reply_tokens(request: GenerationRequest) -> int:

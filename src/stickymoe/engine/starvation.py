@@ -5,7 +5,6 @@ Small turns take each resource as soon as it is free, so a large one might other
 
 import math
 from collections import OrderedDict
-from collections.abc import Iterable
 from typing import NamedTuple
 
 MIN_WAIT_S = 45.0
@@ -14,9 +13,8 @@ _OLD_WAIT_FRACTION = 0.75
 # A client that honours `Retry-After` returns within the first time. A new dialogue also tries other
 # nodes, so its wait is remembered for longer.
 _MAX_RETRY_INTERVAL_S, _WAITER_TTL_S = 30.0, 90.0
-# A reservation first refuses all other turns, and then only those that would take its memory. It
-# outlasts a running reply of 1,024 tokens at 150 ms each.
-_EXCLUSIVE_RESERVATION_S, _MAX_RESERVATION_S, _RESERVATION_TTL_S = 20.0, 160.0, 5.0
+# A reservation refuses all other turns, and the running ones may last for minutes.
+_MAX_RESERVATION_S, _RESERVATION_TTL_S = 20.0, 5.0
 _MAX_RESERVED_TIME_FRACTION = 1 / 4
 
 
@@ -26,9 +24,7 @@ class _Waiter(NamedTuple):
 
 
 class StarvationGuard:
-    def __init__(self, max_reservation_s: float = _MAX_RESERVATION_S) -> None:
-        self._max_reservation_s = max_reservation_s
-        self._spare_token_count = 0
+    def __init__(self) -> None:
         self._waiters: OrderedDict[str, _Waiter] = OrderedDict()
         self._next_admission_s = self._next_reservation_s = -math.inf
         self._reserving_key: str | None = None
@@ -45,7 +41,7 @@ class StarvationGuard:
         if has_priority:
             self._next_admission_s = now_s + MIN_ADMISSION_INTERVAL_S
         if key == self._reserving_key:
-            self._end_reservation(min(now_s, self._reservation_start_s + _EXCLUSIVE_RESERVATION_S))
+            self._end_reservation(now_s)
 
     def has_priority(self, key: str, now_s: float) -> bool:
         """Return whether `key` has waited for `MIN_WAIT_S`, and nearly as long as any other."""
@@ -63,18 +59,14 @@ class StarvationGuard:
             if other.last_refusal_s > now_s - _MAX_RETRY_INTERVAL_S
         )
 
-    def reserve_memory(self, key: str, now_s: float, spare_token_count: int = 0) -> bool:
-        """Keep the memory that running turns free for `key`. Return whether that is in force.
-
-        `spare_token_count` is the part of the node's memory that `key` does not need.
-        """
+    def reserve_memory(self, key: str, now_s: float) -> bool:
+        """Keep the memory that running turns free for `key`. Return whether that is in force."""
         if not self.is_memory_reserved(now_s):
             if now_s < self._next_reservation_s:
                 return False
             self._reserving_key, self._reservation_start_s = key, now_s
-        self._spare_token_count = spare_token_count
         self._reservation_end_s = min(
-            now_s + _RESERVATION_TTL_S, self._reservation_start_s + self._max_reservation_s
+            now_s + _RESERVATION_TTL_S, self._reservation_start_s + _MAX_RESERVATION_S
         )
         return True
 
@@ -83,16 +75,6 @@ class StarvationGuard:
             self._waiters.pop(self._reserving_key, None)  # It must not delay the others again.
             self._end_reservation(self._reservation_end_s)
         return self._reserving_key is not None
-
-    def is_turn_held_back(
-        self, token_count: int, running_turns: Iterable[tuple[float, int]], now_s: float
-    ) -> bool:
-        """`running_turns` has the admission time and the leased token count of each."""
-        if not self.is_memory_reserved(now_s):
-            return False
-        start_s = self._reservation_start_s
-        token_count += sum(count for admission_s, count in running_turns if admission_s > start_s)
-        return now_s <= start_s + _EXCLUSIVE_RESERVATION_S or token_count > self._spare_token_count
 
     def _end_reservation(self, end_s: float) -> None:
         start_s, self._reserving_key = self._reservation_start_s, None
