@@ -30,9 +30,12 @@ left new turns unanswered for over 15 s.
 **Failed attempts.** Each step alone left a violation. With 1, the node was still not slow after 45 s. With 1 to 3, and a queue
 of 3 s for requests, it flapped between slow and ready. With 1 to 4, a new turn was silent in the fourth round.
 
+**A regression.** A tester paused five nodes that shared four CPUs. Their probes then competed, and an idle node refused 16 of 20
+replays. A probe on one thread now comes first.
+
 **Cost.** A saturated node also refuses replays and reads. For 10 s after a replica returns, it may miss writes that two other
-sites have, until its next repair pass. A pause of over 1 s is followed by a probe that blocks the loop for 0.3 s.
+sites have, until its next repair pass. A pause of over 1 s is followed by a probe that blocks the loop for 0.1 s.
 Requests that were running when the starvation began, and new HTTPS connections, can still wait for over 15 s.
 
-**Tests.** `tests/dialogues/test_saturated_node.py`, `tests/transport/test_acceptor.py`, and the last three of
+**Tests.** `tests/dialogues/test_saturated_node.py`, `tests/transport/test_acceptor.py`, and the last four of
 `tests/transport/test_speed_monitor.py`.

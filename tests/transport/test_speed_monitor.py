@@ -27,6 +27,9 @@ class FakeMeter(CpuMeter):
         self.probe_count += 1
         return self.next_speeds.pop(0) if self.next_speeds else self.speed
 
+    def measure_thread_speed(self):
+        return self.speed
+
     async def wait_for_probes(self, count):
         expected_count = self.probe_count + count
         await wait_until(lambda: self.probe_count >= expected_count)
@@ -180,3 +183,13 @@ async def test_stalled_loop_asks_peers_that_seem_dead(cluster, monkeypatch):
     assert [view.is_saturated for view in views] == [True, False, False, False]
     meters[0].speed = meters[0].usage = 1.0
     await wait_until(lambda: not views[0].is_slow(FIRST) and not views[0].is_saturated)
+
+
+async def test_probes_that_compete_after_a_pause_saturate_no_node(cluster, monkeypatch):
+    meters, views, _ = cluster
+    for meter in meters:
+        meter.speed, meter.measure_thread_speed, meter.sample_count = 0.2, lambda: 0.8, 0
+    monkeypatch.setattr(speed_monitor, "_MIN_BACKLOG_DELAY_S", -1)
+    monkeypatch.setattr(speed_monitor, "_MIN_STALL_DELAY_S", -1)
+    await wait_until(lambda: all(meter.sample_count for meter in meters))
+    assert not any(view.is_saturated for view in views)

@@ -86,6 +86,10 @@ class CpuMeter:
         probes = [self._executor.submit(self._run_probe) for _ in range(self._core_count - 1)]
         return max([self._run_probe(), *(probe.result() for probe in probes)])
 
+    def measure_thread_speed(self) -> float:
+        """Spin on the calling thread only, for one period of a cgroup's CPU quota."""
+        return _spin(_PROBE_DURATION_NS // 3)
+
     def _run_probe(self) -> float:
         """CPU time alone is too high: it includes stop signals' handling, and may include steal."""
         start_clocks = self.read_clocks()
@@ -173,6 +177,9 @@ class SpeedMonitor:
         elif self._is_slow():
             membership.is_saturated = True
         elif timer_error_s > _MIN_STALL_DELAY_S and not membership.is_saturated:
+            # After a shared machine's pause, its nodes' probes of all cores would slow each other.
+            if self._meter.measure_thread_speed() >= SLOW_SPEED:
+                return
             self._speed = self._meter.measure_speed()
             if self._speed < SLOW_SPEED:
                 membership.is_saturated, self._backoff_s = True, MIN_BACKOFF_S
