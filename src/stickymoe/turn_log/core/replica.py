@@ -111,7 +111,7 @@ class Replica:
             if self.name not in replicas.holders
             or shard_map.has_same_replica(previous, shard, self.name)
             # A salvage may lose the map. A holder since version 0 has one replica in all of them.
-            or not (previous.shards or replicas.get_join_version(self.name))
+            or (previous == UNKNOWN_SHARD_MAP and not replicas.get_join_version(self.name))
         }
         retained_shards -= {
             shard
