@@ -6,10 +6,12 @@ import sqlite3
 import zlib
 from contextlib import closing
 
+import msgspec
 import pytest
 
 from stickymoe.turn_log import log_confirmer
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, REJECTED_FILE_PREFIX
+from stickymoe.turn_log.sqlite_store import decode_fences
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster
 from tests.support.transports import FINGERPRINT
@@ -68,11 +70,21 @@ async def delete_at_all_replicas(cluster, keys):
             await node.wait_until_stored(key, [])
 
 
+def remove_directory_items(compressed_fences):
+    fences = {
+        shard: {node: fence for node, fence in items.items() if not node.startswith("#")}
+        for shard, items in decode_fences(compressed_fences).items()
+    }
+    return zlib.compress(msgspec.msgpack.encode(fences))
+
+
 async def convert_to_format_1(nodes, has_fences=True):
     identity = zlib.compress(f"format_version=1 and model fingerprint={FINGERPRINT}".encode())
     for node in nodes:
         await node.stop()
         with closing(sqlite3.connect(node.config.data_dir / LOG_FILE_NAME)) as database, database:
+            (compressed,) = database.execute("SELECT fences FROM fences").fetchone()
+            database.execute("UPDATE fences SET fences = ?", (remove_directory_items(compressed),))
             for table in ("cluster", "metadata_copy", *([] if has_fences else ["fences"])):
                 database.execute(f"DROP TABLE {table}")
             database.execute("UPDATE metadata SET identity = ?", (identity,))
