@@ -34,7 +34,7 @@ from stickymoe.turn_log.log_confirmer import LogConfirmer
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import read_authority_id
 from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
-from stickymoe.turn_log.node_environment import METHODS, NodeEnvironment
+from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, METHODS, NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.scrubber import Scrubber
 from stickymoe.turn_log.shared_proposer import (
@@ -366,6 +366,13 @@ class TurnLog:
         return [node.name for node in config.nodes if node.name != config.name]
 
     async def _handle_request(self, peer: str, request: Request[Any]) -> Any:
+        """A large call has no timeout, and no stall is detected while the log opens."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None if self._worker.status.incarnation else CALL_TIMEOUT_S):
+                return await self._call_local_replica(peer, request)
+        raise UnavailableError(f"node {self._environment.name} is still opening its turn log")
+
+    async def _call_local_replica(self, peer: str, request: Request[Any]) -> Any:
         environment = self._environment
         if not isinstance(request, Register):
             return await environment.call(environment.name, request)

@@ -1,0 +1,34 @@
+"""A node whose log never finishes opening."""
+
+import asyncio
+import threading
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.messages import GetReport
+from stickymoe.turn_log.log_file import LogFile
+from tests.support.log_cluster import WAIT_TIMEOUT_S
+from tests.support.waiting import wait_until
+
+
+async def test_call_to_a_node_that_is_still_opening_its_log_ends(cluster, monkeypatch):
+    caller, stalled, *_ = cluster.nodes
+    is_opening, may_open, open_store = threading.Event(), threading.Event(), LogFile.open_store
+
+    def open_after_stall(log_file):
+        is_opening.set()
+        may_open.wait()
+        return open_store(log_file)
+
+    await stalled.stop()
+    monkeypatch.setattr(LogFile, "open_store", open_after_stall)
+    start = asyncio.create_task(stalled.start())
+    try:
+        await wait_until(is_opening.is_set)
+        call = asyncio.create_task(caller.log._environment.call(stalled.name, GetReport()))
+        finished, _ = await asyncio.wait([call], timeout=WAIT_TIMEOUT_S)
+    finally:
+        may_open.set()
+        await start
+
+    assert finished, "the call waited for the stalled disk"
+    assert isinstance(call.exception(), UnavailableError)
