@@ -11,15 +11,14 @@ his history as a chat completion, which extended her dialogue, and his DELETE re
 dialogue API to the [trie of prompts](bug-edited-history.md), beside the generation.
 
 **What failed.** The first version needed that write before the save. A tester showed that an outage of the
-record's shard then failed turns whose own shard was healthy. A turn now waits for it until 1 s after its
-start, and the home retries a failed write in the background. An outage of the tenant's record also added 5 s
+record's shard then failed turns whose own shard was healthy. No turn waits for it now,
+and the home retries a failed write in the background. An outage of the tenant's record also added 5 s
 to all of its turns. That record is now read and written by one task, which turns await only in its first second.
 
 **Rejected.** Indexing every tenant's turns. It would add a permanent key and a decided write per turn where no
 history can ever be resent. One record per dialogue would make every later turn read the dialogues with its opening.
 
 **Cost.** That key and write, for a tenant that uses both APIs. Otherwise one read per home and second.
-While its own record's shard has no quorum, a turn takes at least 1 s.
 
 **Still open.** Turns that earlier releases saved, or that precede the tenant's first OpenAI turn or follow it
 within a second, are not indexed. Nor is a turn whose write is still pending; a home keeps 10,000 of those, in memory.

@@ -19,15 +19,19 @@ It also named turns instead of dialogues, so a conversation with 17 equal exchan
 
 | The sender's own history | Fix | Cost |
 | --- | --- | --- |
-| Ended with an unfinished stream | The home adds the prompt to a second trie before the first token. Another dialogue's stream there makes a history branch. | One more permanent record per streamed or keyed turn, and one more read. A conversation branches once if its first message was also streamed in another context. |
+| Ended with an unfinished stream | The home adds the prompt to a second trie, in the background, from the turn's start. Another dialogue's stream there makes a history branch. | One more permanent record per streamed or keyed turn, and one more read. A conversation branches once if its first message was also streamed in another context. |
 | Had a longer last reply, which the client cut | The other saved replies to that prompt are read. A history branches if one begins with its reply, or is unreadable. | Up to eight dialogue reads after a regeneration. Deleting a discarded reply causes one branch. |
 | Was saved by 4ef07f7 or 5d0fafb | Each node adds those turns to the trie, once, in the background. A history that ends with such a turn branches. | One record per old turn, and one branch per old conversation. |
+
+The first token waited for that write at first. A tester sent one message in 28 conversations at seven
+sites, whose ballots then competed for one log: the first token took 1.8 s instead of 0.2 s.
 
 Marking a finished stream in the second trie would save that first branch, but needs another write
 per turn. Branching every history until the old turns are indexed was rejected: on a large log that
 takes hours, and each branch stores a copy.
 
-**Still open.** A trim, if an earlier release left nothing to index: its unfinished streams, and
+**Still open.** A trim of an unfinished stream before that write ends, or if its home fails first.
+A trim, if an earlier release left nothing to index: its unfinished streams, and
 dialogues of 4ef07f7 and 5d0fafb that are deleted or not yet indexed. Only a hash of their whole text remains.
 
 Also any other rewrite that gives exactly another conversation's history, such as a replaced

@@ -9,6 +9,7 @@ from stickymoe.schema import Exchange
 from tests.support.dialogue_cluster import MODEL
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
 from tests.support.paused_responses import run_paused_response
+from tests.support.turn_indexes import wait_until_indexed
 
 
 def find_generation(cluster, reply):
@@ -106,7 +107,7 @@ async def test_trimmed_history_of_a_stopped_stream_continues_no_other(
     for is_stopped in (is_stream_first, not is_stream_first):
         if is_stopped:
             async with run_paused_response(cluster, stopped_messages):
-                pass
+                await wait_until_indexed(cluster)
         else:
             other = await streaming_sender.send(node, build_messages("question"), 50)
     await streaming_sender.send(node, build_messages(*texts, "secret"))

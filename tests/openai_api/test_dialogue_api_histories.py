@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from stickymoe.dialogues import openai_tenants, turn_indexer
+from stickymoe.dialogues import openai_tenants
 from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex
@@ -12,6 +12,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
+from tests.support.turn_indexes import wait_until_indexed
 from tests.support.waiting import wait_until
 
 SENDER = TurnSender("chat", is_streamed=False)
@@ -30,7 +31,6 @@ IS_UNINDEXED = pytest.mark.xfail(
 )
 async def test_history_of_the_dialogue_api_continues_no_other(cluster, monkeypatch, steps):
     monkeypatch.setattr(openai_tenants, "ABSENCE_TTL_S", 0)
-    monkeypatch.setattr(turn_indexer, "MAX_INDEX_WAIT_S", 60)
     monkeypatch.setattr(openai_tenants, "MAX_WAIT_S", 60)
     node, texts = cluster.nodes[0], ["hello", "yes", "next", "yes"]
     cluster.configure_engines(forced_reply=b"yes")
@@ -38,6 +38,7 @@ async def test_history_of_the_dialogue_api_continues_no_other(cluster, monkeypat
         for index in range(2):
             if step.endswith(("own", "put")):
                 await node.put_turn(step.split()[0], index, texts[2 * index])
+                await wait_until_indexed(cluster)
             elif step == "other":
                 other = await SENDER.send(node, build_messages(*texts[: 2 * index + 1]))
             else:
@@ -98,11 +99,9 @@ async def test_outage_of_the_tenant_record_holds_no_turn(cluster, monkeypatch):
         for index in range(2):
             await SENDER.send(node, build_messages("hello"))
             await node.put_turn("d", index)
-            for module, name in (
-                (openai_tenants, "MAX_WAIT_S"),
-                (turn_indexer, "MAX_INDEX_WAIT_S"),
-            ):
-                monkeypatch.setattr(module, name, 600)  # Later turns must not wait at all.
+            monkeypatch.setattr(
+                openai_tenants, "MAX_WAIT_S", 600
+            )  # Later turns must not wait at all.
 
     monkeypatch.setattr(DialogueLog, "_update_view", hold_tenant_record)
     turns = asyncio.create_task(send_turns())
@@ -110,3 +109,11 @@ async def test_outage_of_the_tenant_record_holds_no_turn(cluster, monkeypatch):
     await turns
     is_healed.set()
     await wait_until(lambda: node.dialogues.home.openai_tenants._open_view("alice").payloads)
+
+
+async def test_stream_does_not_wait_for_a_contended_index_record(cluster, monkeypatch):
+    monkeypatch.setattr(StreamSuffixIndex, "add_turn", lambda *_: asyncio.Event().wait())
+    sender = TurnSender("chat", is_streamed=True)
+    turn = asyncio.create_task(sender.send(cluster.nodes[0], build_messages("hello")))
+    await wait_until(turn.done)
+    assert (await turn).text

@@ -5,6 +5,7 @@ import pytest
 from stickymoe.dialogues import chat
 from tests.support.openai_clients import build_messages, get_transcript
 from tests.support.paused_responses import run_paused_response
+from tests.support.turn_indexes import wait_until_indexed
 
 TEXTS = ["hello", "x" * 50, "next", "x" * 50]
 
@@ -20,7 +21,7 @@ async def create_conversation(cluster, sender, first_user, second_user, is_stopp
     fields = {"previous_response_id": first.id, "user": second_user}
     if is_stopped:
         async with run_paused_response(cluster, "next", **fields):
-            pass
+            await wait_until_indexed(cluster)
     else:
         await sender.send(cluster.nodes[0], "next", 50, **fields)
     return first.dialogue_id

@@ -382,6 +382,8 @@ class Home:
         view.check_history(history)
         turn.report_start()
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
+        if turn.was_admitted and (call.needs_stream_entry or not call.origin.request_id):
+            self._turn_indexer.start_indexing(call, view.payloads)
         if call.needs_stream_entry:  # The prefill is already running.
             turn.require_generation()
             is_listed = await self._prompt_logs.add_stream(call, view.payloads)
@@ -416,19 +418,16 @@ class Home:
     async def _stream_and_index(
         self, turn: RunningTurn, view: DialogueLog
     ) -> tuple[str, GenerationResult]:
-        """Stream the reply, while the turn's index records are written."""
+        """Stream the reply, while the dialogue is added to the index of each new end user."""
+        user_keys = set(turn.call.origin.user_keys) - collect_user_keys(view.payloads[-1:])
+        if not user_keys:
+            return await turn.stream_reply()
         turn.require_generation()  # A refused turn must not write to the log.
-        indexing = asyncio.create_task(self._index_turn(turn.call, view.payloads))
+        indexing = asyncio.create_task(self.user_index.add_dialogue(user_keys, turn.call.key))
         try:
             return (await asyncio.gather(turn.stream_reply(), indexing))[0]
         finally:
             indexing.cancel()
-
-    async def _index_turn(self, call: TurnCall, payloads: list[bytes]) -> None:
-        if user_keys := set(call.origin.user_keys) - collect_user_keys(payloads[-1:]):
-            await self.user_index.add_dialogue(user_keys, call.key)
-        if not call.origin.request_id:
-            await self._turn_indexer.index_turn(call, payloads)
 
     async def _create_record(
         self, turn: RunningTurn, reply: str, result: GenerationResult

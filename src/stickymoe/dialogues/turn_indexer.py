@@ -1,6 +1,7 @@
-"""Indexes the turns of the dialogue API, whose histories a client may resend to the OpenAI API.
+"""Adds OpenAI streams, and turns of the dialogue API, to the `StreamSuffixIndex`.
 
-Such a turn needs only its own shard, so a record that cannot be written is retried afterwards.
+Its logs are in other shards, and all turns with an equal message compete for one. So no turn waits
+for the write, and a failed one is retried.
 """
 
 import asyncio
@@ -14,7 +15,6 @@ from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.errors import RetryableError
 from stickymoe.tasks import TaskSet, contain_failure
 
-MAX_INDEX_WAIT_S = 1.0
 RETRY_INTERVAL_S = 1.0
 MAX_PENDING_RECORDS = 10_000
 
@@ -27,17 +27,23 @@ class TurnIndexer:
         self._tenants = tenants
         self._suffixes = suffixes
         self._tasks = tasks
+        self._write_tasks: set[asyncio.Task[None]] = set()
         self._pending_records = deque[_Record](maxlen=MAX_PENDING_RECORDS)
         self._retry_task: asyncio.Task[None] | None = None
 
-    async def index_turn(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
-        """Wait up to `MAX_INDEX_WAIT_S`. The write continues after that, or a cancellation."""
+    @property
+    def has_pending_records(self) -> bool:
+        return bool(self._write_tasks) or not (self._retry_task is None or self._retry_task.done())
+
+    def start_indexing(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
+        """The write continues if the turn is cancelled."""
         task = self._tasks.spawn_task(self._write_records(call, payloads))
-        await asyncio.wait([task], timeout=MAX_INDEX_WAIT_S)
+        self._write_tasks.add(task)
+        task.add_done_callback(self._write_tasks.discard)
 
     async def _write_records(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
         tenant_name, _, dialogue_id = call.key.partition("/")
-        if await self._tenants.has_tenant(tenant_name):
+        if call.origin.request_id or await self._tenants.has_tenant(tenant_name):
             for digests in compute_stream_digests(call, payloads):
                 await self._write_or_queue((tenant_name, digests, dialogue_id))
         if self._pending_records and (self._retry_task is None or self._retry_task.done()):
