@@ -74,6 +74,9 @@ class RunningTurn:
     def report_start(self) -> None:
         """Call it once the history is confirmed. A later deletion must not lead to a branch."""
         self.has_started = True
+        if self.was_admitted:
+            self._schedule_keep_alive()
+            self.outcome.add_done_callback(lambda _: self._keep_alive_timer.cancel())
         if self.call.origin.request_id and self.call.index:
             for sink in self._sinks:
                 sink("", TURN_STARTED)
@@ -90,7 +93,6 @@ class RunningTurn:
         self.is_streaming = True
         for sink in self._sinks:
             self._send_backlog(sink)
-        self._schedule_keep_alive()
         try:
             result = await generation.wait()
         finally:
@@ -139,7 +141,7 @@ class RunningTurn:
         self._keep_alive_timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
 
     def _send_keep_alive(self) -> None:
-        if not self._token_count:
+        if not (self.is_streaming and self._token_count):
             self._schedule_keep_alive()
             for sink in self._sinks:
                 sink("", 0)
