@@ -46,6 +46,7 @@ def _is_healthy(status: NodeStatus, required_names: set[str]) -> bool:
         and status["forecast"] is not None
         and not status.get("unconnected_expert_nodes")
         and not status.get("key_reload_error")
+        and not status.get("unmerged_shards")
     )
 
 
@@ -93,6 +94,11 @@ def _list_problems(status: NodeStatus) -> list[str]:
         from stickymoe.turn_log.core.directory_trust import CONFIRMATION_HINT
 
         problems.append(CONFIRMATION_HINT)
+    if shard_count := status.get("unmerged_shards"):
+        problems.append(
+            f"{shard_count} log shards have an unfinished recovery; before you restore a backup, "
+            "run `stickymoe rebalance`, with --lost or --retire for each excluded site"
+        )
     if status["unreachable_nodes"]:
         problems.append(f"cannot reach {', '.join(status['unreachable_nodes'])}")
     if names := status.get("unconnected_expert_nodes"):

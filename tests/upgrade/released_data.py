@@ -1,4 +1,7 @@
-"""Today's nodes on the data directories that each release wrote through all three APIs."""
+"""Today's nodes on the data directories that each release wrote through all three APIs.
+
+One file per release imports these tests, because xdist distributes whole files.
+"""
 
 import asyncio
 import contextlib
@@ -95,10 +98,15 @@ def run_upgraded_cluster(root, release, state):
         yield upgraded
 
 
-@pytest.fixture(scope="module", params=fixture.RELEASES)
-def upgraded(request, tmp_path_factory):
+@pytest.fixture(scope="module")
+def release(request):
+    return request.module.RELEASE
+
+
+@pytest.fixture(scope="module")
+def upgraded(release, tmp_path_factory):
     root = tmp_path_factory.mktemp("upgrade")
-    with run_upgraded_cluster(root, request.param, "balanced") as cluster:
+    with run_upgraded_cluster(root, release, "balanced") as cluster:
         yield cluster
 
 
@@ -213,7 +221,6 @@ async def test_key_of_a_refused_request_is_free(upgraded):
     assert (await upgraded.send_request(request)).status == 200
 
 
-@pytest.mark.parametrize("release", fixture.RELEASES_WITH_END_USERS)
 async def test_end_users_are_listed_and_erasure_deletes_exactly_their_dialogues(tmp_path, release):
     with run_upgraded_cluster(tmp_path, release, "balanced") as upgraded:
         erased_paths = set()
@@ -232,7 +239,6 @@ async def test_end_users_are_listed_and_erasure_deletes_exactly_their_dialogues(
 
 
 @pytest.mark.parametrize("state", fixture.STATES)
-@pytest.mark.parametrize("release", fixture.RELEASES)
 async def test_site_can_be_retired_and_every_dialogue_deleted(tmp_path, release, state):
     with run_upgraded_cluster(tmp_path, release, state) as upgraded:
         cluster = upgraded.cluster
