@@ -198,3 +198,12 @@ async def test_a_turn_that_needs_all_memory_closes_the_node_for_at_most_20_s(tmp
         for clock.now_s in range(70):
             assert not submit_request(node, create_request("noisy/b", 8900))
         assert submit_request(node, create_request("quiet/a", 1000))
+
+
+async def test_a_reservation_is_reported_and_outlasts_a_slow_retry(tmp_path, clock):
+    async with start_engines(tmp_path, TOPOLOGY) as (node, *_):
+        assert submit_request(node, create_request("running", 2, max_tokens=1000))
+        for clock.now_s in 0, 50:
+            assert not submit_request(node, create_request("large", 8900))
+        for clock.now_s, expected in (60, "large"), (63, None):
+            assert node.engine.get_load().reserving_key == expected

@@ -135,6 +135,13 @@ class HomeBalancer:
             return selection.select_replacement_home(key, reports)
         return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
 
+    def find_reserving_node(self, waiter_key: str, excluded_nodes: Set[str]) -> str | None:
+        """Return a node that keeps KV memory free for the starved turn `waiter_key`."""
+        for node, report in self._collect_reports(excluded_nodes).items():
+            if report.reserving_key == waiter_key and not report.is_draining:
+                return node
+        return None
+
     def select_drain_target(self, key: str) -> str:
         """Fill the nodes with the least committed load. Utilization lags a drain by minutes."""
         reports = {
@@ -197,6 +204,7 @@ class HomeBalancer:
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,
             pressure=max(load.pressure, selection.MIN_REPORTED_PRESSURE),
+            reserving_key=load.reserving_key,
         )
 
     def _publish_report(self, report: LoadReport) -> None:

@@ -238,7 +238,11 @@ class TurnRouter:
             call = self._exclude_if_unavailable(replace(call, handover=None), hint)
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
-        if (node := await self._find_parent_home(call)) is None:
+        if node := self._balancer.find_reserving_node(
+            call.retry_key or call.key, call.excluded_nodes
+        ):
+            call = replace(call, parent_key=None)
+        elif (node := await self._find_parent_home(call)) is None:
             call = replace(call, parent_key=None)
             node = self._balancer.select_home(call.key, call.index, call.excluded_nodes)
         return node, replace(call, is_new_dialogue=call.index == 0 and hint is None)

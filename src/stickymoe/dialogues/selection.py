@@ -56,6 +56,8 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     is_draining: bool = False
     pressure: float = MIN_REPORTED_PRESSURE
     """`EngineLoad.pressure`, but at least `MIN_REPORTED_PRESSURE`."""
+    reserving_key: str | None = None
+    """See `EngineLoad.reserving_key`."""
 
     @property
     def eligibility(self) -> tuple[bool, bool, bool]:
@@ -71,6 +73,7 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
         tokens, previous_tokens = self.committed_tokens_per_core, previous.committed_tokens_per_core
         return (
             (self.eligibility, self.is_overloaded) != (previous.eligibility, previous.is_overloaded)
+            or self.reserving_key != previous.reserving_key
             or abs(self.utilization - previous.utilization) > REPORT_TOLERANCE
             or abs(self.pressure - previous.pressure) > PRESSURE_TOLERANCE
             or not math.isclose(tokens, previous_tokens, rel_tol=REPORT_TOLERANCE)

@@ -158,6 +158,7 @@ class AdmissionController:
             is_overloaded=pressure > 1,
             pressure=max(pressure, min(min_pressure, NEARLY_FULL_PRESSURE)),
             memory_pressure=self._get_leased_fraction() / _MAX_LEASED_FRACTION,
+            reserving_key=self._guard.get_reserving_key(now_s),
         )
 
     def _free_resources(self, reservation: Reservation) -> None:

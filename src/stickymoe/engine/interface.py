@@ -88,6 +88,8 @@ class EngineLoad:
     """The same for KV memory alone."""
     decode_utilization: float = 0.0
     """`utilization` without prefill attention, which fills all idle time during rebuilds."""
+    reserving_key: str | None = None
+    """The `waiter_key` of the starved turn for which KV memory is being kept free."""
 
 
 class Generation(Protocol):

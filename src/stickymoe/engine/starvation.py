@@ -13,8 +13,9 @@ _OLD_WAIT_FRACTION = 0.75
 # A client that honours `Retry-After` returns within the first time. A new dialogue also tries other
 # nodes, so its wait is remembered for longer.
 _MAX_RETRY_INTERVAL_S, _WAITER_TTL_S = 30.0, 90.0
-# A reservation refuses all other turns, and the running ones may last for minutes.
-_MAX_RESERVATION_S, _RESERVATION_TTL_S = 20.0, 5.0
+# A reservation refuses all other turns, and the running ones may last for minutes. It lapses
+# without a retry, which can take 10 s to pass an overloaded entry node.
+_MAX_RESERVATION_S, _RESERVATION_TTL_S = 20.0, 12.0
 _MAX_RESERVED_TIME_FRACTION = 1 / 4
 
 
@@ -75,6 +76,9 @@ class StarvationGuard:
             self._waiters.pop(self._reserving_key, None)  # It must not delay the others again.
             self._end_reservation(self._reservation_end_s)
         return self._reserving_key is not None
+
+    def get_reserving_key(self, now_s: float) -> str | None:
+        return self._reserving_key if self.is_memory_reserved(now_s) else None
 
     def _end_reservation(self, end_s: float) -> None:
         start_s, self._reserving_key = self._reservation_start_s, None
