@@ -14,6 +14,7 @@ dialogue API to the [trie of prompts](bug-edited-history.md), beside the generat
 record's shard then failed turns whose own shard was healthy. No turn waits for it now,
 and the home retries a failed write in the background. An outage of the tenant's record also added 5 s
 to all of its turns. That record is now read and written by one task, which turns await only in its first second.
+And nothing wrote it for a tenant of an earlier release, until the scan at each start did.
 
 **Rejected.** Indexing every tenant's turns. It would add a permanent key and a decided write per turn where no
 history can ever be resent. One record per dialogue would make every later turn read the dialogues with its opening.

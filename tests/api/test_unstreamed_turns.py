@@ -11,6 +11,7 @@ from stickymoe.dialogues.chat import ChatService
 from stickymoe.errors import UnavailableError
 from tests.support.nginx import NGINX_PATH, run_nginx
 from tests.support.openai_clients import build_messages
+from tests.support.paused_responses import wait_until_started
 from tests.support.waiting import wait_until
 
 REPLY = "0123456789"
@@ -111,7 +112,7 @@ async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cl
         json={"messages": build_messages("b", REPLY, "next")},
         headers={"Authorization": "Bearer alice"},
     ) as response:
-        await wait_until(lambda: count_running_generations(cluster) == 1)
+        await wait_until_started(cluster)
         await node.client.delete_dialogue(dialogue_id)
         [body] = await asyncio.gather(response.json(), return_exceptions=True)
     assert isinstance(body, dict) and body["error"]["code"] == "not_found"

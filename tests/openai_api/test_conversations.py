@@ -13,6 +13,7 @@ from stickymoe.schema import PageQuery
 from stickymoe.turn_log.core.proposer import Proposer
 from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
+from tests.support.paused_responses import wait_until_started
 from tests.support.stored_text import count_stored_copies
 from tests.support.waiting import wait_until
 
@@ -220,6 +221,7 @@ async def test_keyed_retry_of_a_refused_turn_continues_its_dialogue(cluster, sen
 async def test_turn_whose_dialogue_is_deleted_does_not_save_its_history_again(cluster, sender):
     first = await sender.send(cluster.nodes[0], HELLO)
     turn = await start_paused_turn(cluster, sender, build_messages("hello", first.text, "next"))
+    await wait_until_started(cluster)
     await cluster.nodes[1].client.delete_dialogue(first.dialogue_id)
     cluster.configure_engines(token_limit=math.inf)
     with pytest.raises(openai.APIError, match="deleted"):

@@ -1,14 +1,17 @@
 """A trimmed history of turns that 4ef07f7 or 5d0fafb saved continues no other conversation."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.dialogues import legacy_index, request_claims
+from stickymoe.dialogues import legacy_index, openai_tenants, request_claims
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.records import decode_record, encode_record
 from stickymoe.dialogues.suffix_index import SuffixIndex
 from stickymoe.errors import UnavailableError
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
+from tests.support.turn_indexes import wait_until_indexed
 from tests.support.waiting import wait_until
 
 SENDER = TurnSender("chat", is_streamed=False)
@@ -25,6 +28,7 @@ async def save_legacy_dialogue(cluster, dialogue_id):
     cluster.configure_engines(forced_reply=b"yes")
     for index, message in enumerate(("opening", "question")):
         await cluster.nodes[0].put_turn("source", index, message)
+    await wait_until_indexed(cluster)
     await copy_as_legacy_dialogue(cluster.nodes[0], "source", dialogue_id)
 
 
@@ -84,4 +88,16 @@ async def test_history_that_ends_with_a_turn_of_5d0fafb_branches(cluster, monkey
     with monkeypatch.context() as patch:
         patch.setattr("stickymoe.dialogues.chat.create_request_id", lambda _: untagged_id)
         other = await SENDER.send(cluster.nodes[0], build_messages("question"))
+    await assert_trimmed_history_branches(cluster.nodes[0], other)
+
+
+async def test_scan_records_a_tenant_whose_openai_turns_29e2305_saved(cluster, monkeypatch):
+    monkeypatch.setattr(openai_tenants, "MAX_WAIT_S", 60)
+    cluster.configure_engines(forced_reply=b"yes")
+    with monkeypatch.context() as patch:
+        patch.setattr(openai_tenants.OpenAiTenants, "add_tenant", AsyncMock())
+        other = await SENDER.send(cluster.nodes[0], build_messages("question"))
+    await index_legacy_dialogues(cluster)
+    await cluster.nodes[0].put_turn("own", 0, "question")
+    await wait_until_indexed(cluster)
     await assert_trimmed_history_branches(cluster.nodes[0], other)

@@ -29,3 +29,11 @@ async def wait_until_held(cluster):
             for turn in node.dialogues.home._running.values()
         )
     )
+
+
+async def wait_until_started(cluster):
+    """Wait until a home has confirmed a turn's history, which may follow its first tokens."""
+    homes = [node.dialogues.home for node in cluster.nodes]
+    await wait_until(
+        lambda: any(turn.has_started for home in homes for turn in home._running.values())
+    )

@@ -78,7 +78,9 @@ class DialogueLayer:
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self._reindex_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
-        self.legacy_index = LegacyIndex(config.name, turn_log, self.home.user_index)
+        self.legacy_index = LegacyIndex(
+            config.name, turn_log, self.home.user_index, self.home.openai_tenants
+        )
         self.chat_service = ChatService(self.service, HistoryIndex(turn_log), self.legacy_index)
         self.drainer = Drainer(
             self.home, self.balancer, engine, caches, transport, turn_log, copier, costs

@@ -1,4 +1,4 @@
-"""Writes the index records that 4ef07f7 and 5d0fafb did not save with their OpenAI turns.
+"""Writes the index records that earlier releases did not save with their OpenAI turns.
 
 Each node indexes the dialogues of its own replica once, in the background.
 """
@@ -10,9 +10,10 @@ from functools import partial
 
 from stickymoe.dialogues.branches import remove_context
 from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key, compute_digest
 from stickymoe.dialogues.records import decode_context, decode_record
-from stickymoe.dialogues.request_claims import get_request_tag, is_legacy_id
+from stickymoe.dialogues.request_claims import REQUEST_ID_PATTERN, get_request_tag, is_legacy_id
 from stickymoe.dialogues.suffix_index import SuffixIndex, compute_suffix_digests
 from stickymoe.dialogues.user_index import UserIndex
 from stickymoe.errors import RetryableError
@@ -27,11 +28,14 @@ MIN_RECORDED_KEY_COUNT = 10_000
 
 
 class LegacyIndex:
-    def __init__(self, node_name: str, turn_log: TurnLog, user_index: UserIndex) -> None:
+    def __init__(
+        self, node_name: str, turn_log: TurnLog, user_index: UserIndex, tenants: OpenAiTenants
+    ) -> None:
         self._node_name = node_name
         self._turn_log = turn_log
         self._suffixes = SuffixIndex(turn_log)
         self._id_tries = user_index
+        self._tenants = tenants
 
     async def index_local_dialogues(self) -> None:
         await _retry_until_available(self._scan_replica)
@@ -60,6 +64,7 @@ class LegacyIndex:
         key_count, needs_record = 0, False
         async for key, last_payload in self._turn_log.scan_last_payloads():
             key_count += 1
+            await self._record_tenant(key)
             is_legacy = False
             async with contain_failure("index legacy turns"):
                 is_legacy = _may_have_legacy_turns(key, last_payload)
@@ -72,6 +77,12 @@ class LegacyIndex:
         if needs_record:
             view = self._turn_log.open_dialogue(completion_key)
             await _retry_until_available(partial(propose_entry, view, 0, key_count))
+
+    async def _record_tenant(self, key: str) -> None:
+        tenant_name, _, dialogue_id = key.partition("/")
+        is_openai_dialogue = REQUEST_ID_PATTERN.fullmatch(dialogue_id)
+        if is_openai_dialogue and not await self._tenants.has_tenant(tenant_name):
+            await self._tenants.add_tenant(tenant_name)
 
     async def _index_dialogue(self, key: str) -> None:
         tenant_name, _, dialogue_id = key.partition("/")
