@@ -29,6 +29,7 @@ left new turns unanswered for over 15 s.
 
 **Failed attempts.** Each step alone left a violation. With 1, the node was still not slow after 45 s. With 1 to 3, and a queue
 of 3 s for requests, it flapped between slow and ready. With 1 to 4, a new turn was silent in the fourth round.
+With all five, one more was, probably because refusals counted towards a batch of 128 connections. They no longer do.
 
 **A regression.** A tester paused five nodes that shared four CPUs. Their probes then competed, and an idle node refused 16 of 20
 replays. A probe on one thread now comes first.

@@ -61,3 +61,20 @@ async def test_accepting_resumes_after_file_descriptors_ran_out(monkeypatch):
         socket.create_connection(listener.getsockname()) as client,
     ):
         await wait_until(lambda: served_addresses == [client.getsockname()])
+
+
+async def test_refused_connections_do_not_count_towards_a_batch(monkeypatch):
+    def refuse_socket(client):
+        refused_sockets.append(client)
+        return True
+
+    monkeypatch.setattr(acceptor, "MAX_ACCEPTS_PER_ITERATION", 1)
+    listener, refused_sockets = socket.create_server(("127.0.0.1", 0)), []
+    listener.setblocking(False)
+    with contextlib.closing(acceptor.Acceptor([listener], 128, None, TaskSet(), refuse_socket)):
+        for _ in range(CONNECTION_COUNT):
+            socket.create_connection(listener.getsockname()).close()
+        for _ in range(ITERATION_COUNT):
+            time.sleep(0.01)
+            await asyncio.sleep(0)
+    assert len(refused_sockets) == CONNECTION_COUNT

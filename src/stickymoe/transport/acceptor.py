@@ -33,6 +33,7 @@ class Acceptor:
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._listeners = listeners
+        self._backlog = backlog
         self._serve_socket = serve_socket
         self._refuse_socket = refuse_socket
         self._tasks = tasks
@@ -53,7 +54,9 @@ class Acceptor:
             self._loop.add_reader(listener.fileno(), self._accept_batch, listener)
 
     def _accept_batch(self, listener: socket.socket) -> None:
-        for _ in range(MAX_ACCEPTS_PER_ITERATION):
+        """Refusals do not count: a live client may wait behind hundreds that have timed out."""
+        served_count = 0
+        for _ in range(self._backlog):
             try:
                 client, _ = listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -69,6 +72,9 @@ class Acceptor:
                 continue
             self._unserved_sockets.add(client)
             self._tasks.spawn_task(self._serve_unless_closed(client))
+            served_count += 1
+            if served_count == MAX_ACCEPTS_PER_ITERATION:
+                return
 
     async def _serve_unless_closed(self, client: socket.socket) -> None:
         if client in self._unserved_sockets:
