@@ -37,6 +37,7 @@ from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.process_order import ProcessOrder, read_boot_clock
+from stickymoe.turn_log.read_queue import ReadQueue
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
@@ -69,6 +70,7 @@ class NodeEnvironment:
         self._remembered_map = UNKNOWN_SHARD_MAP
         self._recovery_version = UNKNOWN_SHARD_MAP, 0
         self.tasks = TaskSet()
+        self.reads = ReadQueue()
         self.transfers = TransferLimiter()
         self.process_order = ProcessOrder(transport)
 

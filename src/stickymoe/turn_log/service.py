@@ -304,9 +304,15 @@ class TurnLog:
             return None
         _, rtt_s = self._get_distance(members[0])
         timeout_s = rtt_s + HINT_TIMEOUT_MARGIN_S
-        vote = await self._request_first_vote(key, members[:1], timeout_s)
-        vote = vote or await self._request_first_vote(key, members, HINT_FALLBACK_TIMEOUT_S)
-        return vote.head.home if vote else None
+        with suppress(TimeoutError):
+            async with (
+                asyncio.timeout(timeout_s + 2 * HINT_FALLBACK_TIMEOUT_S),
+                self._environment.reads.acquire_slot(),
+            ):
+                vote = await self._request_first_vote(key, members[:1], timeout_s)
+                vote = vote or await self._request_first_vote(key, members, HINT_FALLBACK_TIMEOUT_S)
+                return vote.head.home if vote else None
+        return None
 
     async def rebalance_shards(
         self,

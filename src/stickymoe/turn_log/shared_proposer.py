@@ -51,6 +51,8 @@ class SharedProposer:
         self._key = key
         self._tasks = environment.tasks
         self._activity = environment.transfers.get_activity(key)
+        self._reads = environment.reads
+        self._is_read_queued = False
         self._interrupted = interrupted
         self._lock = asyncio.Lock()
         self._queued: dict[Operation, _Execution] = {}
@@ -95,10 +97,28 @@ class SharedProposer:
             raise HistoryLostError
         await self.proposer.append(len(parents), payload)
 
+    async def _read_in_order(self) -> None:
+        self._is_read_queued = True
+        try:
+            async with self._reads.acquire_slot():
+                self._record_queue_progress()
+                self._is_read_queued = False
+                await self.proposer.read()
+                self._reads.last_success_s = asyncio.get_running_loop().time()
+        finally:
+            self._is_read_queued = False
+
+    def _record_queue_progress(self) -> None:
+        """The wait behind reads that succeed does not count as a missing quorum."""
+        if self._is_read_queued:
+            activity = self._activity
+            activity.last_success_s = max(activity.last_success_s, self._reads.last_success_s)
+
     async def _wait_for_snapshot(self, execution: _Execution, timeout_s: float) -> LogSnapshot:
         task, activity, remaining_s = execution.task, self._activity, timeout_s
         while remaining_s > 0 and not task.done():
             await asyncio.wait([task], timeout=remaining_s)
+            self._record_queue_progress()
             remaining_s = activity.last_success_s + timeout_s - task.get_loop().time()
             if activity.pending_count:
                 remaining_s = max(remaining_s, TRANSFER_POLL_INTERVAL_S)
@@ -116,7 +136,7 @@ class SharedProposer:
             if not self._has_current_epoch():
                 proposer.reset_history()
             try:
-                await operation()
+                await (self._read_in_order() if operation == proposer.read else operation())
             except UnavailableError as error:
                 return error
             finally:
