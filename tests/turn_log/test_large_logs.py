@@ -196,3 +196,15 @@ async def test_one_tenant_cannot_take_every_large_read(monkeypatch):
         await reads.enter_async_context(limiter.limit_large_reads("bob/dialogue"))
         with pytest.raises(BusyError, match="tenant"):
             await reads.enter_async_context(limiter.limit_large_reads("alice/dialogue"))
+
+
+async def test_second_large_read_of_a_tenant_gets_busy_at_the_node_limit(monkeypatch):
+    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
+    limiter = transfer_limiter.TransferLimiter()
+
+    async with AsyncExitStack() as reads:
+        for index in range(transfer_limiter.MAX_LARGE_READS):
+            await reads.enter_async_context(limiter.limit_large_reads(f"tenant{index}/first"))
+
+        with pytest.raises(BusyError):
+            await reads.enter_async_context(limiter.limit_large_reads("tenant0/second"))

@@ -11,8 +11,8 @@ from stickymoe.turn_log.core.fences import Fences, Generation
 from stickymoe.turn_log.core.shard_map import ReplicaSet
 
 CONFIRMATION_HINT = (
-    "two replicas of a log shard have empty or copied data directories; start one of them in its "
-    "original directory, or stop their old processes for good and run "
+    "two replicas of a log shard have empty or copied data directories; start one of them in the "
+    "directory in which it last voted, or stop their old processes for good and run "
     "`stickymoe rebalance --accept-data-loss`"
 )
 
