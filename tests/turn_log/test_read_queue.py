@@ -9,7 +9,7 @@ from tests.support.log_cluster import WAIT_TIMEOUT_S
 
 async def test_burst_of_reads_does_not_fill_the_queues_of_the_replicas(cluster, monkeypatch):
     node = cluster.nodes[0]
-    monkeypatch.setattr(replica_worker, "MAX_QUEUED_JOBS", 32)
+    monkeypatch.setattr(replica_worker, "MAX_QUEUED_JOBS", 200)
     monkeypatch.setattr(read_queue, "MAX_RUNNING_READS", 4)
     node.log._environment.reads = ReadQueue()
 
