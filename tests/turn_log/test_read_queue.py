@@ -2,21 +2,31 @@
 
 import asyncio
 
-from stickymoe.turn_log import read_queue, replica_worker
+from stickymoe.turn_log import read_queue
 from stickymoe.turn_log.read_queue import ReadQueue
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 
 
-async def test_burst_of_reads_does_not_fill_the_queues_of_the_replicas(cluster, monkeypatch):
-    node = cluster.nodes[0]
-    monkeypatch.setattr(replica_worker, "MAX_QUEUED_JOBS", 200)
+async def test_burst_has_a_bounded_number_of_vote_requests(cluster, monkeypatch):
+    node, pending_counts = cluster.nodes[0], [0]
+    broadcast = node.log._environment.broadcast
+
+    async def count_broadcast(*arguments):
+        pending_counts.append(pending_counts[-1] + 1)
+        try:
+            return await broadcast(*arguments)
+        finally:
+            pending_counts.append(pending_counts[-1] - 1)
+
     monkeypatch.setattr(read_queue, "MAX_RUNNING_READS", 4)
-    node.log._environment.reads = ReadQueue()
+    monkeypatch.setattr(read_queue, "MAX_SLOT_TIME_S", WAIT_TIMEOUT_S)
+    monkeypatch.setattr(node.log._environment, "reads", ReadQueue())
+    monkeypatch.setattr(node.log._environment, "broadcast", count_broadcast)
+    keys = [f"key-{index}" for index in range(100)]
 
-    reads = (node.read_dialogue(f"key-{index}") for index in range(1000))
-    outcomes = await asyncio.gather(*reads, return_exceptions=True)
+    await asyncio.gather(*map(node.log.find_home, keys), *map(node.read_dialogue, keys))
 
-    assert sum(isinstance(outcome, Exception) for outcome in outcomes) == 0
+    assert max(pending_counts) == 4
 
 
 async def test_read_that_does_not_end_releases_its_slot(monkeypatch):
