@@ -102,6 +102,8 @@ def stop_on_failure(stop_event: asyncio.Event, is_ready: Callable[[], bool]) -> 
     fatal_errors: list[BaseException] = []
 
     def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if _is_abandoned_failure(context):
+            return
         loop.default_exception_handler(context)
         if (error := context.get("exception")) is None or stop_event.is_set():
             return
@@ -119,6 +121,13 @@ def stop_on_failure(stop_event: asyncio.Event, is_ready: Callable[[], bool]) -> 
         loop.set_exception_handler(None)
     if fatal_errors:
         raise fatal_errors[0]
+
+
+def _is_abandoned_failure(context: dict[str, Any]) -> bool:
+    """A cancelled task still raises if a child of its `gather` fails first. No caller remains."""
+    task, error = context.get("future"), context.get("exception")
+    is_cancelled = isinstance(task, asyncio.Task) and task.cancelling() > 0
+    return is_cancelled and isinstance(error, ServiceError)
 
 
 def _report_failure(task: asyncio.Task[Any], is_essential: bool = False) -> None:
