@@ -259,3 +259,27 @@ async def test_file_that_the_warning_names_ends_the_wait(create_cluster, caplog)
     await start
     assert await node.get_stored_payloads(KEYS[0]) == [OWN_TEXT]
     assert not acceptance_path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-replica-group.md")
+async def test_late_group_of_replicas_opens_after_the_others_have_restarted(create_cluster, caplog):
+    cluster = await create_cluster(OWN_TEXT, [], site_count=6)
+    early_nodes = cluster.get_replicas(KEYS[0])
+    late_nodes = [node for node in cluster.nodes if node not in early_nodes]
+    late_key = next(key for key in map(str, range(1000)) if cluster.get_replicas(key) == late_nodes)
+    for nodes, key in ((early_nodes, KEYS[0]), (late_nodes, late_key)):
+        await nodes[0].append_payloads(key, [OWN_TEXT])
+        await asyncio.gather(*(node.wait_until_stored(key, [OWN_TEXT]) for node in nodes))
+    await convert_to_format_1(cluster.nodes, has_fences=False)
+    await start_nodes(early_nodes)
+    await cluster.stop()
+    await start_nodes(early_nodes)
+
+    start = start_nodes(late_nodes)
+    undecided = asyncio.create_task(wait_until_undecided(caplog, unreachable_count=0))
+    finished, _ = await asyncio.wait([start, undecided], return_when=asyncio.FIRST_COMPLETED)
+
+    start.cancel()
+    undecided.cancel()
+    await asyncio.gather(start, undecided, return_exceptions=True)
+    assert start in finished, "the late nodes wait for the operator"
