@@ -11,7 +11,8 @@ extended her dialogue. When she resent it herself, she extended an equal convers
 matches its end users exactly, which also protects Ann's dialogue where an earlier release indexed it.
 
 **Rejected.** Moving the records alone. A client that omits `user` would omit it when it resends too, and
-would join an equal anonymous conversation. So the suffixes are recorded both ways.
+would join an equal anonymous conversation. So the suffixes are recorded both ways. The first version missed
+that for a branch's stopped stream, as another tester showed.
 
 **Cost.** One more read and up to two more records for such a turn. Resending it without `user` now
 branches on the text. Records of earlier releases stay as they are, so for their turns the second symptom

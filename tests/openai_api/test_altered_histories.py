@@ -1,9 +1,12 @@
 """What a branch reuses of a saved history that differs from the sent one."""
 
+import asyncio
+
 import openai
 import pytest
 
 from stickymoe.dialogues.service import DialogueService
+from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.errors import InvalidRequestError
 from stickymoe.schema import Exchange
 from tests.support.dialogue_cluster import MODEL
@@ -112,6 +115,18 @@ async def test_trimmed_history_of_a_stopped_stream_continues_no_other(
             other = await streaming_sender.send(node, build_messages("question"), 50)
     await streaming_sender.send(node, build_messages(*texts, "secret"))
     assert await get_transcript(node, other.dialogue_id) == texts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-edited-history.md")
+async def test_trimmed_history_of_an_unindexed_stream_continues_no_other(cluster, monkeypatch):
+    monkeypatch.setattr(StreamSuffixIndex, "add_turn", lambda *_: asyncio.Event().wait())
+    node, sender = cluster.nodes[1], TurnSender("chat", is_streamed=False)
+    cluster.configure_engines(forced_reply=b"x" * 100)
+    other = await sender.send(node, build_messages("question"), 50)
+    async with run_paused_response(cluster, build_messages("opening", "reply", "question")):
+        pass
+    await sender.send(node, build_messages("question", "x" * 50, "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["question", "x" * 50]
 
 
 async def send_edited_reply(cluster, sender, received_reply):

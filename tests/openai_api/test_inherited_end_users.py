@@ -43,6 +43,17 @@ async def test_resent_history_continues_no_equal_conversation(cluster, sender, u
     assert await get_transcript(cluster.nodes[1], other_id) == TEXTS
 
 
+async def test_stopped_branch_continues_no_anonymous_conversation(cluster, streaming_sender):
+    node, sender = cluster.nodes[0], streaming_sender
+    other_id = await create_conversation(cluster, sender, None, None)
+    first = await sender.send(node, "hello", 50, user="ann")
+    await sender.send(node, "before the edit", previous_response_id=first.id)
+    async with run_paused_response(cluster, "next", previous_response_id=first.id):
+        await wait_until_indexed(cluster)
+    await sender.send(node, build_messages(*TEXTS, "secret"))
+    assert await get_transcript(node, other_id) == TEXTS
+
+
 async def test_record_of_an_earlier_release_admits_no_anonymous_turn(cluster, sender, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(chat, "resolve_user_keys", lambda user_keys, _: user_keys)

@@ -12,7 +12,7 @@ from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.records import decode_context, resolve_user_keys
-from stickymoe.dialogues.request_claims import Position, get_request_tag
+from stickymoe.dialogues.request_claims import Position, get_request_tag, has_user_tag
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
@@ -143,10 +143,12 @@ class PromptLogs:
 def compute_stream_digests(call: TurnCall, payloads: Sequence[bytes]) -> list[list[bytes]]:
     """A client may resend the history with or without the end users that `call` inherits."""
     _, history = _decode_turn_context(call, payloads)
-    sent_keys = call.origin.user_keys
+    saved_keys = call.origin.user_keys
+    # The origin of a branch already has the inherited end users.
+    sent_keys = () if has_user_tag(call.origin.request_id, ()) else saved_keys
     return [
         compute_prompt_digests(user_keys, history, call.turn_input.message)
-        for user_keys in {sent_keys, resolve_user_keys(sent_keys, payloads)}
+        for user_keys in {sent_keys, resolve_user_keys(saved_keys, payloads)}
     ]
 
 
