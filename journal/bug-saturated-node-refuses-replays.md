@@ -9,6 +9,8 @@ node's message, as it accepted the silence and the quorum errors that replays go
 **Cause.** Only a quorum read tells a replay from a new turn. The node had 45 ms of CPU time per second for about 40 requests, and bare
 refusals used most of it. It had also lost most of its connections to the replicas.
 
+The refusal precedes authentication, so an unknown key also gets 503 instead of 401. No data is returned.
+
 **Tried.** A queue of 3 s in front of four running requests. Nearly all timed out in it, and the event loop stayed over 1 s behind.
 
 **Considered, not built.** Letting a peer do the read still costs a call for every request. A redirect needs URLs that clients can reach.

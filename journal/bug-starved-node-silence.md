@@ -30,6 +30,8 @@ left new turns unanswered for over 15 s.
 **Failed attempts.** Each step alone left a violation. With 1, the node was still not slow after 45 s. With 1 to 3, and a queue
 of 3 s for requests, it flapped between slow and ready. With 1 to 4, a new turn was silent in the fourth round.
 With all five, one more was, probably because refusals counted towards a batch of 128 connections. They no longer do.
+Another followed in the next run. By reading, saturation was not sampled during a comparison, and a request that got one of the four
+slots could need over 15 s. Sampling now continues, and no request starts while timers are over 0.6 s late.
 
 **A regression.** A tester paused five nodes that shared four CPUs. Their probes then competed, and an idle node refused 16 of 20
 replays. A probe on one thread now comes first.
@@ -38,5 +40,5 @@ replays. A probe on one thread now comes first.
 sites have, until its next repair pass. A pause of over 1 s is followed by a probe that blocks the loop for 0.1 s.
 Requests that were running when the starvation began, and new HTTPS connections, can still wait for over 15 s.
 
-**Tests.** `tests/dialogues/test_saturated_node.py`, `tests/transport/test_acceptor.py`, and the last four of
+**Tests.** `tests/dialogues/test_saturated_node.py`, `tests/transport/test_acceptor.py`, and the last five of
 `tests/transport/test_speed_monitor.py`.

@@ -24,3 +24,10 @@ async def test_saturated_node_serves_a_replay(cluster):
     await asyncio.gather(*turns)
     assert not isinstance(replay, UnavailableError)
     assert replay.reply == expected.reply
+
+
+async def test_stalled_node_starts_no_quorum_read(cluster):
+    node = cluster.nodes[0]
+    node.membership.is_saturated, node.membership.timer_error_s = True, 1.0
+    with pytest.raises(UnavailableError, match="starved of CPU time"):
+        await node.put_turn("new", 0)

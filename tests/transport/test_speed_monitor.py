@@ -193,3 +193,15 @@ async def test_probes_that_compete_after_a_pause_saturate_no_node(cluster, monke
     monkeypatch.setattr(speed_monitor, "_MIN_STALL_DELAY_S", -1)
     await wait_until(lambda: all(meter.sample_count for meter in meters))
     assert not any(view.is_saturated for view in views)
+
+
+async def test_saturation_is_noticed_while_a_check_waits_for_peers(cluster, monkeypatch):
+    meters, views, _ = cluster
+    monkeypatch.setattr(speed_monitor, "_ANSWER_TIMEOUT_S", 600)
+    views[0]._transport.set_blocked_sites(["edge-2", "edge-3", "edge-4"])
+    meters[0].next_speeds = [0.2]
+    await wait_until(lambda: not meters[0].next_speeds)
+    meters[0].speed = 0.2
+    monkeypatch.setattr(speed_monitor, "_MIN_BACKLOG_DELAY_S", -1)
+    monkeypatch.setattr(speed_monitor, "_MIN_STALL_DELAY_S", -1)
+    await wait_until(lambda: views[0].is_saturated)

@@ -63,7 +63,7 @@ class HttpServer:
             *extra_routes,
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
-        self._limiter = SlowNodeLimiter(lambda: dialogues.shedder.is_saturated)
+        self._limiter = SlowNodeLimiter(dialogues.shedder)
         middlewares: list[Middleware] = [
             self._limiter.limit_requests,
             convert_errors,

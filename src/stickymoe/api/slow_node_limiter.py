@@ -9,22 +9,24 @@ import asyncio
 import contextlib
 import re
 import socket
-from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from stickymoe.api.protocol import create_error_response, to_error_event
+from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.errors import UnavailableError
 
 MAX_RUNNING_REQUESTS = 4
+# With later timers, a failed quorum read's ten iterations and timeout would approach 15 s.
+MAX_TIMER_ERROR_S = 0.6
 
 _MAX_PEEKED_BYTES = 64 << 10
 _REQUEST_LINE_PATTERN = re.compile(rb"(GET|PUT|POST|DELETE) /v1/")
 _CONTENT_LENGTH_PATTERN = re.compile(rb"\r\ncontent-length: *(\d{1,9})", re.IGNORECASE)
 _ERROR = UnavailableError(
-    f"the node is starved of CPU time, and runs only {MAX_RUNNING_REQUESTS} requests at once: "
+    f"the node is starved of CPU time, and runs at most {MAX_RUNNING_REQUESTS} requests at once: "
     "retry at another site"
 )
 _BODY = msgspec.json.encode(to_error_event(_ERROR))
@@ -35,8 +37,8 @@ REFUSAL_BYTES = (
 
 
 class SlowNodeLimiter:
-    def __init__(self, is_saturated: Callable[[], bool]) -> None:
-        self._is_saturated = is_saturated
+    def __init__(self, shedder: TurnShedder) -> None:
+        self._shedder = shedder
         self._running_count = 0
         self._arriving_count = 0  # The requests that passed `should_refuse_data` in this iteration.
 
@@ -44,7 +46,7 @@ class SlowNodeLimiter:
     async def limit_requests(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if not request.path.startswith("/v1/"):
             return await handler(request)
-        if self._running_count >= MAX_RUNNING_REQUESTS and self._is_saturated():
+        if self._running_count >= self._get_limit() and self._shedder.is_saturated:
             return create_error_response(_ERROR)
         self._running_count += 1
         try:
@@ -54,9 +56,9 @@ class SlowNodeLimiter:
 
     def should_refuse_data(self, data: bytes) -> bool:
         """`data` must be a whole request: any later byte would reset the closed connection."""
-        if not (self._is_saturated() and _REQUEST_LINE_PATTERN.match(data)):
+        if not (self._shedder.is_saturated and _REQUEST_LINE_PATTERN.match(data)):
             return False
-        if self._running_count + self._arriving_count < MAX_RUNNING_REQUESTS:
+        if self._running_count + self._arriving_count < self._get_limit():
             self._arriving_count += 1
             asyncio.get_running_loop().call_soon(self._reset_arriving_count)
             return False
@@ -67,12 +69,19 @@ class SlowNodeLimiter:
     def refuse_socket(self, client: socket.socket) -> bool:
         """Return whether the request on a new connection was answered."""
         with contextlib.suppress(OSError):
-            data = client.recv(_MAX_PEEKED_BYTES, socket.MSG_PEEK) if self._is_saturated() else b""
+            data = (
+                client.recv(_MAX_PEEKED_BYTES, socket.MSG_PEEK)
+                if self._shedder.is_saturated
+                else b""
+            )
             if self.should_refuse_data(data):
                 client.recv(len(data))
                 client.send(REFUSAL_BYTES)
                 return True
         return False
+
+    def _get_limit(self) -> int:
+        return MAX_RUNNING_REQUESTS if self._shedder.timer_error_s <= MAX_TIMER_ERROR_S else 0
 
     def _reset_arriving_count(self) -> None:
         self._arriving_count = 0

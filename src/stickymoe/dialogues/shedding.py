@@ -25,6 +25,10 @@ class TurnShedder:
     def is_saturated(self) -> bool:
         return self._membership.is_saturated
 
+    @property
+    def timer_error_s(self) -> float:
+        return self._membership.timer_error_s
+
     def _create_error(self) -> UnavailableError:
         return UnavailableError(f"node {self._node_name} is slow: retry at another site")
 

@@ -42,6 +42,7 @@ class Membership:
         config = transport.config
         # Whether this node is starved of CPU time, and its event loop has a backlog. Not gossiped.
         self.is_saturated = False
+        self.timer_error_s = 0.0
         self._transport = transport
         self._core = GossipCore(config.name, time.time_ns() // 1000, random.Random())
         self._core.set_nodes(

@@ -8,6 +8,7 @@ journal/slow-sites.md.
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -172,6 +173,7 @@ class SpeedMonitor:
     def _update_saturation(self, timer_error_s: float) -> None:
         """The probe blocks, because one in a thread would take three iterations of seconds each."""
         membership = self._membership
+        membership.timer_error_s = timer_error_s
         if timer_error_s < _MIN_BACKLOG_DELAY_S or self._usage >= SLOW_SPEED:
             membership.is_saturated = False
         elif self._is_slow():
@@ -204,21 +206,28 @@ class SpeedMonitor:
             fast_count = 0 if await self._is_slower_than_peers() else fast_count + 1
 
     async def _is_slower_than_peers(self) -> bool:
+        """Sampling continues, because a backlog can grow for many seconds during the comparison."""
+        sampler = self._tasks.spawn_task(self._sample_for(math.inf))
+        try:
+            return await self._compare_speeds()
+        finally:
+            sampler.cancel()
+
+    async def _compare_speeds(self) -> bool:
         """A saturated node sends late heartbeats, so it also asks peers that it sees as dead."""
-        is_saturated = self._membership.is_saturated
-        if not is_saturated or self._is_slow():
+        if not self._membership.is_saturated or self._is_slow() or self._speed >= SLOW_SPEED:
             self._speed = await asyncio.to_thread(self._meter.measure_speed)
         if self._speed >= RECOVERED_SPEED:
             return False
         peer_speed = min(max(PEER_SPEED_RATIO * self._speed, MIN_PEER_SPEED), MAX_PEER_SPEED)
-        self._answers = dict.fromkeys(self._select_peers(includes_dead_peers=is_saturated))
+        self._answers = dict.fromkeys(self._select_peers(self._membership.is_saturated))
         self._verdict_event.clear()
         for node in self._answers:
             self._transport.send_notification(node, _CHECK_SPEED, peer_speed)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_ANSWER_TIMEOUT_S):
                 await self._verdict_event.wait()
-        is_starved = is_saturated or self._speed < _MAX_ISOLATED_SPEED
+        is_starved = self._membership.is_saturated or self._speed < _MAX_ISOLATED_SPEED
         return self._has_faster_peers() or (is_starved and self._has_lost_peers())
 
     def _has_lost_peers(self) -> bool:
