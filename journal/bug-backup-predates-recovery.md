@@ -17,3 +17,4 @@ would erase the only copy.
 earlier release, needs another `rebalance` first.
 
 **Test.** The race `restore_survivor_from_before_data_loss` in `tests/turn_log/test_simulation.py`.
+`tests/turn_log/test_open_bugs.py::test_backup_replaces_no_turn_after_an_interrupted_recovery` is expected to fail.

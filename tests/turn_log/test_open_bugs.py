@@ -9,7 +9,11 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import shard_map
 from stickymoe.turn_log.core.messages import HeadPage
 from stickymoe.turn_log.core.records import PURGED_HEAD
-from tests.turn_log.simulation.membership_races import KEYS, SteppedCluster
+from tests.turn_log.simulation.membership_races import (
+    KEYS,
+    SteppedCluster,
+    restore_survivor_from_before_data_loss,
+)
 
 
 @pytest.mark.xfail(
@@ -83,6 +87,21 @@ def test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other():
         cluster.disk_images["a"].append(cluster.network.old_processes.pop("a").crash())
 
     SteppedCluster().run_script(return_to_former_directory)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-backup-predates-recovery.md"
+)
+def test_backup_replaces_no_turn_after_an_interrupted_recovery():
+    cluster = SteppedCluster()
+
+    async def rebalance_until_recovered(goal):
+        while not cluster.processes["e"].shard_map.get_recovery_version():
+            await cluster.advance_map(goal)
+        await cluster.wait_until_caught_up()
+
+    cluster.rebalance_shards = rebalance_until_recovered
+    cluster.run_script(restore_survivor_from_before_data_loss)
 
 
 def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):
