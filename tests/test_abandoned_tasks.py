@@ -24,6 +24,8 @@ async def test_error_that_overtakes_a_cancellation(
     async def gather_children():
         await asyncio.gather(raise_error(), asyncio.sleep(0))
 
+    gc.collect()  # Finalizes the failed tasks of earlier tests.
+    caplog.clear()
     with stop_on_failure(asyncio.Event(), lambda: True):
         tasks = [asyncio.create_task(gather_children())]
         await asyncio.wait(tasks)
