@@ -104,7 +104,9 @@ class HttpServer:
         """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
         if self._acceptor is not None:
             self._acceptor.close()
-        await self._tls_tasks.cancel_tasks()
+        # Cancelled without TLS, uvloop would close a transport without telling its protocol.
+        if self._ssl_context is not None:
+            await self._tls_tasks.cancel_tasks()
         await asyncio.gather(
             self._dialogues.home.finish_running_turns(SHUTDOWN_TIMEOUT_S), self._runner.cleanup()
         )
