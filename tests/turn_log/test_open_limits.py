@@ -20,7 +20,7 @@ from stickymoe.turn_log import (
     transfer_limiter,
 )
 from stickymoe.turn_log.core import entry_reader
-from stickymoe.turn_log.core.messages import Accept
+from stickymoe.turn_log.core.messages import Accept, Read
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import TOMBSTONE
@@ -28,6 +28,7 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.log_file import LOG_FILE_NAME
 from stickymoe.turn_log.process_order import ProcessOrder
+from stickymoe.turn_log.replica_worker import MAX_QUEUED_JOBS
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
@@ -265,3 +266,15 @@ async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeyp
         await dialogue_cluster.nodes[0].put_turn("dialogue", 0)
 
     assert error.value.status == 429
+
+
+@expect_failure("catch-up-under-overload")
+async def test_sync_step_is_not_refused_behind_a_full_queue_of_votes(cluster):
+    node, peer, *_ = cluster.nodes
+    environment = node.log._environment
+    votes = [environment.call(node.name, Read(KEY, None)) for _ in range(MAX_QUEUED_JOBS)]
+    sync_step = environment.run_on_replica(Replica.begin_sync, peer.name, False)
+
+    *_, outcome = await asyncio.gather(*votes, sync_step, return_exceptions=True)
+
+    assert not isinstance(outcome, UnavailableError), outcome
