@@ -12,6 +12,6 @@ and the node is `disk failed` until the thread resumes. The time is counted in p
 process raises no alarm. The loops contain each failure.
 
 **Cost.** A single step of over 15 s also counts as a stall. The first opening has no timeout,
-because a large file takes minutes. A process cannot exit before its blocked call returns.
+because a large file takes minutes.
 
 **Test.** `tests/turn_log/test_replica_worker.py`.

@@ -1,7 +1,10 @@
 """`stickymoe serve`: runs one node."""
 
 import enum
+import os
 import signal
+import threading
+from collections.abc import Awaitable
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +14,8 @@ from stickymoe.cluster import process
 from stickymoe.cluster.json_logging import configure_logging
 from stickymoe.cluster.locks import lock_directory
 from stickymoe.config.node_config import load_node_config
+
+EXIT_TIMEOUT_S = 10.0
 
 
 class LogLevel(enum.StrEnum):
@@ -39,4 +44,14 @@ def serve_node(
         from stickymoe.node import run_node
 
         check_ports([config.address])
-        uvloop.run(run_node(config))
+        uvloop.run(_run_with_exit_timeout(run_node(config)))
+
+
+async def _run_with_exit_timeout(node: Awaitable[None]) -> None:
+    """The interpreter's exit joins every executor's threads, which a stalled disk can block."""
+    try:
+        await node
+    finally:
+        timer = threading.Timer(EXIT_TIMEOUT_S, os._exit, [1])
+        timer.daemon = True
+        timer.start()

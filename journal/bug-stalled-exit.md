@@ -1,0 +1,15 @@
+# A node with a stalled disk never exited
+
+**Found by** a tester of the engine. The tester and the fix's author are models, so this account is model-labelled.
+
+**Symptom.** The process still ran 70 s after SIGTERM.
+
+**Cause.** The node had stopped, but the interpreter's exit joins the executors' threads, which were blocked in I/O.
+
+**Fix.** Ten seconds after the node stops, `serve` exits with status 1. It logs nothing, since the log may be
+on the same disk. With a blocked `fsync`, the process ended 25 s after SIGTERM (one run).
+
+**Cost.** That exit is a crash for the blocked write, which was never acknowledged. A thread in uninterruptible
+kernel I/O still holds the process.
+
+**Test.** `tests/cluster/test_stalled_exit.py`.
