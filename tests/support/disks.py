@@ -12,7 +12,11 @@ def count_file_bytes(directory):
 
 
 def read_file_bytes(directory):
-    return b"".join(path.read_bytes() for path in directory.iterdir() if path.is_file())
+    paths = [path for path in directory.iterdir() if not path.is_dir()]
+    try:
+        return b"".join(path.read_bytes() for path in paths)
+    except FileNotFoundError:  # A copy of the log has replaced a listed file.
+        return read_file_bytes(directory)
 
 
 class DiskLimits:
