@@ -10,6 +10,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
+from tests.support.disks import read_file_bytes
 from tests.support.transports import FINGERPRINT
 
 WAIT_TIMEOUT_S = 60
@@ -75,7 +76,7 @@ class LogNode:
         return dialogue
 
     def read_disk_bytes(self):
-        return b"".join(path.read_bytes() for path in self.config.data_dir.iterdir())
+        return read_file_bytes(self.config.data_dir)
 
 
 class LogCluster:
