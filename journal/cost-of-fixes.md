@@ -1,0 +1,21 @@
+# What the fixes since 5d0fafb cost together
+
+Models ran these measurements and wrote this.
+
+**Method.** `stickymoe up` with the default topology (seven one-core nodes) on an idle Zen 3 machine, a new cluster for each run.
+The load was the standard workload with a mean think time of 10 s, at most 90 s:
+`bench --dialogues 56 --lead-in 15 --duration 60 --drain 15 --verify-fraction 0`. The commits alternated. Each run measured only
+109 turns and missed the SLO, at both commits. Histories were checked, but replies were not compared with the reference.
+
+| Commit | CPU ms per token | Good turns, % | First token p50, ms | p95, ms | Mean commit, ms |
+| --- | --- | --- | --- | --- | --- |
+| 5d0fafb | 4.94, 5.09, 4.70 | 89.9, 86.2, 86.2 | 131, 130, 123 | 857, 663, 695 | 10.7, 10.9, 10.4 |
+| 29e2305 | 5.34, 4.92, 5.56 | 87.2, 89.9, 81.7 | 131, 124, 132 | 1,314, 727, 1,343 | 15.0, 14.6, 15.3 |
+| 5d0fafb, second set | 4.99, 5.09, 5.06 | 87.2, 90.8, 89.0 | 130, 128, 127 | 724, 1,076, 1,095 | 11.1, 10.9, 10.5 |
+| d7cc922 | 5.39, 4.94, 5.06 | 87.2, 91.7, 88.1 | 128, 121, 132 | 764, 703, 743 | 15.5, 14.8, 14.9 |
+
+A commit takes about 4 ms longer, which fits the added round trip before `complete`. The other ranges overlap. The median CPU time
+per token was 8% higher in the first set, and equal in the second. Loading the histories took 88-140 s against 136-138 s in the
+first set, and 99-117 s against 116-126 s in the second; that was not traced. The OpenAI endpoints and capacity were not measured.
+
+**What failed.** With 560 dialogues and the standard think time, neither commit loaded the histories within 400 s.
