@@ -10,7 +10,7 @@ import time
 import pytest
 
 from stickymoe.api.slow_node_limiter import MAX_RUNNING_REQUESTS
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import UnauthorizedError, UnavailableError
 from stickymoe.transport.rpc import Method
 from stickymoe.transport.transport import MIN_CONGESTED_CALL_COUNT
 from stickymoe.turn_log import node_environment
@@ -50,7 +50,8 @@ async def test_saturated_node_refuses_in_one_iteration(cluster, is_connected):
         turns = [node.put_turn(f"running-{index}", 0) for index in range(MAX_RUNNING_REQUESTS)]
         await asyncio.gather(*(turn.wait_for_tokens(1) for turn in turns))
         node.membership.is_saturated = True
-        client.request("PUT", "/v1/dialogues/new/turns/0", b'{"message": "hello"}')
+        headers = {"Authorization": "Bearer alice"}
+        client.request("PUT", "/v1/dialogues/new/turns/0", b'{"message": "hello"}', headers)
         time.sleep(0.5)
         for _ in range(2):  # The first iteration resumes this task before its I/O callbacks.
             await asyncio.sleep(0)
@@ -59,6 +60,15 @@ async def test_saturated_node_refuses_in_one_iteration(cluster, is_connected):
         assert json.load(response)["error"]["code"] == "unavailable"
     cluster.configure_engines(token_limit=math.inf)
     await asyncio.gather(*turns)
+
+
+@pytest.mark.parametrize("key", ["unknown", "admin", ""])
+async def test_saturated_node_refuses_a_wrong_key_as_unauthorized(cluster, key):
+    node = cluster.nodes[0]
+    node.membership.is_saturated, node.membership.timer_error_s = True, 1.0
+    for _ in range(2):  # The second request reuses the connection.
+        with pytest.raises(UnauthorizedError):
+            await node.connect(key).get_dialogue("saved")
 
 
 @pytest.fixture

@@ -63,10 +63,10 @@ class HttpServer:
             *extra_routes,
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
-        self._limiter = SlowNodeLimiter(dialogues.shedder)
+        self._limiter = SlowNodeLimiter(dialogues.shedder, key_store)
         middlewares: list[Middleware] = [
-            self._limiter.limit_requests,
             convert_errors,
+            self._limiter.limit_requests,
             create_request_limiter(key_store),
         ]
         application = web.Application(middlewares=middlewares)

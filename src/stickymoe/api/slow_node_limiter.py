@@ -14,7 +14,8 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from stickymoe.api.protocol import create_error_response, to_error_event
+from stickymoe.api.protocol import authenticate_tenant, create_error_response, to_error_event
+from stickymoe.config.api_keys import KeyStore
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.errors import UnavailableError
 
@@ -25,6 +26,7 @@ MAX_TIMER_ERROR_S = 0.6
 _MAX_PEEKED_BYTES = 64 << 10
 _REQUEST_LINE_PATTERN = re.compile(rb"(GET|PUT|POST|DELETE) /v1/")
 _CONTENT_LENGTH_PATTERN = re.compile(rb"\r\ncontent-length: *(\d{1,9})", re.IGNORECASE)
+_BEARER_KEY_PATTERN = re.compile(rb"\r\nauthorization:[ \t]*bearer +([!-~]+)", re.IGNORECASE)
 _ERROR = UnavailableError(
     f"the node is starved of CPU time, and runs at most {MAX_RUNNING_REQUESTS} requests at once: "
     "retry at another site"
@@ -37,8 +39,9 @@ REFUSAL_BYTES = (
 
 
 class SlowNodeLimiter:
-    def __init__(self, shedder: TurnShedder) -> None:
+    def __init__(self, shedder: TurnShedder, key_store: KeyStore) -> None:
         self._shedder = shedder
+        self._key_store = key_store
         self._running_count = 0
         self._arriving_count = 0  # The requests that passed `should_refuse_data` in this iteration.
 
@@ -47,6 +50,7 @@ class SlowNodeLimiter:
         if not request.path.startswith("/v1/"):
             return await handler(request)
         if self._running_count >= self._get_limit() and self._shedder.is_saturated:
+            authenticate_tenant(request, self._key_store)
             return create_error_response(_ERROR)
         self._running_count += 1
         try:
@@ -64,7 +68,8 @@ class SlowNodeLimiter:
             return False
         headers, separator, body = data.partition(b"\r\n\r\n")
         length_match = _CONTENT_LENGTH_PATTERN.search(headers)
-        return bool(separator) and len(body) == (int(length_match[1]) if length_match else 0)
+        is_whole = bool(separator) and len(body) == (int(length_match[1]) if length_match else 0)
+        return is_whole and self._has_tenant_key(headers)
 
     def refuse_socket(self, client: socket.socket) -> bool:
         """Return whether the request on a new connection was answered."""
@@ -79,6 +84,11 @@ class SlowNodeLimiter:
                 client.send(REFUSAL_BYTES)
                 return True
         return False
+
+    def _has_tenant_key(self, headers: bytes) -> bool:
+        """Any other request proceeds to its 401, which clients do not retry."""
+        key_match = _BEARER_KEY_PATTERN.search(headers)
+        return bool(key_match and self._key_store.find_tenant(key_match[1].decode()))
 
     def _get_limit(self) -> int:
         return MAX_RUNNING_REQUESTS if self._shedder.timer_error_s <= MAX_TIMER_ERROR_S else 0
