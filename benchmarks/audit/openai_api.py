@@ -88,13 +88,21 @@ class AuditClient(NodeClient):
             if body["stream"]:
                 result = await _read_events(response.content, on_token)
             else:
-                result = msgspec.json.decode(await response.read())
+                result = _decode_or_raise(await response.read())
         _record_result(path, result, operation)
 
     async def get_response(self, response_id: str, operation: Operation) -> None:
         async with self._open_response("GET", f"{RESPONSES_PATH}/{response_id}", None) as response:
             _record_position(response, operation)
             _record_result(RESPONSES_PATH, msgspec.json.decode(await response.read()), operation)
+
+
+def _decode_or_raise(data: bytes) -> Any:
+    """An event or a padded body can hold an error, although the status is 200."""
+    match value := msgspec.json.decode(data):
+        case {"error": {"code": code, "message": message}}:
+            raise ERROR_TYPES[code](message)
+    return value
 
 
 def _record_position(response: aiohttp.ClientResponse, operation: Operation) -> None:
@@ -131,9 +139,7 @@ async def _read_events(stream: aiohttp.StreamReader, on_token: TokenCallback) ->
     async for line in stream:
         if not (line.startswith(b"data: {") and line.endswith(b"\n")):
             continue
-        match data := msgspec.json.decode(line.removeprefix(b"data: ")):
-            case {"error": {"code": code, "message": message}}:
-                raise ERROR_TYPES[code](message)
+        match data := _decode_or_raise(line.removeprefix(b"data: ")):
             case {"type": "response.output_text.delta", "delta": text}:
                 on_token(TokenEvent(text, 1))
             case {"type": "response.completed", "response": response}:
