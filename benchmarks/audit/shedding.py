@@ -76,8 +76,9 @@ class SheddingRound(ProbeRound):
         replay = await self.recorder.put_turn(
             node, probe.tenant, probe.dialogue_id, 0, probe.requests[0]
         )
-        if replay.error_message.startswith(f"node {node} is slow"):
-            self.add_finding("rejected", node, f"a replay got {replay.error_message!r}")
+        if replay.outcome != "ok":
+            detail = f"a replay has outcome={replay.outcome}: {replay.error_message}"
+            self.add_finding("rejected", node, detail)
         self.coverage[f"replay at a slow node: {replay.outcome}"] += 1
         get = await self.recorder.get_dialogue(node, probe.tenant, probe.dialogue_id)
         self.coverage[f"GET at a slow node: {get.outcome}"] += 1
