@@ -1,12 +1,20 @@
-# Catch-up can take minutes under overload (open)
+# Catch-up took minutes under overload
 
-**Found by** a model that ran the audit's `shedding` plan. The analysis is by models, and is model-labelled.
+**Found by** a model that ran the audit's `shedding` plan. The fix is a model's too, and the labels are model-labelled.
 
 **How it showed.** In one run, a killed node needed 291 s to catch up, and logged that its queue of 4,096 requests was full.
+On three real nodes under 1,300 requests/s, one whose `fsync` took 150 ms needed 45 s.
 
-**Likely cause.** Sync steps share that queue with votes, which peers keep sending to a replica that is behind. Each step
-waits behind them, and a refused one ends its pass. Only that refusal was reproduced, in one process.
+**Cause.** No proposer waits for a replica that is catching up, so nothing slows the votes that it gets. Each of a
+pass's more than 100 steps waited behind that whole queue, and a refused one ended its pass.
 
-**Fix.** Not attempted. Sync steps could bypass the limit, or peers could treat a replica whose calls time out as congested.
+**Fix.** The queue's limit applies only to requests, not to the node's own background steps. During a catch-up, those steps
+go first. The same run takes 15 s.
 
-**Expected to fail:** `tests/turn_log/test_open_limits.py::test_sync_step_is_not_refused_behind_a_full_queue_of_votes`.
+**Rejected.** Priority at all times, or at the peer that serves the pass: periodic repair would then take storage time from
+the votes of an overloaded voter.
+
+**Cost.** During a catch-up, votes on the finished shards can wait for one step per peer in each batch.
+
+**Test.** In `tests/turn_log/test_open_limits.py`, `test_sync_step_is_not_refused_behind_a_full_queue_of_votes` and
+`test_sync_step_precedes_queued_votes_only_during_catch_up`.

@@ -28,7 +28,7 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.log_file import LOG_FILE_NAME
 from stickymoe.turn_log.process_order import ProcessOrder
-from stickymoe.turn_log.replica_worker import MAX_QUEUED_JOBS
+from stickymoe.turn_log.replica_worker import MAX_BATCH_JOBS, MAX_QUEUED_JOBS
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
@@ -268,7 +268,6 @@ async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeyp
     assert error.value.status == 429
 
 
-@expect_failure("catch-up-under-overload")
 async def test_sync_step_is_not_refused_behind_a_full_queue_of_votes(cluster):
     node, peer, *_ = cluster.nodes
     environment = node.log._environment
@@ -278,3 +277,20 @@ async def test_sync_step_is_not_refused_behind_a_full_queue_of_votes(cluster):
     *_, outcome = await asyncio.gather(*votes, sync_step, return_exceptions=True)
 
     assert not isinstance(outcome, UnavailableError), outcome
+
+
+@pytest.mark.parametrize("is_catching_up", [True, False])
+async def test_sync_step_precedes_queued_votes_only_during_catch_up(cluster, is_catching_up):
+    node, peer, _ = cluster.get_replicas(KEY)
+    if is_catching_up:
+        await peer.stop()
+        await node.stop()
+        await node.start()
+    environment, worker = node.log._environment, node.log._worker
+    votes = [environment.call(node.name, Read(KEY, None)) for _ in range(10 * MAX_BATCH_JOBS)]
+    initial_batch_count = worker.batch_count
+    sync_step = environment.run_on_replica(lambda _: worker.batch_count - initial_batch_count)
+
+    *_, earlier_batch_count = await asyncio.gather(*votes, sync_step)
+
+    assert (earlier_batch_count <= 1) == is_catching_up

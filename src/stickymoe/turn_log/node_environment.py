@@ -130,7 +130,7 @@ class NodeEnvironment:
     ) -> ResponseT:
         """The time of a large call depends on link and disk, so it fails only if `node` does."""
         if node == self.name:
-            return await self._worker.run_job(lambda replica: replica.handle_request(request))
+            return await self._worker.run_request(lambda replica: replica.handle_request(request))
         method: Method[Any, ResponseT] = METHODS[type(request)]
         try:
             if is_large:

@@ -51,6 +51,12 @@ class ReplicaStatus(NamedTuple):
     has_residue: bool = False
 
 
+class _QueuedJob(NamedTuple):
+    job: Job
+    future: asyncio.Future[Any]
+    is_request: bool
+
+
 def create_incarnation() -> int:
     return secrets.randbits(63)
 
@@ -71,7 +77,7 @@ class ReplicaWorker:
         self._name = name
         self._log_file = log_file
         self._thread = DiskThread("turn-log")
-        self._queue: list[tuple[Job, asyncio.Future[Any]]] = []
+        self._queue: list[_QueuedJob] = []
         self._drain_task: asyncio.Task[None] | None = None
         self._is_closed = False
         self._captured_status = self.status
@@ -88,12 +94,23 @@ class ReplicaWorker:
         """Run an idempotent `job`. The first call opens the file.
 
         Raises UnavailableError if the disk fails or stalls. `job` may still take effect.
+        The queue's limit does not apply, so the caller must bound its concurrent jobs.
         """
-        self._check_open()
+        return await self._enqueue_job(job, is_request=False)
+
+    async def run_request(self, job: Callable[[Replica], ResultT]) -> ResultT:
+        """Like `run_job`, for jobs whose number grows with the load.
+
+        A full queue refuses them, and those of `run_job` precede them during a catch-up.
+        """
         if len(self._queue) >= MAX_QUEUED_JOBS:
             raise UnavailableError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
+        return await self._enqueue_job(job, is_request=True)
+
+    async def _enqueue_job(self, job: Callable[[Replica], ResultT], is_request: bool) -> ResultT:
+        self._check_open()
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append((job, future))
+        self._queue.append(_QueuedJob(job, future, is_request))
         if self._drain_task is None:
             self._drain_task = asyncio.create_task(self._drain_queue())
         return await future
@@ -165,7 +182,7 @@ class ReplicaWorker:
         return await self.run_job(read_page)
 
     async def find_purged_keys(self, keys: list[str]) -> set[str]:
-        return await self.run_job(lambda _replica: self.store.find_purged_keys(keys))
+        return await self.run_request(lambda _replica: self.store.find_purged_keys(keys))
 
     async def close(self) -> None:
         if self._is_closed:
@@ -183,8 +200,10 @@ class ReplicaWorker:
 
     async def _drain_queue(self) -> None:
         while self._queue:
+            if self.status.catching_up_shards:
+                self._queue.sort(key=lambda queued: queued.is_request)
             batch, self._queue = self._queue[:MAX_BATCH_JOBS], self._queue[MAX_BATCH_JOBS:]
-            jobs = [job for job, _ in batch]
+            jobs = [queued.job for queued in batch]
             try:
                 outcomes = await self._run_on_thread(partial(self._run_batch, jobs))
             except Exception as error:
@@ -192,7 +211,7 @@ class ReplicaWorker:
             if purged_keys := {self._purged_keys.popleft() for _ in range(len(self._purged_keys))}:
                 async with contain_failure("turn log purge notification", backoff_s=0):
                     self.on_purge(purged_keys)
-            for (_, future), outcome in zip(batch, outcomes, strict=True):
+            for (_, future, _), outcome in zip(batch, outcomes, strict=True):
                 if future.cancelled():
                     continue
                 if isinstance(outcome, Exception):
