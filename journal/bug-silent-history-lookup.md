@@ -1,13 +1,25 @@
-# Under overload, an OpenAI request can be silent at every attempt (open)
+# Under overload, an OpenAI request was silent at every attempt
 
-**Found** by the audit's `restarts` plan with 400 clients on four CPUs, at c3181f8. A model ran it and wrote this.
+**Found** by the audit's `restarts` plan with 400 clients on four CPUs, at c3181f8. Models ran it and wrote this.
 
-**How it shows.** Two chat completions without a key, among 66,766 turns, had no result after 180 s. Most of their attempts
-were silent for the client's 15 s, and refusals took 3-8 s. No drain stalled, and no turn was lost or wrong.
+**How it showed.** Two chat completions without a key, among 66,766 turns, had no result after 180 s. Most of their attempts
+were silent for the client's 15 s.
 
-**Suspected cause, not confirmed.** The history lookup and the branch take several log operations in sequence. A stream
-sends nothing before they end, because its headers name the dialogue, and each retry starts again.
+**Wrong guess.** We blamed the history lookup of streams. In a traced run on three CPUs, none of 355 silent attempts ended
+in the lookup: 223 were at their home, and 123 were already saved. The requests that failed repeatedly were unstreamed.
 
-**Fix.** None was tried.
+**Cause.** A log operation took 1 s (90th percentile: 2.5 s). A retry whose first attempt was saved needs over ten in
+sequence: the lookup, a conflict at the home, the branch and its index records. An unstreamed request sent nothing for
+50 s, and the client's disconnect discarded all progress. A keyed retry keeps its progress in its claim.
 
-**Test.** `tests/openai_api/test_slow_lookups.py` is expected to fail. It injects the delay; only the audit shows the real stall.
+**Fix.** After 12 s, a request without a key commits to its position, and sends its headers and a byte every 4 s. A request
+that is still in its lookup commits to a branch, whose id is known from the start.
+
+**Rejected.**
+- `busy` at a deadline: every attempt would be refused.
+- Only a shorter padding interval: the headers could name a position that the home is about to refuse, at every attempt.
+  So they wait while a home checks the position. That wait is the silence that the dialogue API has too.
+
+**Cost.** An error after 12 s is an event, a broken connection or a body with status 200, instead of a status.
+
+**Test.** `tests/openai_api/test_slow_lookups.py`.

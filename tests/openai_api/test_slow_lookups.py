@@ -1,34 +1,157 @@
-"""A stream whose history lookup is slow, as it is at overloaded log replicas."""
+"""Unkeyed requests whose log operations are slow, as they are at overloaded log replicas."""
 
 import asyncio
+import json
 
+import aiohttp
 import pytest
 
-from stickymoe.dialogues.chat import ChatService
-from tests.support.openai_clients import build_messages
+from stickymoe.api import unstreamed_reply
+from stickymoe.api.openai import reply_writer
+from stickymoe.dialogues.branches import BranchBuilder
+from stickymoe.dialogues.chat import ChatCall, ChatService
+from stickymoe.dialogues.history_index import HistoryIndex
+from stickymoe.dialogues.running_turn import RunningTurn
+from stickymoe.dialogues.service import DialogueService
+from stickymoe.errors import BusyError, ContextLengthExceededError
+from tests.support.openai_clients import TurnSender, build_messages, get_transcript
 
 CLIENT_SILENCE_TIMEOUT_S = 15
+# Below `PADDING_INTERVAL_S`, after which every unstreamed turn gets its headers.
+HEADER_TIMEOUT_S = 40
+
+pytestmark = pytest.mark.parametrize("is_streamed", [True, False])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no byte precedes the lookup's end")
-async def test_stream_gets_a_byte_or_a_refusal_during_a_slow_lookup(cluster, monkeypatch):
-    may_continue, continue_history = asyncio.Event(), ChatService.continue_history
+class MethodBarrier:
+    """Blocks each call of a coroutine method until `may_continue` is set."""
 
-    async def continue_after_event(*arguments):
-        await may_continue.wait()
-        return await continue_history(*arguments)
+    def __init__(self, monkeypatch, owner, method_name):
+        self.is_reached, self.may_continue = asyncio.Event(), asyncio.Event()
+        method = getattr(owner, method_name)
 
-    async def read_status():
-        async with cluster.session.post(
+        async def call_after_event(*arguments):
+            self.is_reached.set()
+            await self.may_continue.wait()
+            return await method(*arguments)
+
+        monkeypatch.setattr(owner, method_name, call_after_event)
+
+
+@pytest.fixture
+def expire_silence_timeout(monkeypatch):
+    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
+    for module in (reply_writer, unstreamed_reply):
+        monkeypatch.setattr(module, "KEEP_ALIVE_INTERVAL_S", 0.01)
+    return MethodBarrier(monkeypatch, ChatCall, "commit_position").may_continue.set
+
+
+def start_request(cluster, is_streamed, *texts):
+    return asyncio.ensure_future(
+        cluster.session.post(
             f"{cluster.nodes[0].url}/v1/chat/completions",
-            json={"messages": build_messages("a", "b", "c"), "stream": True},
+            json={"messages": build_messages(*texts), "stream": is_streamed, "max_tokens": 12},
             headers={"Authorization": "Bearer alice"},
-        ) as response:
-            return response.status
+        )
+    )
 
-    monkeypatch.setattr(ChatService, "continue_history", continue_after_event)
-    request = asyncio.create_task(read_status())
+
+async def send_turn(cluster, *texts):
+    return await TurnSender("chat", False).send(cluster.nodes[0], build_messages(*texts))
+
+
+async def test_request_gets_a_byte_during_a_slow_lookup(cluster, monkeypatch, is_streamed):
+    barrier = MethodBarrier(monkeypatch, ChatService, "continue_history")
+    request = start_request(cluster, is_streamed, "a", "b", "c")
+    await barrier.is_reached.wait()
     finished_requests, _ = await asyncio.wait([request], timeout=CLIENT_SILENCE_TIMEOUT_S)
-    may_continue.set()
-    status = await request
-    assert finished_requests and status in (200, 429)
+    barrier.may_continue.set()
+    async with await request as response:
+        assert finished_requests and response.status == 200
+        assert b'"finish_reason":"' in await response.read()
+
+
+@pytest.mark.parametrize(
+    "slow_method",
+    [(HistoryIndex, "read_record"), (BranchBuilder, "import_history"), (HistoryIndex, "add_turn")],
+    ids=lambda method: method[1],
+)
+async def test_slow_retry_is_kept_alive_and_saved_where_its_headers_say(
+    cluster, monkeypatch, expire_silence_timeout, is_streamed, slow_method
+):
+    texts = ["a", (await send_turn(cluster, "a")).text, "b"]
+    original = await send_turn(cluster, *texts)
+    barrier = MethodBarrier(monkeypatch, *slow_method)
+    request = start_request(cluster, is_streamed, *texts)
+    await barrier.is_reached.wait()
+    expire_silence_timeout()
+    async with asyncio.timeout(HEADER_TIMEOUT_S), await request as response:
+        for _ in range(3):
+            assert await response.content.readany()
+        barrier.may_continue.set()
+        await response.read()
+    dialogue_id = response.headers["X-Dialogue-Id"]
+    assert dialogue_id != original.dialogue_id
+    assert await get_transcript(cluster.nodes[0], dialogue_id) == [*texts, original.text]
+
+
+async def test_exclusive_history_branches_if_headers_precede_its_lookup(
+    cluster, monkeypatch, expire_silence_timeout, is_streamed
+):
+    first = await send_turn(cluster, "a")
+    barrier = MethodBarrier(monkeypatch, HistoryIndex, "read_record")
+    expire_silence_timeout()
+    async with await start_request(cluster, is_streamed, "a", first.text, "b") as response:
+        barrier.may_continue.set()
+        await response.read()
+    transcript = await get_transcript(cluster.nodes[0], response.headers["X-Dialogue-Id"])
+    assert transcript[:3] == ["a", first.text, "b"]
+    assert await get_transcript(cluster.nodes[0], first.dialogue_id) == ["a", first.text]
+
+
+async def test_headers_do_not_name_an_unconfirmed_position(
+    cluster, monkeypatch, expire_silence_timeout, is_streamed
+):
+    texts = ["a", (await send_turn(cluster, "a")).text, "b"]
+    original = await send_turn(cluster, *texts)
+    barrier = MethodBarrier(monkeypatch, DialogueService, "route_turn")
+    request = start_request(cluster, is_streamed, *texts)
+    await barrier.is_reached.wait()
+    expire_silence_timeout()
+    barrier.may_continue.set()
+    async with await request as response:
+        assert response.headers["X-Dialogue-Id"] != original.dialogue_id
+        assert b'"finish_reason":"' in await response.read()
+
+
+async def test_confirmed_turn_gets_its_headers_before_it_is_saved(
+    cluster, monkeypatch, expire_silence_timeout, is_streamed
+):
+    first = await send_turn(cluster, "a")
+    barrier = MethodBarrier(monkeypatch, RunningTurn, "stream_reply")
+    request = start_request(cluster, is_streamed, "a", first.text, "b")
+    await barrier.is_reached.wait()
+    expire_silence_timeout()
+    async with asyncio.timeout(HEADER_TIMEOUT_S), await request as response:
+        barrier.may_continue.set()
+        assert response.headers["X-Dialogue-Id"] == first.dialogue_id
+        assert b'"finish_reason":"' in await response.read()
+
+
+@pytest.mark.parametrize("error_type", [BusyError, ContextLengthExceededError])
+async def test_refusal_after_the_headers_is_not_a_reply(
+    cluster, monkeypatch, expire_silence_timeout, is_streamed, error_type
+):
+    async def refuse_turn(*_):
+        raise error_type("refused")
+
+    monkeypatch.setattr(DialogueService, "route_turn", refuse_turn)
+    barrier = MethodBarrier(monkeypatch, DialogueService, "route_turn")
+    expire_silence_timeout()
+    async with await start_request(cluster, is_streamed, "a") as response:
+        barrier.may_continue.set()
+        [body] = await asyncio.gather(response.read(), return_exceptions=True)
+    if error_type is BusyError and not is_streamed:
+        assert isinstance(body, aiohttp.ClientPayloadError)
+    else:
+        assert json.loads(body.rpartition(b"data: ")[2])["error"]["code"] == error_type.code

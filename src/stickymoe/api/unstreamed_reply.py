@@ -15,7 +15,8 @@ from stickymoe.api.protocol import (
     to_error_event,
     to_service_error,
 )
-from stickymoe.errors import NotFoundError
+from stickymoe.dialogues.running_turn import KEEP_ALIVE_INTERVAL_S
+from stickymoe.errors import RetryableError
 
 # Below the 60 s for which nginx waits for a byte by default. A proxy need not identify itself.
 PADDING_INTERVAL_S = 50.0
@@ -27,18 +28,27 @@ async def send_unstreamed_reply(
     request: web.Request,
     build_body: Coroutine[Any, Any, object],
     get_headers: Callable[[], dict[str, str] | None] = dict,
+    wait_for_early_padding: Callable[[], Coroutine[Any, Any, object]] | None = None,
 ) -> web.StreamResponse:
-    """Run the turn in `build_body`. `get_headers` returns None while they are unknown."""
+    """Run the turn in `build_body`. `get_headers` returns None while they are unknown.
+
+    Padding also starts when `wait_for_early_padding` returns. The headers must then be known.
+    """
     turn = asyncio.create_task(build_body)
+    triggers = [asyncio.create_task(wait_for_early_padding())] if wait_for_early_padding else []
     try:
         while not turn.done():
-            await asyncio.wait([turn], timeout=PADDING_INTERVAL_S)
+            await asyncio.wait(
+                [turn, *triggers], timeout=PADDING_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+            )
             if not turn.done() and get_headers() is not None:
                 return await _send_padded_body(request, turn, get_headers)
         response = create_json_response(await turn)
         response.headers.update(get_headers() or {})
         return response
     finally:
+        for trigger in triggers:
+            trigger.cancel()
         turn.cancel()
         del turn  # Its exception's traceback refers to this frame: leave no reference cycle.
 
@@ -57,14 +67,15 @@ async def _send_padded_body(
     while not turn.done():
         with contextlib.suppress(ConnectionError):
             await response.write(b" ")
-        await asyncio.wait([turn], timeout=PADDING_INTERVAL_S)
+        await asyncio.wait([turn], timeout=KEEP_ALIVE_INTERVAL_S)
     try:
         body: bytes | None = msgspec.json.encode(turn.result())
     except Exception as error:
-        logger.info("padded response interrupted", extra={"code": to_service_error(error).code})
+        failure = to_service_error(error)
+        logger.info("padded response interrupted", extra={"code": failure.code})
         # A client retries a broken connection, and a POST would save its deleted history again.
-        is_final = isinstance(error, NotFoundError) and request.method == "POST"
-        body = msgspec.json.encode(to_error_event(to_service_error(error))) if is_final else None
+        is_final = not isinstance(failure, RetryableError) and request.method == "POST"
+        body = msgspec.json.encode(to_error_event(failure)) if is_final else None
     if body is None or get_headers() != headers:
         request.protocol.force_close()
     else:

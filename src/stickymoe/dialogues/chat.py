@@ -29,7 +29,13 @@ from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryReco
 from stickymoe.dialogues.home import DELETED_BEFORE_TURN
 from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.legacy_index import LegacyIndex
-from stickymoe.dialogues.messages import DELETED_DURING_TURN, TextSink, TurnCall, TurnOrigin
+from stickymoe.dialogues.messages import (
+    DELETED_DURING_TURN,
+    TURN_STARTED,
+    TextSink,
+    TurnCall,
+    TurnOrigin,
+)
 from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
 from stickymoe.dialogues.records import decode_context, decode_record, resolve_user_keys
 from stickymoe.dialogues.request_claims import (
@@ -84,6 +90,28 @@ class ChatCall:
     position: Position = field(init=False)
     request_tag: str = field(init=False, default="")
     branch: TurnPlan | None = field(init=False, default=None)
+    attempt_id: str = field(init=False)
+    is_position_committed: bool = field(init=False, default=False)
+    may_commit_position: asyncio.Event = field(init=False, default_factory=asyncio.Event)
+    """Clear while a home has yet to confirm that `position` is its dialogue's next one."""
+
+    def __post_init__(self) -> None:
+        self.attempt_id = create_request_id(self.user_keys)
+        self.may_commit_position.set()
+
+    async def commit_position(self) -> None:
+        """Make the position of an unkeyed request final. If its lookup is running, it branches."""
+        while not self.may_commit_position.is_set():
+            await self.may_commit_position.wait()
+        self.is_position_committed = True
+        if not hasattr(self, "position"):
+            self.position = Position(self.attempt_id, 0)
+            self.request_tag = get_request_tag(self.attempt_id)
+
+    def apply_claim(self, claim: Claim) -> Position:
+        self.position = claim.get_turn_position()
+        self.request_tag = get_request_tag(claim.request_id)
+        return self.position
 
     @property
     def needs_fresh_seed(self) -> bool:
@@ -332,8 +360,7 @@ class ChatService:
     async def _replay_position(
         self, call: ChatCall, claim: Claim, context: _Context
     ) -> CompleteEvent:
-        call.position = position = claim.get_turn_position()
-        call.request_tag = get_request_tag(claim.request_id)
+        position = call.apply_claim(claim)
         event = await self._dialogues.get_complete_event(
             call.tenant, position.dialogue_id, position.index, claim.request_id.__eq__
         )
@@ -367,6 +394,7 @@ class ChatService:
     ) -> CompleteEvent | None:
         """Run, join or replay the turn. Returns None if it can never be saved at its position."""
         turn = TurnPlan(remove_context(call.turn_input), call.user_keys)
+        call.may_commit_position.clear()
         try:
             return await self._put_turn(call, claim, context, turn)
         except (NotFoundError, TurnConflictError, TurnOutOfOrderError) as error:
@@ -384,7 +412,8 @@ class ChatService:
             )
             if is_turn_deleted:
                 raise
-            if call.stream is not None and call.stream.is_started:  # Its ids name this position.
+            # The response's ids name this position.
+            if call.is_position_committed or (call.stream is not None and call.stream.is_started):
                 if isinstance(error, NotFoundError):
                     raise
                 raise UnavailableError(f"the request must be sent again: {error}") from None
@@ -396,6 +425,8 @@ class ChatService:
         return await self._index.may_have_started(history, message, claim)
 
     async def _run_branch(self, call: ChatCall, claim: Claim, context: _Context) -> CompleteEvent:
+        call.apply_claim(claim)
+        call.may_commit_position.set()
         try:
             call.branch = await context.build_branch()
         except NotFoundError:
@@ -416,8 +447,7 @@ class ChatService:
         turn: TurnPlan,
         may_start: bool = True,
     ) -> CompleteEvent:
-        call.position = position = claim.get_turn_position()
-        call.request_tag = get_request_tag(claim.request_id)
+        position = call.apply_claim(claim)
         seed = claim.derive_seed() if call.needs_fresh_seed else call.turn_input.seed
         parent_id = turn.prefix.dialogue_id
         turn_call = TurnCall(
@@ -441,6 +471,9 @@ class ChatService:
         text_parts: list[str] = []
 
         def write_text(text: str, token_count: int) -> None:
+            if token_count == TURN_STARTED:
+                call.may_commit_position.set()
+                return
             text_parts.append(text)
             context.sink(text, token_count)
 
@@ -497,17 +530,20 @@ class ChatService:
 
 def _create_claim(call: ChatCall, context: _Context) -> Claim:
     last_turn, position, request_digest = context.last_turn, None, ""
-    if last_turn is not None and may_extend_dialogue(last_turn.dialogue_id, call.user_keys):
+    if (
+        last_turn is not None
+        and may_extend_dialogue(last_turn.dialogue_id, call.user_keys)
+        and not call.is_position_committed
+    ):
         position = last_turn.get_successor()
     if call.idempotency_key:
         input_digest = _compute_input_digest(call, context)
         request_digest = compute_digest(input_digest, call.user_keys, call.needs_fresh_seed)
-    request_id = create_request_id(call.user_keys)
     return Claim(
         request_digest,
-        request_id,
+        call.attempt_id,
         position,
-        attempt_id=request_id,
+        attempt_id=call.attempt_id,
         may_be_proposed=False,
         previous_request_tag=context.last_request_tag,
         may_have_unlisted_stream=False,

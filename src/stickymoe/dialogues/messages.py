@@ -17,7 +17,7 @@ TextSink = Callable[[str, int], None]
 A call without text and tokens is a keep-alive: the turn is admitted, and its prefill is running.
 """
 TURN_STARTED = -1
-"""As a token count, tells the router that the dialogue existed when its turn began."""
+"""As a token count, tells an OpenAI request that a home has confirmed the turns before it."""
 
 
 class Handover(msgspec.Struct, frozen=True, array_like=True):

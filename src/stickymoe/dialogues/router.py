@@ -70,6 +70,7 @@ class ResumableSink:
         """Text that a replacement home repeats becomes a keep-alive too."""
         if token_count == TURN_STARTED:
             self.has_started_turn = True
+            self._sink(text, token_count)
         elif not self._send_unsent(text, token_count) and self._has_expert_coverage(self._home):
             self._sink("", 0)
 

@@ -1,5 +1,6 @@
 """Sends a turn's reply as one JSON body or as an event stream, in either endpoint's format."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
@@ -10,7 +11,12 @@ from stickymoe.api.protocol import to_error_event, to_service_error
 from stickymoe.api.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.request_claims import Position
+from stickymoe.dialogues.running_turn import KEEP_ALIVE_INTERVAL_S
 from stickymoe.schema import CompleteEvent, ErrorDetail
+
+# A retry without an idempotency key repeats every step, so a client's read timeout could end each
+# attempt. Exceeds the quorum timeouts of two homes, whose error thus keeps its status.
+UNKEYED_SILENCE_TIMEOUT_S = 12.0
 
 TurnRunner = Callable[[ChatCall], Awaitable[CompleteEvent]]
 
@@ -54,7 +60,29 @@ class ReplyWriter:
             self._request,
             self._build_body(run_turn),
             lambda: self._build_headers() if hasattr(self._call, "position") else None,
+            None if self._call.idempotency_key else self._commit_after_timeout,
         )
+
+    async def _commit_after_timeout(self) -> None:
+        await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
+        await self._call.commit_position()
+
+    async def _run_with_keep_alives(
+        self, run_turn: TurnRunner, stream: EventStream
+    ) -> CompleteEvent:
+        async def send_keep_alives() -> None:
+            await self._commit_after_timeout()
+            while True:
+                stream.write_text("", 0)
+                await asyncio.sleep(KEEP_ALIVE_INTERVAL_S)
+
+        if self._call.idempotency_key:
+            return await run_turn(self._call)
+        keep_alive_task = asyncio.create_task(send_keep_alives())
+        try:
+            return await run_turn(self._call)
+        finally:
+            keep_alive_task.cancel()
 
     async def _build_body(self, run_turn: TurnRunner) -> dict[str, object]:
         event = await run_turn(self._call)
@@ -66,7 +94,7 @@ class ReplyWriter:
             self._request, self._encode_text, self._build_headers
         )
         try:
-            event = await run_turn(self._call)
+            event = await self._run_with_keep_alives(run_turn, stream)
         except Exception as error:
             if not stream.is_started:
                 raise
