@@ -1,6 +1,10 @@
 """A live replica that does not vote is no part of a quorum."""
 
+import asyncio
+import threading
+
 from stickymoe.turn_log import abstentions
+from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.waiting import wait_until
@@ -26,3 +30,32 @@ async def test_restart_during_an_outage_does_not_end_its_report(tmp_path, monkey
         await wait_until(
             lambda: not any(node.dialogues.describe_outage() for node in cluster.nodes), 120
         )
+
+
+async def test_nodes_whose_logs_are_opening_form_no_quorum(tmp_path, monkeypatch):
+    open_store, may_open = LogFile.open_store, threading.Event()
+
+    def open_store_late(log_file):
+        may_open.wait()
+        return open_store(log_file)
+
+    monkeypatch.setattr(abstentions, "MIN_DURATION_S", 0.1)
+    async with run_dialogue_cluster(tmp_path, create_topology(3)) as cluster:
+        running, *restarted = cluster.nodes
+        for node in restarted:
+            await node.stop()
+        monkeypatch.setattr(LogFile, "open_store", open_store_late)
+
+        starts = asyncio.gather(*(node.start() for node in restarted))
+
+        try:
+            await wait_until(
+                lambda: (
+                    all(running.membership.is_alive(node.config.name) for node in restarted)
+                    and "quorum of only 0" in str(running.dialogues.describe_outage())
+                )
+            )
+        finally:
+            may_open.set()
+            await starts
+        await wait_until(lambda: running.dialogues.describe_outage() is None, 120)

@@ -20,7 +20,7 @@ from stickymoe.turn_log import (
     transfer_limiter,
 )
 from stickymoe.turn_log.core import entry_reader
-from stickymoe.turn_log.core.messages import Accept, Read
+from stickymoe.turn_log.core.messages import Accept, Read, ReadEntries
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import TOMBSTONE
@@ -141,6 +141,28 @@ async def test_large_append_without_a_quorum_fails_within_the_timeout(cluster, m
     append.cancel()
     assert finished, "the append outlasted twice OPERATION_TIMEOUT_S"
     assert isinstance(append.exception(), UnavailableError)
+
+
+async def test_large_append_does_not_wait_for_the_transfers_of_reads(cluster, monkeypatch):
+    replicas = cluster.get_replicas(KEY)
+    home = next(node for node in cluster.nodes if node not in replicas)
+    view = await home.append_payloads(KEY, [b"first"])
+    environment, call_stream = home.log._environment, home.transport.call_stream
+
+    def hold_reads(peer, method, request, on_item):
+        is_held = isinstance(request, ReadEntries)
+        return asyncio.Future() if is_held else call_stream(peer, method, request, on_item)
+
+    monkeypatch.setattr(home.transport, "call_stream", hold_reads)
+    monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
+    for replica in replicas * transfer_limiter.MAX_CALLS_PER_NODE:
+        environment.tasks.spawn_task(environment.call(replica.name, ReadEntries("other", 0)))
+
+    (outcome,) = await asyncio.gather(
+        view.append(1, bytes(READ_PAGE_BYTES)), return_exceptions=True
+    )
+
+    assert outcome is True
 
 
 async def test_interrupted_deletion_completes_before_the_first_scan_ends(cluster, monkeypatch):

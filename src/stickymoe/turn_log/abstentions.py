@@ -32,7 +32,7 @@ class Abstentions:
     async def publish_periodically(self) -> None:
         last_voting_s = time.monotonic()
         while True:
-            if not (self._worker.status.catching_up_shards or self._worker.status.write_error):
+            if not (self._worker.status.catching_up_shards or self._abstains_on_all_shards()):
                 last_voting_s = time.monotonic()
             async with contain_failure("publish turn log abstentions"):
                 with suppress(UnavailableError):
@@ -42,8 +42,13 @@ class Abstentions:
                     self._membership.publish(_ABSTENTIONS, encoded)
             await asyncio.sleep(POLL_INTERVAL_S)
 
+    def _abstains_on_all_shards(self) -> bool:
+        """The shard map is also unknown while the log opens."""
+        status = self._worker.status
+        return bool(status.write_error) or not status.shard_map.shards
+
     async def _read_shard_mask(self) -> int:
-        if self._worker.status.write_error:
+        if self._abstains_on_all_shards():
             return _ALL_SHARDS_MASK
         return await self._worker.run_job(_compute_shard_mask)
 

@@ -114,7 +114,7 @@ class NodeEnvironment:
         if isinstance(request, Register):
             return cast(ResponseT, await self._send_registration(node, request))
         if _is_transfer(request):
-            async with self.transfers.limit_calls(node, request.key):
+            async with self.transfers.limit_calls(node, request.key, isinstance(request, Accept)):
                 return cast(ResponseT, await self._send_request(node, request, is_large=True))
         return await self._send_request(node, request, isinstance(request, _LARGE_REQUEST_TYPES))
 

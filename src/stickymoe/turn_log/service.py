@@ -244,13 +244,13 @@ class TurnLog:
 
     async def start(self) -> None:
         """Open the file and catch up from the reachable peers, without waiting for the others."""
+        tasks = self._environment.tasks
+        tasks.spawn_essential_task(self.abstentions.publish_periodically())
         try:
             await self._confirmer.open_log()
         except UnavailableError as error:
             raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
         self._membership.subscribe_liveness(self._handle_liveness_change)
-        tasks = self._environment.tasks
-        tasks.spawn_essential_task(self.abstentions.publish_periodically())
         tasks.spawn_essential_task(self._eraser.erase_periodically())
         tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
         await asyncio.gather(self._synchronizer.start(), self._scrubber.start())
@@ -307,7 +307,7 @@ class TurnLog:
         with suppress(TimeoutError):
             async with (
                 asyncio.timeout(timeout_s + 2 * HINT_FALLBACK_TIMEOUT_S),
-                self._environment.reads.acquire_slot(),
+                self._environment.reads.acquire_slot(frozenset(members)),
             ):
                 vote = await self._request_first_vote(key, members[:1], timeout_s)
                 vote = vote or await self._request_first_vote(key, members, HINT_FALLBACK_TIMEOUT_S)

@@ -1,6 +1,7 @@
 """One proposer per key and node, so that local callers share rounds, a ballot and the entries."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
@@ -48,11 +49,12 @@ class SharedProposer:
         self, environment: NodeEnvironment, key: str, interrupted: "LruCache[SharedProposer]"
     ) -> None:
         self.proposer = Proposer(environment, key)
+        self._environment = environment
         self._key = key
         self._tasks = environment.tasks
         self._activity = environment.transfers.get_activity(key)
         self._reads = environment.reads
-        self._is_read_queued = False
+        self._read_enqueued_s = math.inf
         self._interrupted = interrupted
         self._lock = asyncio.Lock()
         self._queued: dict[Operation, _Execution] = {}
@@ -98,21 +100,25 @@ class SharedProposer:
         await self.proposer.append(len(parents), payload)
 
     async def _read_in_order(self) -> None:
-        self._is_read_queued = True
+        loop, members = asyncio.get_running_loop(), self._get_members()
+        self._read_enqueued_s = loop.time()
         try:
-            async with self._reads.acquire_slot():
+            async with self._reads.acquire_slot(members):
                 self._record_queue_progress()
-                self._is_read_queued = False
+                self._read_enqueued_s = math.inf
                 await self.proposer.read()
-                self._reads.last_success_s = asyncio.get_running_loop().time()
+                self._reads.last_success_s[members] = loop.time()
         finally:
-            self._is_read_queued = False
+            self._read_enqueued_s = math.inf
+
+    def _get_members(self) -> frozenset[str]:
+        return frozenset(self._environment.shard_map.get_members(self._key))
 
     def _record_queue_progress(self) -> None:
         """The wait behind reads that succeed does not count as a missing quorum."""
-        if self._is_read_queued:
-            activity = self._activity
-            activity.last_success_s = max(activity.last_success_s, self._reads.last_success_s)
+        success_s = self._reads.last_success_s.get(self._get_members(), 0.0)
+        if success_s > self._read_enqueued_s:
+            self._activity.last_success_s = max(self._activity.last_success_s, success_s)
 
     async def _wait_for_snapshot(self, execution: _Execution, timeout_s: float) -> LogSnapshot:
         task, activity, remaining_s = execution.task, self._activity, timeout_s

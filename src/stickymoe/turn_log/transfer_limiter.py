@@ -39,7 +39,7 @@ class TransferLimiter:
     """Each limit raises TransferQueueError after a wait of QUEUE_TIMEOUT_S."""
 
     def __init__(self) -> None:
-        self._call_semaphores = defaultdict[str, asyncio.Semaphore](
+        self._call_semaphores = defaultdict[tuple[str, bool], asyncio.Semaphore](
             lambda: asyncio.Semaphore(MAX_CALLS_PER_NODE)
         )
         self._large_read_tenants: list[str] = []
@@ -51,8 +51,9 @@ class TransferLimiter:
         return self._activities.setdefault(key, TransferActivity())
 
     @asynccontextmanager
-    async def limit_calls(self, node: str, key: str) -> AsyncIterator[None]:
-        semaphore = self._call_semaphores[node]
+    async def limit_calls(self, node: str, key: str, is_write: bool) -> AsyncIterator[None]:
+        """Reads and writes load opposite directions of a link, so each has its own limit."""
+        semaphore = self._call_semaphores[node, is_write]
         with self.get_activity(key).track_transfer():
             async with _limit_wait(f"transfers of turns with node {node}"):
                 await semaphore.acquire()
