@@ -11,7 +11,7 @@ import pytest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log import disk_thread
 from stickymoe.turn_log.core.records import PURGED_HEAD
-from stickymoe.turn_log.replica_worker import ReplicaWorker
+from stickymoe.turn_log.replica_worker import MAX_BATCH_JOBS, MAX_QUEUED_JOBS, ReplicaWorker
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 from tests.support.log_stores import create_log_file
@@ -130,3 +130,30 @@ async def test_unexpected_error_does_not_end_a_background_loop(cluster, monkeypa
     monkeypatch.setattr(cluster.nodes[0].log._worker.store, method_name, method)
 
     await wait_until(lambda: method.call_count >= 2)
+
+
+async def test_busy_event_loop_submits_several_batches_at_once(worker):
+    calls = asyncio.gather(*(worker.run_request(read_head) for _ in range(MAX_QUEUED_JOBS)))
+    initial_batch_count, iteration_count = worker.batch_count, 0
+
+    while not calls.done():
+        time.sleep(0.1)
+        iteration_count += 1
+        await asyncio.sleep(0)
+
+    assert worker.batch_count - initial_batch_count == MAX_QUEUED_JOBS // MAX_BATCH_JOBS
+    assert iteration_count < MAX_QUEUED_JOBS // MAX_BATCH_JOBS
+
+
+async def test_stall_while_the_file_opens_does_not_block_the_stop(
+    tmp_path, disk_resumed, monkeypatch
+):
+    log_file = create_log_file(tmp_path / "stalled")
+    log_file.open_store = Mock(side_effect=disk_resumed.wait)
+    worker = ReplicaWorker("node", log_file)
+    job = asyncio.create_task(worker.run_job(read_head))
+    await wait_until(lambda: log_file.open_store.called)
+    monkeypatch.setattr(disk_thread, "STALL_TIMEOUT_S", SHORT_TIMEOUT_S)
+    job.cancel()
+
+    await wait_until(asyncio.create_task(worker.close()).done)

@@ -28,6 +28,9 @@ logger = logging.getLogger(__name__)
 
 MAX_QUEUED_JOBS = 4096
 MAX_BATCH_JOBS = 128
+# A busy event loop enqueues many batches in the time that it takes to submit one.
+BATCH_TIME_PER_LOOP_DELAY = 4
+MAX_SUBMISSION_TIME_S = 1.0
 SCAN_KEY_COUNT = 32
 REOPEN_INTERVAL_S = 1.0
 
@@ -189,7 +192,9 @@ class ReplicaWorker:
             return
         self._is_closed = True
         if self._drain_task is not None:
-            await self._drain_task
+            if not self.status.incarnation:  # Its job opens the file, and has no stall detection.
+                self._drain_task.cancel()
+            await asyncio.wait([self._drain_task])
         self._thread.submit_function(self._close_replica)
         await self._thread.close()
 
@@ -199,19 +204,23 @@ class ReplicaWorker:
         self._thread.check_progress()
 
     async def _drain_queue(self) -> None:
+        time_limit_s = 0.0
         while self._queue:
             if self.status.catching_up_shards:
                 self._queue.sort(key=lambda queued: queued.is_request)
-            batch, self._queue = self._queue[:MAX_BATCH_JOBS], self._queue[MAX_BATCH_JOBS:]
-            jobs = [queued.job for queued in batch]
+            jobs = [queued.job for queued in self._queue]
+            idle_time_s = time.monotonic() - self.batch_time_s
             try:
-                outcomes = await self._run_on_thread(partial(self._run_batch, jobs))
+                outcomes = await self._run_on_thread(partial(self._run_batches, jobs, time_limit_s))
             except Exception as error:
                 outcomes = [error] * len(jobs)
+            loop_delay_s = time.monotonic() - self.batch_time_s - idle_time_s
+            time_limit_s = min(BATCH_TIME_PER_LOOP_DELAY * loop_delay_s, MAX_SUBMISSION_TIME_S)
+            finished, self._queue = self._queue[: len(outcomes)], self._queue[len(outcomes) :]
             if purged_keys := {self._purged_keys.popleft() for _ in range(len(self._purged_keys))}:
                 async with contain_failure("turn log purge notification", backoff_s=0):
                     self.on_purge(purged_keys)
-            for (_, future, _), outcome in zip(batch, outcomes, strict=True):
+            for (_, future, _), outcome in zip(finished, outcomes, strict=True):
                 if future.cancelled():
                     continue
                 if isinstance(outcome, Exception):
@@ -274,6 +283,15 @@ class ReplicaWorker:
             self.store.write_error,
             self.store.has_residue or is_damaged,
         )
+
+    def _run_batches(self, jobs: list[Job], time_limit_s: float) -> list[Any]:
+        """Return the outcomes of the first batch, and of those that start within `time_limit_s`."""
+        deadline_s, outcomes = time.monotonic() + time_limit_s, []
+        for offset in range(0, len(jobs), MAX_BATCH_JOBS):
+            outcomes += self._run_batch(jobs[offset : offset + MAX_BATCH_JOBS])
+            if time.monotonic() >= deadline_s:
+                break
+        return outcomes
 
     def _run_batch(self, jobs: list[Job]) -> list[Any]:
         start_s = time.monotonic()
