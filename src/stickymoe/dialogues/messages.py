@@ -78,6 +78,11 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     retry_key: str | None = None
     """See `GenerationRequest.retry_key`."""
 
+    @property
+    def waiter_key(self) -> str:
+        """See `GenerationRequest.waiter_key`."""
+        return self.retry_key or self.key
+
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})
 

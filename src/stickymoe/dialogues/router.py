@@ -20,6 +20,7 @@ from stickymoe.dialogues.messages import (
     TurnCall,
     TurnOutcome,
 )
+from stickymoe.dialogues.refused_turns import RefusedTurns
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.errors import BusyError, NotFoundError, TurnConflictError, UnavailableError
 from stickymoe.lru import LruCache
@@ -136,6 +137,7 @@ class TurnRouter:
         self._turn_log = turn_log
         self._transport = transport
         self._home_hints = LruCache[str](HOME_HINT_CAPACITY)
+        self._refused_turns = RefusedTurns(balancer)
         transport.register_stream(RUN_TURN, self._serve_relayed_turn)
 
     async def run_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
@@ -185,11 +187,13 @@ class TurnRouter:
                 failed_nodes.append(node)
                 outcome = Redirect(None)
             except BusyError:
+                self._refused_turns.record_refusal(call, node)
                 if not self._can_start_elsewhere(call, node):
                     raise
                 outcome = Redirect(None)
             if isinstance(outcome, CompleteEvent):
                 self._home_hints.put(call.key, node)
+                self._refused_turns.record_completion(call)
                 self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
                 self.counters["handovers"] += call.handover is not None
                 return outcome
@@ -239,13 +243,13 @@ class TurnRouter:
             call = self._exclude_if_unavailable(replace(call, handover=None), hint)
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
-        if node := self._balancer.find_reserving_node(
-            call.retry_key or call.key, call.excluded_nodes
-        ):
+        if node := self._balancer.find_reserving_node(call.waiter_key, call.excluded_nodes):
             call = replace(call, parent_key=None)
         elif (node := await self._find_parent_home(call)) is None:
             call = replace(call, parent_key=None)
-            node = self._balancer.select_home(call.key, call.index, call.excluded_nodes)
+            node = self._refused_turns.find_home(call) or self._balancer.select_home(
+                call.key, call.index, call.excluded_nodes
+            )
         return node, replace(call, is_new_dialogue=call.index == 0 and hint is None)
 
     def _exclude_if_unavailable(self, call: TurnCall, node: str | None) -> TurnCall:

@@ -12,7 +12,7 @@ MIN_ADMISSION_INTERVAL_S = 2.0
 _OLD_WAIT_FRACTION = 0.75
 # A client that honours `Retry-After` returns within the first time. A new dialogue also tries other
 # nodes, so its wait is remembered for longer.
-_MAX_RETRY_INTERVAL_S, _WAITER_TTL_S = 30.0, 90.0
+_MAX_RETRY_INTERVAL_S, WAITER_TTL_S = 30.0, 90.0
 # A reservation refuses all other turns, and the running ones may last for minutes. It lapses
 # without a retry, which can take 10 s to pass an overloaded entry node.
 _MAX_RESERVATION_S, _RESERVATION_TTL_S = 20.0, 12.0
@@ -33,7 +33,7 @@ class StarvationGuard:
 
     def record_refusal(self, key: str, now_s: float) -> None:
         waiters = self._waiters
-        while waiters and next(iter(waiters.values())).last_refusal_s < now_s - _WAITER_TTL_S:
+        while waiters and next(iter(waiters.values())).last_refusal_s < now_s - WAITER_TTL_S:
             waiters.popitem(last=False)
         waiters[key] = waiters.pop(key, _Waiter(now_s, now_s))._replace(last_refusal_s=now_s)
 
@@ -49,7 +49,7 @@ class StarvationGuard:
         if self.is_memory_reserved(now_s):
             return key == self._reserving_key
         waiter = self._waiters.get(key)
-        if waiter is None or waiter.last_refusal_s < now_s - _WAITER_TTL_S:
+        if waiter is None or waiter.last_refusal_s < now_s - WAITER_TTL_S:
             return False
         wait_s = now_s - waiter.first_refusal_s
         if wait_s < MIN_WAIT_S or now_s < self._next_admission_s:
