@@ -16,9 +16,10 @@ on the sent text.
 
 **Cost.** At most nine dialogue reads.
 
-**A remaining miss is intended.** One run in eleven lost the cache at its last turn. The parent's home was at
-51% utilization and well above its peers, so it declined the branch, as it would any new dialogue.
+**A second cause.** One run in eleven still lost the cache at its last turn. One client's back-to-back turns put the parent's home
+above 50% utilization, at a pressure of 0.001, so it declined the branch as it would a new dialogue. A dialogue's first branch now
+stays unless the home is nearly full or ineligible. Later branches follow the old rule, so a popular history still spreads.
 
-**Tests.** `tests/openai_api/test_altered_histories.py`.
+**Tests.** `tests/openai_api/test_altered_histories.py` and `test_branch_homes.py`.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

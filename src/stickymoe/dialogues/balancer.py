@@ -12,6 +12,7 @@ from stickymoe.dialogues.committed_load import CommittedLoad
 from stickymoe.dialogues.selection import UTILIZATION_TIME_CONSTANT_S, LoadReport
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
+from stickymoe.lru import LruCache
 from stickymoe.placement.forecast import Forecast, is_preferred_home
 from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.membership import Membership, Topic
@@ -23,6 +24,7 @@ _NEAR_COHORT_GAP_S = 0.09
 _LOAD_FACTOR_PER_S = 10.0
 _MAX_LOAD_FACTOR = 1.4
 _MAX_STANDBY_CACHE_FRACTION = 0.55
+_FIRST_BRANCH_CAPACITY = 10_000
 
 
 def _get_load_factor(forecast: Forecast | None) -> float:
@@ -54,6 +56,7 @@ class HomeBalancer:
         self._get_forecast = get_forecast
         self._utilization = 0.0
         self._is_draining = False
+        self._first_branches = LruCache[str](_FIRST_BRANCH_CAPACITY)
         self._sites_by_node = {
             node.name: config.topology.get_site(node.site) for node in config.nodes
         }
@@ -134,6 +137,18 @@ class HomeBalancer:
         if index > 0:
             return selection.select_replacement_home(key, reports)
         return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
+
+    def accept_branch(self, key: str, parent_key: str, excluded_nodes: Set[str]) -> bool:
+        """Return whether the branch `key` starts here, at its parent's home.
+
+        A first branch usually replaces its parent, and so adds no more load than a next turn.
+        """
+        first_key = self._first_branches.get(parent_key) or key
+        self._first_branches.put(parent_key, first_key)
+        has_headroom = all(self.report.eligibility) and not self.report.is_nearly_full
+        if key == first_key and has_headroom and self._policy == "balanced":
+            return True
+        return self.select_home(key, 0, excluded_nodes) == self._config.name
 
     def find_reserving_node(self, waiter_key: str, excluded_nodes: Set[str]) -> str | None:
         """Return a node that keeps KV memory free for the starved turn `waiter_key`."""

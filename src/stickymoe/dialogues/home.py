@@ -259,7 +259,7 @@ class Home:
         """A popular history must not attract more dialogues than this node has headroom for."""
         if call.parent_key is None or not call.is_new_dialogue:
             return False
-        return self._balancer.select_home(call.key, 0, call.excluded_nodes) != self._address.name
+        return not self._balancer.accept_branch(call.key, call.parent_key, call.excluded_nodes)
 
     def _can_start_turn(self, call: TurnCall, view: DialogueLog) -> bool:
         is_next_turn = call.index == len(view.payloads) and call.key not in self._running
