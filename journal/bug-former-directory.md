@@ -1,19 +1,24 @@
-# A node's former data directory stays established (open)
+# A node's former data directory stayed established
 
-**Found by** a model that attacked the fix for [two replaced nodes](bug-two-replaced-nodes.md). The analysis is a
-model's too.
+**Found by** a model that attacked the fix for [two replaced nodes](bug-two-replaced-nodes.md). The fix is a model's too.
 
 **How it showed.** A had moved to a second machine. Later A and B were cut off, and were replaced: A on its first
 machine, and B on an empty disk. Nothing waited, and both sides saved a different turn 1 in five dialogues.
 
-**Cause.** A directory counts as established if its replica ever caught up there. The lock proves something only about
-the last such directory.
+**Cause.** A directory counted as established if its replica had ever caught up there. The lock proves something only
+about the last such directory.
 
-**Considered, not built.** A directory could count as new once a peer knows a higher generation. But a waiting
-replacement raises that fence too, so the return to the last directory would wait. And B can count A before A has asked
-the third replica. A fix needs peers to store each voter's directory, and to check it before they count a sync.
+**Fix.** A generation's round now begins with a count of claims and a tag of the claimed directory. A process that has
+caught up under another directory's tag claims its own, and catches up again before it votes. Both peers therefore store
+the claim. A former directory becomes new when it learns of it. Until then its generation is below the third replica's
+fence, so B's sync from it does not count. The map that promotes a learner holds its claim. No stored format changes.
 
-Delete `data/` on a replaced machine once its successor has caught up.
+**Rejected.** Treating any higher fence as a claim: a waiting replacement raises the fence too, so the return to the last
+directory would wait. Claiming with the first vote: the third replica might never learn of it. A field after the round:
+enough restarts in the former directory would exceed the claim.
 
-**Expected to fail:**
-`tests/turn_log/test_open_bugs.py::test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other`.
+**Cost.** One more sync pass, of differences only, in a new directory and at the first start after the upgrade. A directory
+that was left under an earlier release is recognized only after that start. One pair of directories in 16 million shares a tag.
+
+**Test.** `tests/turn_log/test_replaced_directories.py::test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other`,
+and the races `replace_two_nodes_on_former_and_empty_directories` and `replace_two_nodes_on_former_directory_of_learner`.

@@ -68,27 +68,6 @@ def test_old_process_that_regains_its_address_beside_a_restarted_peer_fences_no_
     SteppedCluster().run_script(route_restarted_peer_to_old_process)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-former-directory.md")
-def test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other():
-    async def return_to_former_directory(cluster):
-        cluster.crash_node("a")
-        former_index = len(cluster.disk_images["a"]) - 1
-        cluster.copy_directory("a")
-        cluster.start_node("a")
-        await cluster.sync_node("a", "bcbc")
-        await cluster.save_turn_on("ab")
-        for node, image_index in (("a", former_index), ("b", 0)):
-            cluster.detach_process(node)
-            cluster.restart_node(node, image_index)
-        for node in "abab":
-            await cluster.sync_node(node, "abc".replace(node, ""))
-        assert cluster.processes["b"].replica.catching_up
-        cluster.crash_node("a")
-        cluster.disk_images["a"].append(cluster.network.old_processes.pop("a").crash())
-
-    SteppedCluster().run_script(return_to_former_directory)
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-backup-predates-recovery.md"
 )

@@ -85,6 +85,26 @@ async def test_two_successors_wait_and_an_original_directory_restores_every_turn
     await wait_until(lambda: not successors[1].log.get_statistics().needs_confirmation)
 
 
+async def test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other(cluster, tmp_path):
+    former, wiped, survivor = await save_on_all_replicas(cluster, KEY, [b"first"])
+    await former.stop()
+    cluster.nodes.append(moved := LogNode(replace(former.config, data_dir=tmp_path / "moved")))
+    await moved.start()
+    await cluster.wait_until_caught_up()
+    await survivor.stop()
+    await moved.append_payloads(KEY, [b"second"])
+    await moved.stop()
+    await wiped.wipe_disk()
+
+    await asyncio.gather(*(node.start() for node in (former, wiped, survivor)))
+
+    await assert_needs_confirmation(wiped)
+    await former.stop()
+    await moved.start()
+    await cluster.wait_until_caught_up()
+    assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"second"]
+
+
 async def test_confirmation_keeps_the_turns_that_only_the_moved_directories_have(cluster):
     *moved, survivor = await save_on_all_replicas(cluster, KEY, [b"first"])
     await survivor.stop()

@@ -309,6 +309,44 @@ def _move_directories(cluster, nodes):
         cluster.start_node(node)
 
 
+async def _replace_pair_with_former_directory(cluster, members, former_index):
+    """The first of `members` returns to that image, and the second starts on an empty disk."""
+    moved, wiped, _ = members
+    await cluster.save_turn_on([moved, wiped])
+    for node, image_index in ((moved, former_index), (wiped, 0)):
+        cluster.detach_process(node)
+        cluster.restart_node(node, image_index)
+    for _ in range(4):  # Each restart raises the generation in the former directory.
+        cluster.restart_node(moved)
+        await cluster.sync_node(moved, wiped)
+    for node in [wiped, moved] * 3:
+        await cluster.sync_node(node, members.replace(node, ""))
+    assert cluster.processes[wiped].replica.needs_confirmation
+    cluster.crash_node(moved)
+    cluster.disk_images[moved].append(cluster.network.old_processes.pop(moved).crash())
+
+
+@register_race("trust_former_directory", "vote_without_claim", "vote_before_sources_store_claim")
+async def replace_two_nodes_on_former_and_empty_directories(cluster):
+    former_index = len(cluster.disk_images["a"])
+    _move_directories(cluster, "a")
+    while cluster.processes["a"].replica.catching_up:
+        await cluster.sync_node("a", "bc")
+    await _replace_pair_with_former_directory(cluster, "abc", former_index)
+
+
+@register_race("omit_claim_of_newcomer")
+async def replace_two_nodes_on_former_directory_of_learner(cluster):
+    await cluster.copy_to_learner()
+    former_index = len(cluster.disk_images["d"])
+    _move_directories(cluster, "d")
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(REPLACE_C)
+    cluster.syncs_in_background = False
+    await cluster.scheduler.sleep(CALL_TIMEOUT_MS)
+    await _replace_pair_with_former_directory(cluster, "dab", former_index)
+
+
 @register_race("never_confirm_new_directories", violation="never finished")
 async def confirm_two_moved_directories(cluster):
     await cluster.save_turn_on("ab")
@@ -321,7 +359,7 @@ async def confirm_two_moved_directories(cluster):
 async def restart_moved_cluster_after_its_first_catch_up(cluster):
     await cluster.save_turn_on("bc")
     _move_directories(cluster, "abc")
-    for node in "bca":
+    for node in "bcaa":
         await cluster.sync_node(node, "abc".replace(node, ""))
     assert not cluster.processes["a"].replica.catching_up
 

@@ -16,6 +16,7 @@ from stickymoe.turn_log.core import (
     shard_planner,
 )
 from stickymoe.turn_log.core.accept_order import AcceptOrder
+from stickymoe.turn_log.core.directory_claims import get_claim
 from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.messages import Purge
 from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
@@ -187,6 +188,29 @@ def merge_response_of_replaced_process(original, self, node, response, *times):
 @register_mutation(DirectoryTrust, "__init__")
 def trust_copied_directory(original, self, directory_id, name, replicas, stored):
     original(self, 0, name, replicas, stored)
+
+
+@register_mutation(DirectoryTrust, "record_own_fence")
+def trust_former_directory(original, self, previous, fence):
+    pass
+
+
+@register_mutation(DirectoryTrust, "record_own_fence")
+def omit_claim_of_newcomer(original, self, previous, fence):
+    claim_count, _ = get_claim(fence)
+    if claim_count:
+        original(self, previous, fence)
+
+
+@register_mutation(DirectoryTrust, "has_claim")
+def vote_without_claim(original, self, generation):
+    return True
+
+
+@register_mutation(ShardState, "_claim_directory")
+def vote_before_sources_store_claim(original, self):
+    original(self)
+    self.role, self.trust.level = Role.VOTER, Trust.ESTABLISHED
 
 
 @register_mutation(DirectoryTrust, "encode_level")

@@ -1,18 +1,20 @@
 """Whether a replica's earlier voter may still run in another data directory.
 
 The lock on the log file excludes that for the directory in which the replica last caught up, but
-not for an empty one or a copy. If two replicas in such directories caught up from each other, their
-old processes would learn of no fence, and remain a quorum. See journal/bug-two-replaced-nodes.md.
+not for an empty one, a copy or a former one. If two replicas in such directories caught up from
+each other, their old processes would learn of no fence, and remain a quorum.
+See journal/bug-two-replaced-nodes.md and journal/bug-former-directory.md.
 """
 
 import enum
 
+from stickymoe.turn_log.core.directory_claims import NO_TAG, compute_directory_tag, get_claim
 from stickymoe.turn_log.core.fences import Fences, Generation
 from stickymoe.turn_log.core.shard_map import ReplicaSet
 
 CONFIRMATION_HINT = (
-    "two replicas of a log shard have empty or copied data directories; start one of them in the "
-    "directory in which it last voted, or stop their old processes for good and run "
+    "two replicas of a log shard have empty, copied or former data directories; start one of them "
+    "in the directory in which it last voted, or stop their old processes for good and run "
     "`stickymoe rebalance --accept-data-loss`"
 )
 
@@ -27,10 +29,11 @@ class Trust(enum.IntEnum):
 
 
 class DirectoryTrust:
-    """The level of one replica in one recovery epoch. It only rises."""
+    """The level of one replica in one recovery epoch. Only another directory's claim lowers it."""
 
     def __init__(self, directory_id: int, name: str, replicas: ReplicaSet, stored: Fences) -> None:
         self._key_prefix = f"#directory:{directory_id:x}:{replicas.recovery_epoch}"
+        self._tag = compute_directory_tag(directory_id)
         self._replica_id = Generation(replicas.get_join_version(name))
         self._source_levels: dict[str, Trust] = {}
         levels = [level for level in Trust if stored.get(self._get_key(level)) == self._replica_id]
@@ -51,6 +54,17 @@ class DirectoryTrust:
         self._source_levels = levels = {name: levels[name] for name in other_sources & set(levels)}
         if levels.keys() == other_sources and Trust.ESTABLISHED not in levels.values():
             self.level = max(self.level, Trust.ALL_NEW)
+
+    def has_claim(self, generation: Generation) -> bool:
+        _, tag = get_claim(generation)
+        return tag == self._tag
+
+    def record_own_fence(self, previous: Generation, fence: Generation) -> None:
+        """A moved cluster reaches ALL_NEW under its old claims, so only a later one ends that."""
+        _, tag = claim = get_claim(fence)
+        is_outdated = self.level is Trust.ESTABLISHED or claim != get_claim(previous)
+        if is_outdated and tag not in (NO_TAG, self._tag):
+            self.level = Trust.NEW
 
     def may_count_source(self, level: Trust) -> bool:
         return self.level is Trust.ESTABLISHED or level is not Trust.NEW

@@ -189,6 +189,7 @@ class ReplicaReport(Record, frozen=True):
     is_erased: bool
     write_error: str | None
     damaged_shards: set[int] = msgspec.field(default_factory=set)
+    directory_id: int = 0
 
 
 class GetReport(Request[ReplicaReport], frozen=True):

@@ -310,6 +310,7 @@ class Replica:
             is_erased=not (store.digests.shards or store.has_residue),
             write_error=store.write_error,
             damaged_shards=self._find_damaged_shards(),
+            directory_id=store.directory_id,
         )
 
     def _find_damaged_shards(self) -> set[int]:

@@ -64,7 +64,7 @@ class ReplicaSet(Record, frozen=True):
     epoch: int = NO_EPOCH
     """The map version that last changed `sources`."""
     fences: Fences = msgspec.field(default_factory=dict)
-    """Gives each node's join version. A fence of round 0 names a new member's first process."""
+    """Gives each node's join version, and names a new member's first process and directory."""
     recovery_epoch: int = 0
     """The last epoch that dropped sources without a seal."""
     merged_recovery_epoch: int = 0

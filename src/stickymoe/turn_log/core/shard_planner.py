@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from stickymoe.turn_log.core.directory_claims import compute_claim_round
 from stickymoe.turn_log.core.fences import Generation, merge_fences
 from stickymoe.turn_log.core.messages import ReplicaReport
 from stickymoe.turn_log.core.shard_allocator import ShardAllocator
@@ -125,8 +126,12 @@ class _StepPlanner:
             reports[learner].is_ready or replicas.outgoing in self._failed
         ):
             return replicas
-        incarnation = self._reports[learner].incarnation
-        first_generation = Generation(replicas.get_join_version(learner), 0, incarnation)
+        report = self._reports[learner]
+        first_generation = Generation(
+            replicas.get_join_version(learner),
+            compute_claim_round(0, report.directory_id),
+            report.incarnation,
+        )
         return replace(
             replicas,
             members=(*staying, learner),

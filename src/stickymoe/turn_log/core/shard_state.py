@@ -13,6 +13,9 @@ epoch casts no more votes in the previous one, so two old members have all of it
 import enum
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
+from stickymoe.turn_log.core.directory_claims import compute_claim_round, get_claim
 from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.fences import NO_GENERATION, Fences, Generation, merge_fences
 from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
@@ -143,7 +146,8 @@ class ShardState:
             self._overflows[node] = missing.overflow
 
     def _join_sources(self) -> None:
-        first_generation = Generation(self.generation.join_version, 0, self._incarnation)
+        first_round = compute_claim_round(0, self._directory_id)
+        first_generation = Generation(self.generation.join_version, first_round, self._incarnation)
         if self.replicas.fences.get(self._name) == first_generation:
             self.role, self.generation = Role.NEWCOMER, first_generation
         else:
@@ -154,13 +158,25 @@ class ShardState:
         """Only a process that is still catching up may answer a higher fence with a new round."""
         holders, merged = self.replicas.holders, merge_fences(self.fences, fences)
         self._discard_syncs({node for node in merged if merged[node] != self.fences.get(node)})
+        self.trust.record_own_fence(
+            self.fences.get(self._name, NO_GENERATION), merged.get(self._name, NO_GENERATION)
+        )
         self.fences = {node: merged[node] for node in holders if node in merged}
         if self.role is Role.CATCHING_UP and self.is_superseded:
             self._raise_generation()
 
     def _raise_generation(self) -> None:
         fence = self.fences.get(self._name, NO_GENERATION)
-        self.generation = Generation(fence.join_version, fence.round + 1, self._incarnation)
+        self._take_generation(Generation(fence.join_version, fence.round + 1, self._incarnation))
+
+    def _claim_directory(self) -> None:
+        """Only after a catch-up, so that a waiting replacement does not outdate the original."""
+        claim_count, _ = get_claim(self.generation)
+        claim_round = compute_claim_round(claim_count + 1, self._directory_id)
+        self._take_generation(replace(self.generation, round=claim_round))
+
+    def _take_generation(self, generation: Generation) -> None:
+        self.generation = generation
         self.fences = self.fences | {self._name: self.generation}
         self._restart_syncs()
 
@@ -190,6 +206,8 @@ class ShardState:
             self.is_ready = len(self._merged_sources) >= QUORUM_SIZE
         # After the seal, which any later epoch proves, one voter has all that a newcomer lacks.
         elif self.role is Role.NEWCOMER or not self.get_awaited_sources():
+            if not self.trust.has_claim(self.generation):
+                return self._claim_directory()  # Every source stores it before the first vote.
             self.role = Role.PARTIAL_VOTER if self._missing_heads or self._overflows else Role.VOTER
             self.trust.level = Trust.ESTABLISHED
             self._restart_syncs()
