@@ -10,11 +10,17 @@ an earlier backup. All five new turns were replaced by the abandoned ones.
 **Fix.** A voter of the recovery epoch proves that every source has stored that map and has been merged. The next map
 records this. A disk that reaches such a map from before the recovery erases the shard, and catches up.
 
+An interrupted command, or one of an earlier release, writes no such record. So a disk that installs a recovery's map
+also marks its copy as withheld, before it stores the map. It neither serves nor extends that copy until it has asked
+the sources. If none is [established](bug-two-replaced-nodes.md) in the recovery epoch, the copy is a survivor's, and is
+merged. If one is, that source has already merged this node's surviving disk, so the copy is a backup, and is erased.
+
 **Rejected.** Naming the survivors' processes in the recovery's map: one that restarted before it had installed the map
-would erase the only copy.
+would erase the only copy. Letting the nodes write the record themselves: turns could be saved before it, and the restored
+node could get the earlier map from a node that lags.
 
-**Cost.** One more map version. A restore is protected only after that version, so an interrupted recovery, or one of an
-earlier release, needs another `rebalance` first.
+**Cost.** One more map version, and one more registration per source in a recovery. Without the record, a backup is not
+recognized if no replica is established: all directories are new, or this is the first start after 29e2305.
 
-**Test.** The race `restore_survivor_from_before_data_loss` in `tests/turn_log/test_simulation.py`.
-`tests/turn_log/test_open_bugs.py::test_backup_replaces_no_turn_after_an_interrupted_recovery` is expected to fail.
+**Test.** The races from `restore_survivor_from_before_data_loss` to `restart_restored_survivor_that_has_only_the_map`,
+in `tests/turn_log/test_simulation.py`.

@@ -9,11 +9,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import shard_map
 from stickymoe.turn_log.core.messages import HeadPage
 from stickymoe.turn_log.core.records import PURGED_HEAD
-from tests.turn_log.simulation.membership_races import (
-    KEYS,
-    SteppedCluster,
-    restore_survivor_from_before_data_loss,
-)
+from tests.turn_log.simulation.membership_races import KEYS, SteppedCluster
 
 
 @pytest.mark.xfail(
@@ -66,21 +62,6 @@ def test_old_process_that_regains_its_address_beside_a_restarted_peer_fences_no_
         assert not cluster.processes["a"].replica.is_fenced
 
     SteppedCluster().run_script(route_restarted_peer_to_old_process)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-backup-predates-recovery.md"
-)
-def test_backup_replaces_no_turn_after_an_interrupted_recovery():
-    cluster = SteppedCluster()
-
-    async def rebalance_until_recovered(goal):
-        while not cluster.processes["e"].shard_map.get_recovery_version():
-            await cluster.advance_map(goal)
-        await cluster.wait_until_caught_up()
-
-    cluster.rebalance_shards = rebalance_until_recovered
-    cluster.run_script(restore_survivor_from_before_data_loss)
 
 
 def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):

@@ -564,11 +564,7 @@ async def add_lost_nodes_after_data_loss(cluster):
     await cluster.rebalance_shards(goal)
 
 
-@register_race(
-    "keep_copy_from_before_recovery",
-    "erase_copy_before_recovery_has_voter",
-    violation="saved turn|stale read",
-)
+@register_race("erase_copy_before_recovery_has_voter", violation="saved turn|stale read")
 async def restore_survivor_from_before_data_loss(cluster):
     """The backup of a has three turns, but a had only the first at the recovery."""
     image_indices = []
@@ -584,6 +580,40 @@ async def restore_survivor_from_before_data_loss(cluster):
     assert len(cluster.checker.decided) == 2
     cluster.restart_node("a", image_indices[-1])
     await cluster.wait_until_caught_up()
+
+
+@register_race("serve_withheld_copy", "keep_withheld_backup", "erase_withheld_survivor")
+async def restore_survivor_after_interrupted_recovery(cluster):
+    async def rebalance_until_recovered(goal):
+        while not cluster.processes["e"].shard_map.get_recovery_version():
+            await cluster.advance_map(goal)
+        await cluster.wait_until_caught_up()
+
+    cluster.rebalance_shards = rebalance_until_recovered
+    await restore_survivor_from_before_data_loss(cluster)
+
+
+def _find_backup_index(cluster):
+    return [image.get_head(KEYS[0]).length for image in cluster.disk_images["a"]].index(3)
+
+
+@register_race("keep_copy_from_before_recovery", violation="saved turn|stale read")
+async def move_cluster_with_backup_from_before_data_loss(cluster):
+    """No directory is established, so only the map shows that the survivors have merged."""
+    await restore_survivor_from_before_data_loss(cluster)
+    cluster.restart_node("a", _find_backup_index(cluster))
+    _move_directories(cluster, "ade")
+
+
+@register_race("withhold_copy_only_in_memory")
+async def restart_restored_survivor_that_has_only_the_map(cluster):
+    await restore_survivor_after_interrupted_recovery(cluster)
+    cluster.syncs_in_background = False
+    with cluster.hold_messages(Register, "ade"):
+        cluster.restart_node("a", _find_backup_index(cluster))
+        await catch_up.exchange_maps(cluster.processes["a"], "e")
+        cluster.restart_node("a")
+    await cluster.sync_node("d", "a")
 
 
 @register_race("recover_without_catch_up")

@@ -240,6 +240,31 @@ def erase_copy_before_recovery_has_voter(original, replicas, lost, allocator, ve
     return replace(original(replicas, lost, allocator, version), merged_recovery_epoch=version)
 
 
+@register_mutation(Replica, "_get_shared_digests")
+def serve_withheld_copy(original, self, peer):
+    for state in self.shards.values():
+        state.trust.is_withheld = False
+    return original(self, peer)
+
+
+@register_mutation(Replica, "_resolve_withheld_shards")
+def keep_withheld_backup(original, self, peer, reports):
+    with patch.object(self, "_erase_other_shards"):
+        original(self, peer, reports)
+
+
+@register_mutation(Replica, "_resolve_withheld_shards")
+def erase_withheld_survivor(original, self, peer, reports):
+    self._erase_other_shards(self.shards.keys() - self._find_withheld_shards(reports))
+    original(self, peer, reports)
+
+
+@register_mutation(DirectoryTrust, "__init__")
+def withhold_copy_only_in_memory(original, self, *arguments):
+    original(self, *arguments)
+    self.is_withheld = False
+
+
 @register_mutation(data_loss, "_needs_confirmation")
 def never_confirm_new_directories(original, shard, replicas, reports):
     return False

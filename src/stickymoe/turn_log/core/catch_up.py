@@ -90,9 +90,9 @@ class _SyncPass:
         with suppress(UnavailableError):  # Damage in the peer's copy must not block catch-up.
             await self._copy_suffixes([(key, 0) for key in session.damaged_keys])
         shards = [shard for shard, _ in peer_digests.items() - session.shard_digests.items()]
-        await self._finish_shards(
-            {shard: MissingKeys() for shard in self._registration.reports.keys() - shards}
-        )
+        shards = [shard for shard in shards if shard not in session.withheld_shards]
+        equal_shards = self._registration.reports.keys() - shards - session.withheld_shards
+        await self._finish_shards({shard: MissingKeys() for shard in equal_shards})
         damaged_shards = self._registration.damaged_shards.intersection(shards)
         shards = [shard for shard in shards if shard not in damaged_shards]
         # A different order per peer keeps parallel passes from fetching one shard twice.

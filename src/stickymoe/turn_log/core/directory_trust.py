@@ -9,7 +9,7 @@ See journal/bug-two-replaced-nodes.md and journal/bug-former-directory.md.
 import enum
 
 from stickymoe.turn_log.core.directory_claims import NO_TAG, compute_directory_tag, get_claim
-from stickymoe.turn_log.core.fences import Fences, Generation
+from stickymoe.turn_log.core.fences import NO_GENERATION, Fences, Generation
 from stickymoe.turn_log.core.shard_map import ReplicaSet
 
 CONFIRMATION_HINT = (
@@ -28,8 +28,17 @@ class Trust(enum.IntEnum):
     """The replica has caught up or joined in this directory."""
 
 
+def encode_withheld_copy(replicas: ReplicaSet) -> Fences:
+    """Return an item to store among the fences of a copy that predates the recovery epoch."""
+    return {f"#withheld:{replicas.recovery_epoch}": NO_GENERATION}
+
+
 class DirectoryTrust:
-    """The level of one replica in one recovery epoch. Only another directory's claim lowers it."""
+    """The level of one replica in one recovery epoch. Only another directory's claim lowers it.
+
+    A copy from before that epoch `is_withheld` from all syncs until the sources' levels show what
+    it is: a survivor's at ALL_NEW, or a backup if one of them has caught up without it.
+    """
 
     def __init__(self, directory_id: int, name: str, replicas: ReplicaSet, stored: Fences) -> None:
         self._key_prefix = f"#directory:{directory_id:x}:{replicas.recovery_epoch}"
@@ -38,6 +47,8 @@ class DirectoryTrust:
         self._source_levels: dict[str, Trust] = {}
         levels = [level for level in Trust if stored.get(self._get_key(level)) == self._replica_id]
         self.level = max(levels, default=Trust.NEW)
+        self._withheld_item = encode_withheld_copy(replicas)
+        self.is_withheld = self._withheld_item.keys() <= stored.keys()
 
     @property
     def needs_confirmation(self) -> bool:
@@ -46,14 +57,15 @@ class DirectoryTrust:
         return self.level is Trust.NEW and source_levels >= {Trust.NEW, Trust.ESTABLISHED}
 
     def encode_level(self) -> Fences:
-        """Return an item to store among the shard's fences. No node's name begins with `#`."""
-        return {self._get_key(self.level): self._replica_id}
+        """Return items to store among the shard's fences. No node's name begins with `#`."""
+        items = {self._get_key(self.level): self._replica_id}
+        return items | self._withheld_item if self.is_withheld else items
 
     def record_source(self, node: str, level: Trust, other_sources: set[str]) -> None:
         levels = self._source_levels | {node: level}
         self._source_levels = levels = {name: levels[name] for name in other_sources & set(levels)}
         if levels.keys() == other_sources and Trust.ESTABLISHED not in levels.values():
-            self.level = max(self.level, Trust.ALL_NEW)
+            self.level, self.is_withheld = max(self.level, Trust.ALL_NEW), False
 
     def has_claim(self, generation: Generation) -> bool:
         _, tag = get_claim(generation)

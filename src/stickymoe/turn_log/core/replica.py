@@ -1,7 +1,7 @@
 """One process's replica of its node's shards: answers requests, and merges its peers' state."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import Any, cast
 
 import msgspec
@@ -10,6 +10,7 @@ from xxhash import xxh3_64_intdigest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import acceptor, messages, ranges
 from stickymoe.turn_log.core.accept_order import AcceptOrder
+from stickymoe.turn_log.core.directory_trust import Trust, encode_withheld_copy
 from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.missing_keys import MissingKeys
@@ -28,6 +29,7 @@ class SyncSession(Record, frozen=True):
     shard_digests: dict[int, int]
     damaged_keys: list[str]
     peer_fence_token: int
+    withheld_shards: set[int]
 
 
 class Replica:
@@ -120,10 +122,41 @@ class Replica:
             and replicas.merged_recovery_epoch
             > previous.shards.get(shard, NO_REPLICAS).recovery_epoch
         }
-        while ranges.erase_other_shards(self.store, retained_shards):
-            self.store.commit()  # One transaction could exceed the disk's reserve.
+        self._erase_other_shards(retained_shards)
+        withheld_fences = {
+            shard: self.store.fences.get(shard, {}) | encode_withheld_copy(replicas)
+            for shard, replicas in shard_map.shards.items()
+            if self.name in replicas.sources
+            and shard in self.store.digests.shards
+            and replicas.recovery_epoch > previous.shards.get(shard, NO_REPLICAS).recovery_epoch
+        }
+        if withheld_fences:
+            self.store.commit_fences(self.store.fences | withheld_fences)
         self.store.commit_shard_map(shard_map)
         self._index_shard_map(previous)
+        for shard in withheld_fences:
+            self.shards[shard].trust.is_withheld = True
+
+    def _erase_other_shards(self, retained_shards: Container[int]) -> None:
+        while ranges.erase_other_shards(self.store, retained_shards):
+            self.store.commit()  # One transaction could exceed the disk's reserve.
+
+    def _find_withheld_shards(self, shards: Iterable[int]) -> set[int]:
+        candidates = self.catching_up.intersection(shards)
+        return {shard for shard in candidates if self.shards[shard].trust.is_withheld}
+
+    def _resolve_withheld_shards(self, peer: str, reports: dict[int, ShardReport]) -> None:
+        """A source that has caught up in the recovery epoch has merged this replica's survivor."""
+        obsolete_shards = set()
+        for shard in self._find_withheld_shards(reports):
+            report = reports[shard]
+            if self.shards[shard].record_trust(peer, report) and report.trust is Trust.ESTABLISHED:
+                obsolete_shards.add(shard)
+        if obsolete_shards:
+            self._erase_other_shards(self.store.digests.shards.keys() - obsolete_shards)
+            self.store.commit()
+        for shard in obsolete_shards:
+            self.shards[shard].trust.is_withheld = False
 
     def _check_cluster_id(self, cluster_id: int) -> None:
         own_id = self.store.shard_map.cluster_id
@@ -159,6 +192,7 @@ class Replica:
             self._get_shared_digests(peer),
             sorted(key for key in self.store.damaged_keys if get_shard(key) in shared_shards),
             self._compute_fence_token(peer),
+            set() if self.is_fenced else self._find_withheld_shards(shared_shards),
         )
 
     def mark_fenced(self) -> None:
@@ -171,6 +205,8 @@ class Replica:
             raise UnavailableError(f"another process of {session.peer} registered during a sync")
         for shard, report in reports.items():
             self.shards[shard].merge_peer_fences(report.fences)
+        if not self.is_fenced:
+            self._resolve_withheld_shards(session.peer, reports)
         self._commit_fences()
 
     def merge_suffixes(self, session: SyncSession, suffixes: list[messages.LogSuffix]) -> None:
@@ -227,8 +263,9 @@ class Replica:
 
     def _get_shared_digests(self, peer: str) -> dict[int, int]:
         digests = self.store.digests.shards
-        shards = self._shared_shards.get(peer, ())
-        return {shard: digests[shard] for shard in shards if shard in digests}
+        shards = [shard for shard in self._shared_shards.get(peer, ()) if shard in digests]
+        withheld_shards = self._find_withheld_shards(shards)
+        return {shard: digests[shard] for shard in shards if shard not in withheld_shards}
 
     def _compute_fence_digest(self, peer: str) -> int:
         fences = [self.shards[shard].fences for shard in self._shared_shards.get(peer, ())]
@@ -267,6 +304,8 @@ class Replica:
                 return self._list_shard(request)
             case messages.Fetch():
                 self._check_scope(request.scope)
+                if shards := self._find_withheld_shards(request.scope.epochs):
+                    raise UnavailableError(f"shards {shards} of {self.name} predate a recovery")
                 return ranges.fetch_suffixes(self.store, request)
             case messages.ExchangeMaps():
                 self.install_shard_map(request.shard_map)

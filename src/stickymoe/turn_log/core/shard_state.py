@@ -101,12 +101,16 @@ class ShardState:
         if self.role is not Role.LEARNER:
             self._raise_fences(fences)
 
+    def record_trust(self, node: str, source: ShardReport) -> bool:
+        """Return whether `source` is the current report of an awaited source."""
+        if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
+            return False
+        self.trust.record_source(node, source.trust, set(self.replicas.sources) - {self._name})
+        return True
+
     def record_sync(self, node: str, source: ShardReport, missing: MissingKeys) -> None:
         """The store has all but the `missing` heads that `node` had at `source`, in this epoch."""
-        if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
-            return
-        self.trust.record_source(node, source.trust, set(self.replicas.sources) - {self._name})
-        if not self.trust.may_count_source(source.trust):
+        if not (self.record_trust(node, source) and self.trust.may_count_source(source.trust)):
             return
         if self.role is Role.PARTIAL_VOTER:
             if missing.overflow is None:
