@@ -13,6 +13,7 @@ from unittest.mock import patch
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import catch_up, ranges
+from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import (
     Accept,
     ExchangeMaps,
@@ -117,7 +118,25 @@ class Schedule:
                 await self.scheduler.sleep(CALL_TIMEOUT_MS)
                 if cluster.processes[node].replica.is_fenced:
                     cluster.network.old_routes = {(caller, node) for caller in cluster.nodes}
+            if not self._may_lose_writes(node) and self._has_claimed_old_directory(node):
+                cluster.crash_node(node)  # To discard that directory would be a second loss.
+                cluster.disk_images[node].append(cluster.network.old_processes.pop(node).crash())
             cluster.stop_old_process(node)
+
+    def _has_claimed_old_directory(self, node):
+        """Return whether only the old process of `node` has the last claim in some shard."""
+        cluster = self.cluster
+        old = cluster.network.old_processes[node]
+        return old.store.directory_id != cluster.disk_images[node][-1].directory_id and any(
+            state.trust.has_claim(
+                max(
+                    process.replica.shards[shard].fences.get(node, NO_GENERATION)
+                    for process in cluster.network.list_processes()
+                    if shard in process.replica.shards
+                )
+            )
+            for shard, state in old.replica.shards.items()
+        )
 
     async def _recover_cluster(self):
         cluster = self.cluster
