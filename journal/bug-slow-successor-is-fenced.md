@@ -15,8 +15,9 @@ refuses the registration until the address answers.
 **Rejected.** Remembering the uptime in a request: a dead process's delayed request looks recent, and would fence the
 node's only process. Only a response gives an earliest start.
 
-**Cost.** A starting node does not catch up from a peer that cannot call it. A peer whose clock stopped for longer than
-a node's previous process ran can fence the next one, which then needs a restart.
+**Cost.** A starting node that no peer can call does not catch up. On three real nodes, 30 of 30 turns completed meanwhile,
+also through that node, and it was ready 1 s after the link's repair. If only one peer cannot call it, that peer learns its
+generation from the other, and it catches up. The memory also let [a paused peer fence a node](bug-paused-peer-fences-node.md).
 
 **Still open.** The old process wins at a peer that has reached only the old process since its own restart. To that
 peer, this equals a restart on an old disk. A stored wall-clock time would separate them, but one wrong clock would then

@@ -41,6 +41,20 @@ async def test_old_process_that_never_caught_up_does_not_fence_its_successor(
     assert (old.log.is_fenced, successor.log.is_fenced) == (True, False)
 
 
+async def test_peers_whose_clocks_were_paused_do_not_fence_a_restarted_node(cluster):
+    node, *peers = cluster.nodes
+    await node.stop()
+    for peer in peers:  # As if its clock had lost an hour since it recorded the start.
+        starts = peer.log._environment.process_order.starts._earliest_starts
+        process, start_s = starts[node.name]
+        starts[node.name] = process, start_s + 3600
+
+    await node.start()
+
+    await wait_until(lambda: node.log.is_fenced or not node.log.catching_up_shards)
+    assert not node.log.is_fenced
+
+
 async def test_restarted_peer_raises_no_fence_while_the_address_is_silent(cluster):
     node, peer, *_ = cluster.nodes
     await node.stop()

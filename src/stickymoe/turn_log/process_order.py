@@ -34,7 +34,8 @@ class ProcessOrder:
         return read_boot_clock() - self._start_s
 
     def get_age(self) -> ProcessAge:
-        return ProcessAge(self._process_id, self.get_uptime_s())
+        uptime_s = self.get_uptime_s()
+        return ProcessAge(self._process_id, uptime_s, time.time() - uptime_s)
 
     async def has_later_process(self, node: str, process: ProcessAge) -> bool:
         """Raises UnavailableError if only the address of `node` could tell, and it is silent."""

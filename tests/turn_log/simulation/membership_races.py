@@ -207,6 +207,18 @@ async def route_address_back_to_unregistered_process(cluster):
     assert old_process.replica.is_fenced
 
 
+@register_race("order_processes_by_local_clock", violation="only process is fenced")
+async def restart_while_clock_of_peer_is_paused(cluster):
+    cluster.network.checks_process_order = True
+    await cluster.sync_node("b", "a")
+    pause_ms = cluster.scheduler.now_ms + 1000
+    cluster.restart_node("a")
+    await cluster.scheduler.sleep(pause_ms)
+    cluster.processes["b"].clock_lag_ms = pause_ms
+    await cluster.sync_node("a", "b")
+    assert not cluster.processes["a"].replica.is_fenced, "the node's only process is fenced"
+
+
 @register_race("compare_third_fence", violation="unavailable")
 async def crash_after_one_registration(cluster):
     cluster.restart_node("c")

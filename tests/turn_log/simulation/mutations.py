@@ -180,6 +180,11 @@ def forget_process_starts(original, *_):
     return False
 
 
+@register_mutation(ProcessStarts, "is_replaced")
+def order_processes_by_local_clock(original, self, node, process, now_s):
+    return original(self, node, replace(process, start_time_s=0), now_s)
+
+
 @register_mutation(ProcessStarts, "check_response")
 def merge_response_of_replaced_process(original, self, node, response, *times):
     original(self, node, replace(response, reports={}), *times)

@@ -112,6 +112,7 @@ class Process:
         self._network = network
         self._process_id, self._start_ms = self.replica.incarnation, network.scheduler.now_ms
         self._starts = ProcessStarts()
+        self.clock_lag_ms = 0
         self._remembered_map = image.shard_map
         self._tasks = []
         self._unreleased_outcomes = []
@@ -182,7 +183,10 @@ class Process:
         return await future
 
     def get_age(self):
-        return ProcessAge(self._process_id, self._network.scheduler.now_ms - self._start_ms)
+        return ProcessAge(self._process_id, self._read_clock() - self._start_ms, self._start_ms)
+
+    def _read_clock(self):
+        return self._network.scheduler.now_ms - self.clock_lag_ms
 
     def handle_registration(self, replica, request):
         is_replaced = request.fence_token is not None and self._has_later_process(request)
@@ -193,7 +197,7 @@ class Process:
 
     def _has_later_process(self, request):
         network, node = self._network, request.node
-        if self._starts.is_replaced(node, request.process, network.scheduler.now_ms):
+        if self._starts.is_replaced(node, request.process, self._read_clock()):
             return True
         process = network.find_process(self.name, node)
         if process is None or (self.name, node) in network.blocked_links:
@@ -201,12 +205,12 @@ class Process:
         return process.get_age().uptime_s < request.process.uptime_s
 
     async def call(self, node, request):
-        network, request_time_ms = self._network, self._network.scheduler.now_ms
+        network, request_time_ms = self._network, self._read_clock()
         if not (network.checks_process_order and isinstance(request, Register)):
             return await network.send_request(self.name, node, request)
         request = replace(request, process=self.get_age())
         response = await network.send_request(self.name, node, request)
-        self._starts.check_response(node, response, request_time_ms, network.scheduler.now_ms)
+        self._starts.check_response(node, response, request_time_ms, self._read_clock())
         return response
 
     async def broadcast(self, requests, is_sufficient):

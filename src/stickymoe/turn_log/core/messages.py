@@ -83,6 +83,7 @@ class ProcessAge(Record, frozen=True):
 
     process_id: int = 0
     uptime_s: float = 0.0
+    start_time_s: float = 0.0  # On the sender's wall clock.
 
 
 class Registration(Record, frozen=True):

@@ -1,0 +1,16 @@
+# A peer whose clock had stopped fenced a node's only process
+
+**Found by** a tester of the core, a model. The fix is a model's too, and the labels are model-labelled.
+
+**How it showed.** A machine was paused for 40 s with its clocks, and another node restarted meanwhile. That node became `fenced`.
+
+**Cause.** The peer [remembered the previous process's start](bug-slow-successor-is-fenced.md) on its own clock. After the pause,
+the new process's uptime placed its start before that.
+
+**Fix.** A process also sends its start on its own wall clock. The memory fences it only if both orders agree.
+
+**Cost.** If the old machine's wall clock is ahead by more than the time between the two starts, only the request to the
+node's address protects the successor. No saved turn depends on these clocks.
+
+**Test.** `tests/turn_log/test_replaced_processes.py::test_peers_whose_clocks_were_paused_do_not_fence_a_restarted_node`, and the
+race `restart_while_clock_of_peer_is_paused`.
