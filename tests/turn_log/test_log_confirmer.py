@@ -85,7 +85,12 @@ async def convert_to_format_1(nodes, has_fences=True):
         with closing(sqlite3.connect(node.config.data_dir / LOG_FILE_NAME)) as database, database:
             (compressed,) = database.execute("SELECT fences FROM fences").fetchone()
             database.execute("UPDATE fences SET fences = ?", (remove_directory_items(compressed),))
-            for table in ("cluster", "metadata_copy", *([] if has_fences else ["fences"])):
+            for table in (
+                "cluster",
+                "metadata_copy",
+                "fences_copy",
+                *([] if has_fences else ["fences"]),
+            ):
                 database.execute(f"DROP TABLE {table}")
             database.execute("UPDATE metadata SET identity = ?", (identity,))
 

@@ -75,19 +75,20 @@ def test_fences_survive_reopening_a_copy_and_a_salvage(log_file):
         assert store.fences == FENCES
 
 
-@pytest.mark.parametrize("statement", ["UPDATE fences SET fences = x'00'", "DELETE FROM fences"])
-def test_damaged_fences_need_a_copy_or_after_a_restart_a_salvage(log_file, statement):
+@pytest.mark.parametrize("table", ["fences", "fences_copy"])
+@pytest.mark.parametrize("statement", ["UPDATE {} SET fences = x'00'", "DELETE FROM {}"])
+def test_damaged_fences_need_a_copy_or_after_a_restart_a_salvage(log_file, statement, table):
     with closing(log_file.open_store()) as store:
         write_payload(store, "key", b"payload")
         store.commit_fences(FENCES)
         expected = dump_logs(store, ["key"])
-        store.connection.execute(statement)
+        store.connection.execute(statement.format(table))
         store.commit()
         list(verify_store(store))
         assert store.has_orphaned_entries
 
     with closing(log_file.open_store()) as store:
-        assert (dump_logs(store, ["key"]), store.fences) == (expected, {})
+        assert (dump_logs(store, ["key"]), store.fences) == (expected, FENCES)
 
 
 def test_copy_of_an_erased_log_needs_little_space(log_file, monkeypatch):

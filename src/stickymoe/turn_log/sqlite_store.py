@@ -162,13 +162,18 @@ class SqliteStore(SqliteDatabase):
         self.commit_shard_map(self.shard_map)  # Raises the format version in the same transaction.
 
     def read_fences(self) -> FenceTable:
+        """Also verifies the copy: replacing a damaged row could free the pages of other rows."""
+        self._read_fence_table("fences_copy")
+        return self._read_fence_table("fences")
+
+    def _read_fence_table(self, table: str) -> FenceTable:
         """The first `commit_fences` creates the table."""
-        if not self.connection.execute("PRAGMA table_info(fences)").fetchall():
+        if not self.connection.execute(f"PRAGMA table_info({table})").fetchall():
             return {}
-        match self.connection.execute("SELECT fences FROM fences").fetchall():
+        match self.connection.execute(f"SELECT fences FROM {table}").fetchall():
             case [(bytes(compressed),)]:
                 return decode_fences(compressed)
-        raise CorruptLogError("the row of table fences is missing")
+        raise CorruptLogError(f"the row of table {table} is missing")
 
     def has_intact_metadata(self, table: str) -> bool:
         """`table` is metadata or metadata_copy, which may not exist yet."""
@@ -536,10 +541,14 @@ class SqliteStore(SqliteDatabase):
         return zlib.compress(self.identities[0].encode()), encode_shard_map(shard_map)
 
     def commit_fences(self, fences: FenceTable) -> None:
+        """Also writes a copy for a salvage: without its fences, a data directory counts as new."""
         encoded = zlib.compress(msgspec.msgpack.encode(fences), level=1)
-        with self._write_rows(len(encoded)):
-            self.connection.execute("CREATE TABLE IF NOT EXISTS fences (fences BLOB)")
-            self.connection.execute("REPLACE INTO fences (rowid, fences) VALUES (1, ?)", (encoded,))
+        with self._write_rows(2 * len(encoded)):
+            for table in ("fences", "fences_copy"):
+                self.connection.execute(f"CREATE TABLE IF NOT EXISTS {table} (fences BLOB)")
+                self.connection.execute(
+                    f"REPLACE INTO {table} (rowid, fences) VALUES (1, ?)", (encoded,)
+                )
         self.commit()
         self.fences = fences
 
