@@ -271,6 +271,10 @@ class Node:
                 stack.push_async_callback(service.close)
             elif not await self._start_turn_log(stop_event):
                 return False
+            if service is self._membership:  # The node already has caches, and peers send more.
+                tasks = TaskSet()
+                stack.push_async_callback(tasks.cancel_tasks)
+                tasks.spawn_essential_task(self._dialogues.purger.purge_deleted_caches())
         return True
 
     async def _start_turn_log(self, stop_event: asyncio.Event) -> bool:

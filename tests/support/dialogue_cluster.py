@@ -165,6 +165,7 @@ class DialogueNode:
         for service in (*services, self.server):
             await service.start()
         self._background_task = asyncio.create_task(self.dialogues.run_background_tasks())
+        self._purger_task = asyncio.create_task(self.dialogues.purger.purge_deleted_caches())
         self.is_running = True
 
     async def stop(self, is_graceful=False):
@@ -180,6 +181,7 @@ class DialogueNode:
         for service in (self.membership, self.transport, self.log):
             await service.close()
         assert self._background_task.cancel(), self._background_task.exception()
+        assert self._purger_task.cancel(), self._purger_task.exception()
 
 
 class DialogueCluster:

@@ -4,6 +4,8 @@ import asyncio
 import threading
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log import synchronizer
+from stickymoe.turn_log.core.catch_up import exchange_maps, sync_from_peer
 from stickymoe.turn_log.core.messages import GetReport
 from stickymoe.turn_log.log_file import LogFile
 from tests.support.log_cluster import WAIT_TIMEOUT_S
@@ -32,3 +34,27 @@ async def test_call_to_a_node_that_is_still_opening_its_log_ends(cluster, monkey
 
     assert finished, "the call waited for the stalled disk"
     assert isinstance(call.exception(), UnavailableError)
+
+
+async def test_start_on_an_empty_disk_does_not_wait_for_the_whole_catch_up(cluster, monkeypatch):
+    node, *peers = cluster.get_replicas("key")
+    await peers[0].append_payloads("key", [b"payload"])
+    may_copy = asyncio.Event()
+
+    async def sync_slowly(environment, peer):
+        await exchange_maps(environment, peer)
+        await may_copy.wait()
+        await sync_from_peer(environment, peer)
+
+    await node.wipe_disk()
+    monkeypatch.setattr(synchronizer, "sync_from_peer", sync_slowly)
+    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 0.5)
+    start = asyncio.create_task(node.start(is_joining=True))
+    try:
+        await wait_until(start.done)
+    finally:
+        may_copy.set()
+        await start
+
+    await cluster.wait_until_caught_up()
+    assert await node.get_stored_payloads("key") == [b"payload"]

@@ -63,8 +63,10 @@ class DialogueLayer:
             config, codec, engine, caches, copier, turn_log, self.balancer, standby, clock, tasks
         )
         self.home.user_index.connect_peers(transport, membership)
-        watches = WatchClient(transport, membership, lambda: turn_log.shard_map, self.home.purge)
-        self._purger = CachePurger(self.home, caches, watches, turn_log)
+        watches = WatchClient(
+            transport, membership, turn_log.get_shard_map_for_watches, self.home.purge
+        )
+        self.purger = CachePurger(self.home, caches, watches, turn_log)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
         handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
         self.shedder = TurnShedder(config.name, membership, turn_log)
@@ -91,7 +93,6 @@ class DialogueLayer:
             stack.push_async_callback(self._tasks.cancel_tasks)
             tasks.create_task(self.balancer.publish_periodically())
             tasks.create_task(self._recovery.classify_caches())
-            tasks.create_task(self._purger.purge_deleted_caches())
             tasks.create_task(self._moved_dialogues.detect_pauses())
             tasks.create_task(self._moved_dialogues.remove_moved_dialogues())
             tasks.create_task(self.clock.sample_periodically())

@@ -1,6 +1,7 @@
 """`TurnLog` and `DialogueLog`, the interface that the rest of a node uses."""
 
 import asyncio
+import random
 import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import suppress
@@ -15,7 +16,7 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
-from stickymoe.turn_log.core.messages import Read, Register, Request, Vote
+from stickymoe.turn_log.core.messages import ExchangeMaps, Read, Register, Request, Vote
 from stickymoe.turn_log.core.reconfiguration import (
     RebalanceGoal,
     RebalanceStatus,
@@ -46,7 +47,7 @@ from stickymoe.turn_log.shared_proposer import (
 )
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from stickymoe.turn_log.statistics import LogStatistics
-from stickymoe.turn_log.synchronizer import Synchronizer
+from stickymoe.turn_log.synchronizer import SEED_NODE_COUNT, Synchronizer
 from stickymoe.turn_log.tombstone_sweeper import TombstoneSweeper
 from stickymoe.turn_log.watch_server import WatchServer
 
@@ -57,6 +58,7 @@ REBALANCE_STEP_TIMEOUT_S = 45.0
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
 SCAN_PAGE_INTERVAL_S = 0.02
+PEER_MAP_INTERVAL_S = 5.0
 
 
 class HistoryToken(NamedTuple):
@@ -203,6 +205,7 @@ class TurnLog:
 
         self._transport = transport
         self._membership = membership
+        self._peer_shard_map = UNKNOWN_SHARD_MAP
         self._log_file = LogFile(
             config.data_dir, fingerprint, create_initial_map, read_authority_id(config.ca_file)
         )
@@ -242,10 +245,15 @@ class TurnLog:
     def shard_map(self) -> ShardMap:
         return self._environment.shard_map
 
+    def get_shard_map_for_watches(self) -> ShardMap:
+        """Return a peer's map while the log opens, which can take minutes."""
+        return self.shard_map if self.shard_map.shards else self._peer_shard_map
+
     async def start(self) -> None:
         """Open the file and catch up from the reachable peers, without waiting for the others."""
         tasks = self._environment.tasks
         tasks.spawn_essential_task(self.abstentions.publish_periodically())
+        tasks.spawn_task(self._fetch_peer_maps_until_open())
         try:
             await self._confirmer.open_log()
         except UnavailableError as error:
@@ -366,6 +374,16 @@ class TurnLog:
                     )
                 )
         return None
+
+    async def _fetch_peer_maps_until_open(self) -> None:
+        await asyncio.sleep(PEER_MAP_INTERVAL_S)
+        while not self.shard_map.shards:
+            nodes = list(filter(self._membership.is_alive, self._list_other_nodes()))
+            seeds = random.sample(nodes, min(len(nodes), SEED_NODE_COUNT))
+            requests = dict.fromkeys(seeds, ExchangeMaps(UNKNOWN_SHARD_MAP))
+            maps = await self._environment.broadcast(requests, lambda _: False)
+            self._peer_shard_map = max([self._peer_shard_map, *maps], key=lambda item: item.version)
+            await asyncio.sleep(PEER_MAP_INTERVAL_S)
 
     def _list_other_nodes(self) -> list[str]:
         config = self._transport.config

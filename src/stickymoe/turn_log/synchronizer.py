@@ -57,13 +57,15 @@ class Synchronizer:
         Otherwise this node's crash just after start-up would block its peers' catch-up.
         Catch-up that takes longer than START_TIMEOUT_S continues in the background.
         """
+        deadline_s = asyncio.get_running_loop().time() + START_TIMEOUT_S
         if not self._worker.status.peers:
-            await self._fetch_shard_map()
+            with suppress(TimeoutError):  # These passes also copy the shards of the fetched map.
+                await asyncio.wait_for(self._fetch_shard_map(), START_TIMEOUT_S)
         self._worker.on_status_change = self._handle_status_change
         self._request_all_syncs()
         self._environment.tasks.spawn_essential_task(self._repair_periodically())
         with suppress(TimeoutError):
-            async with asyncio.timeout(START_TIMEOUT_S):
+            async with asyncio.timeout_at(deadline_s):
                 peers = self._worker.status.peers
                 if all(await asyncio.gather(*map(self._wait_for_mutual_sync, peers))):
                     await self._wait_for_blocked_syncs({self._environment.name, *peers})
