@@ -13,4 +13,8 @@ survivors that had restarted.
 `--accept-data-loss` recovers them. The option stays necessary: the damaged head may have named a turn whose only other
 copy is lost.
 
-**Test.** `tests/turn_log/test_damaged_survivor.py`.
+**Still open.** The option is needed even if the intact survivor has every damaged turn. A replica that has lost a record
+must catch up from both peers, as after [a restart](bug-restart-during-outage.md). An exception would change that rule, and was not built.
+
+**Test.** `tests/turn_log/test_damaged_survivor.py`, where `test_lost_site_is_not_awaited_if_a_survivor_has_all_damaged_turns` is
+expected to fail.

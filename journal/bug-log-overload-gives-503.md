@@ -8,7 +8,7 @@ got `busy`, and 10,422 got 503, about half of them for a missing quorum. So did 
 **Cause.** Nothing limited a node's concurrent log operations. A proposer treats a vote that a full queue refused, or
 that came late, like that of a failed replica. Three nodes logged a full queue; the share of late votes was not measured.
 
-**Fix.** A node runs 256 reads and home lookups at once, and queues the others in order. While reads succeed, that wait
+**Fix.** A node runs 256 reads and home lookups at once, and queues the others. While reads succeed, that wait
 does not count toward the 5 s timeout. A read gives up its slot after 1 s, so an unavailable shard cannot hold them all.
 Writes do not queue. The turns thus reach the engine's admission, which answers `busy`. In two runs, 6,929 and 6,538
 turns completed, at least 500 and 650 got 503, and no GET did.
@@ -18,7 +18,10 @@ turns completed, at least 500 and 650 got 503, and no GET did.
 **Cost.** A request in such a burst can wait for over 10 s. A home lookup that waits 1 s returns no hint, which costs a
 redirect.
 
-**Still open.** In the remaining 503s, a home had failed and its replacement was busy; why it failed was not traced.
+**Still open.** In the remaining 503s, a home had failed and its replacement was busy: the nodes' logs show that they
+declared each other dead during the burst. `busy` would be wrong then, since it promises that nothing was saved, and the
+first home may still save the turn. With [more batches per submission](bug-replica-behind-event-loop.md), one such burst had 979 of
+these and 34 missing quorums; one without had 4,630 and 519.
 Replicas that are overloaded nonetheless, for example by over 16 nodes at once, still cause 503.
 
 **Test.** `tests/turn_log/test_read_queue.py`.

@@ -12,4 +12,9 @@ on the same disk. With a blocked `fsync`, the process ended 25 s after SIGTERM (
 **Cost.** That exit is a crash for the blocked write, which was never acknowledged. A thread in uninterruptible
 kernel I/O still holds the process.
 
-**Test.** `tests/cluster/test_stalled_exit.py`.
+**At a start.** Another tester found the same hang while the log opens: the stop waited for that job, which has no stall
+detection. It now waits only as for any stalled disk, and the process ended after 26 s. A long, healthy open is interrupted
+likewise. A disk that also blocks reads, before the log opens, was not tested.
+
+**Test.** `tests/cluster/test_stalled_exit.py`, and
+`tests/turn_log/test_replica_worker.py::test_stall_while_the_file_opens_does_not_block_the_stop`.

@@ -2,6 +2,8 @@
 
 from contextlib import suppress
 
+import pytest
+
 from stickymoe.turn_log.core.shard_map import get_shard
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, save_on_all_replicas
@@ -31,3 +33,15 @@ async def test_recovery_gets_past_a_damaged_and_lagging_survivor(cluster):
 
     assert status is not None, "the rebalance never finished"
     assert await read_when_available(damaged, KEY) == [b"first", b"second"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-damaged-survivor.md")
+async def test_lost_site_is_not_awaited_if_a_survivor_has_all_damaged_turns(cluster):
+    lost, damaged, intact = await save_on_all_replicas(cluster, KEY, [b"first"])
+    await lost.stop()
+    await damaged.run_on_store(damage_head)
+    await wait_until(lambda: get_shard(KEY) in damaged.log._worker.store.damaged_shards, TIMEOUT_S)
+
+    status = await intact.log.rebalance_shards(lost_sites=[lost.site])
+
+    assert lost.name not in status.waiting_for
