@@ -38,6 +38,8 @@ class ShardRoutes:
     async def _advance_rebalance(self, request: web.Request) -> web.Response:
         authenticate_admin(request, self._key_store)
         body = decode_request(await read_body(request), RebalanceRequest)
+        # A restored map can name a removed site, which stays valid in the steps that drop it.
+        self._site_names |= {item.site for item in self._turn_log.shard_map.locations.values()}
         if unknown_sites := {*body.retiring_sites, *body.lost_sites} - self._site_names:
             raise InvalidRequestError(f"unknown site {reprlib.repr(min(unknown_sites))}")
         self._check_remaining_slots(body)

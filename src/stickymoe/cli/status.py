@@ -99,6 +99,12 @@ def _list_problems(status: NodeStatus) -> list[str]:
             f"{shard_count} log shards have an unfinished recovery; before you restore a backup, "
             "run `stickymoe rebalance`, with --lost or --retire for each excluded site"
         )
+    if unknown_names := {*status.get("shard_holders", ())} - {*status.get("configured_nodes", ())}:
+        problems.append(
+            f"its shard map names {', '.join(sorted(unknown_names))}, which its configuration "
+            "lacks. Update its files or, if all nodes were restored from before that site's "
+            "removal, run `stickymoe rebalance --lost SITE --accept-data-loss`"
+        )
     if status["unreachable_nodes"]:
         problems.append(f"cannot reach {', '.join(status['unreachable_nodes'])}")
     if names := status.get("unconnected_expert_nodes"):
