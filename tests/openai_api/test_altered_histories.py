@@ -1,10 +1,12 @@
 """What a branch reuses of a saved history that differs from the sent one."""
 
 import asyncio
+import math
 
 import openai
 import pytest
 
+from stickymoe.dialogues import running_turn, turn_indexer
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.errors import InvalidRequestError
@@ -12,7 +14,7 @@ from stickymoe.schema import Exchange
 from tests.support.dialogue_cluster import MODEL
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
 from tests.support.paused_responses import run_paused_response
-from tests.support.turn_indexes import wait_until_indexed
+from tests.support.turn_indexes import wait_until_indexed, wait_until_tenant_is_known
 
 
 def find_generation(cluster, reply):
@@ -117,16 +119,46 @@ async def test_trimmed_history_of_a_stopped_stream_continues_no_other(
     assert await get_transcript(node, other.dialogue_id) == texts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-edited-history.md")
-async def test_trimmed_history_of_an_unindexed_stream_continues_no_other(cluster, monkeypatch):
-    monkeypatch.setattr(StreamSuffixIndex, "add_turn", lambda *_: asyncio.Event().wait())
+@pytest.mark.parametrize("api", ["openai", "dialogue"])
+async def test_trimmed_history_continues_no_other_after_a_slow_index_write(
+    cluster, monkeypatch, api
+):
+    """The write proceeds at the second keep-alive, which follows only if no text was sent."""
+    may_write, add_turn = asyncio.Event(), StreamSuffixIndex.add_turn
+
+    async def add_after_event(*arguments):
+        await may_write.wait()
+        await add_turn(*arguments)
+
     node, sender = cluster.nodes[1], TurnSender("chat", is_streamed=False)
-    cluster.configure_engines(forced_reply=b"x" * 100)
+    cluster.configure_engines(forced_reply=b"~" * 100)
     other = await sender.send(node, build_messages("question"), 50)
-    async with run_paused_response(cluster, build_messages("opening", "reply", "question")):
-        pass
-    await sender.send(node, build_messages("question", "x" * 50, "secret"))
-    assert await get_transcript(node, other.dialogue_id) == ["question", "x" * 50]
+    for home in cluster.nodes:
+        await wait_until_tenant_is_known(home)
+    monkeypatch.setattr(StreamSuffixIndex, "add_turn", add_after_event)
+    monkeypatch.setattr(running_turn, "KEEP_ALIVE_INTERVAL_S", 0.2)
+    monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
+    cluster.configure_engines(token_limit=50)
+    method, path, body = {
+        "openai": ("POST", "responses", {"input": "question", "instructions": "Be brief"}),
+        "dialogue": ("PUT", "dialogues/own/turns/0", {"message": "question", "system": "Be brief"}),
+    }[api]
+    async with cluster.session.request(
+        method,
+        f"{node.url}/v1/{path}",
+        json=body | {"stream": True},
+        headers={"Authorization": "Bearer alice"},
+    ) as response:
+        keep_alive_count = 0
+        async for line in response.content:
+            if b"~" in line:
+                break
+            keep_alive_count += line.startswith(b":")
+            if keep_alive_count == 2:
+                may_write.set()
+    cluster.configure_engines(token_limit=math.inf)
+    await sender.send(node, build_messages("question", "~" * 50, "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["question", "~" * 50]
 
 
 async def send_edited_reply(cluster, sender, received_reply):

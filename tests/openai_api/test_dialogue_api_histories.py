@@ -12,7 +12,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
-from tests.support.turn_indexes import wait_until_indexed
+from tests.support.turn_indexes import wait_until_indexed, wait_until_tenant_is_known
 from tests.support.waiting import wait_until
 
 SENDER = TurnSender("chat", is_streamed=False)
@@ -111,9 +111,24 @@ async def test_outage_of_the_tenant_record_holds_no_turn(cluster, monkeypatch):
     await wait_until(lambda: node.dialogues.home.openai_tenants._open_view("alice").payloads)
 
 
-async def test_stream_does_not_wait_for_a_contended_index_record(cluster, monkeypatch):
-    monkeypatch.setattr(StreamSuffixIndex, "add_turn", lambda *_: asyncio.Event().wait())
-    sender = TurnSender("chat", is_streamed=True)
-    turn = asyncio.create_task(sender.send(cluster.nodes[0], build_messages("hello")))
-    await wait_until(turn.done)
-    assert (await turn).text
+async def test_turn_is_indexed_after_an_outage_of_the_tenant_record(cluster, monkeypatch):
+    node, is_healed, update_view = cluster.nodes[0], asyncio.Event(), DialogueLog._update_view
+
+    async def fail_for_tenant_record(view, *arguments):
+        if view._proposer._key == build_record_key("alice", "openai-v1") and not is_healed.is_set():
+            raise UnavailableError("no quorum")
+        return await update_view(view, *arguments)
+
+    cluster.configure_engines(forced_reply=b"yes")
+    other = await SENDER.send(node, build_messages("hello"))
+    await wait_until_tenant_is_known(node)
+    homes = [item.dialogues.home for item in cluster.nodes]
+    for home in homes:
+        home.openai_tenants._views.clear()  # As after a restart.
+    monkeypatch.setattr(DialogueLog, "_update_view", fail_for_tenant_record)
+    await node.put_turn("own", 0)
+    await wait_until(lambda: not any(home._turn_indexer._write_tasks for home in homes))
+    is_healed.set()
+    await wait_until_indexed(cluster)
+    await SENDER.send(node, build_messages("hello", "yes", "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]

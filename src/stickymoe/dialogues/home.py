@@ -382,14 +382,18 @@ class Home:
         view.check_history(history)
         turn.report_start()
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
-        if turn.was_admitted and (call.needs_stream_entry or not call.origin.request_id):
-            self._turn_indexer.start_indexing(call, view.payloads)
+        wait_for_index = None
+        if turn.was_admitted and not call.origin.request_id:
+            wait_for_index = self._turn_indexer.start_indexing(call, view.payloads)
+            await wait_for_index()
         if call.needs_stream_entry:  # The prefill is already running.
             turn.require_generation()
             is_listed = await self._prompt_logs.add_stream(call, view.payloads)
             if not is_listed and (claim_log := self._open_position_claim(call)):
                 await claim_log.mark_unlisted_stream(call.origin.request_id)
         reply, result = await self._stream_and_index(turn, view)
+        if wait_for_index is not None:  # The tenant's record may have been read meanwhile.
+            await wait_for_index()
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
         if claim_log := self._open_position_claim(call):

@@ -63,11 +63,18 @@ class OpenAiTenants:
         if not view.payloads:
             await self._writes[tenant_name].run_or_join(partial(propose_entry, view, 0, True))
 
-    async def has_tenant(self, tenant_name: str) -> bool:
+    def is_known_tenant(self, tenant_name: str) -> bool:
+        return bool(self._open_view(tenant_name).payloads)
+
+    async def has_tenant(self, tenant_name: str) -> bool | None:
+        """Returns None if the tenant's record could not be read in time."""
         view, read = self._open_view(tenant_name), self._reads[tenant_name]
-        if not view.payloads and time.monotonic() >= read.success_time_s + ABSENCE_TTL_S:
+        min_read_time_s = time.monotonic() - ABSENCE_TTL_S
+        if not view.payloads and read.success_time_s < min_read_time_s:
             await read.run_or_join(view.read)
-        return bool(view.payloads)
+        if view.payloads:
+            return True
+        return None if read.success_time_s < min_read_time_s else False
 
     def _open_view(self, tenant_name: str) -> DialogueLog:
         if tenant_name not in self._views:

@@ -4,6 +4,7 @@ A client can resend a reply as soon as it has the text, even if the turn is neve
 is recorded before its first token, and may hold any reply until its request has saved one.
 """
 
+import asyncio
 from collections.abc import Sequence
 
 import msgspec
@@ -136,7 +137,11 @@ class PromptLogs:
         user_keys = resolve_user_keys(call.origin.user_keys, payloads)
         key = build_prompt_key(tenant_name, user_keys, system, history, call.turn_input.message)
         log, request_tag = self.open_log(key), get_request_tag(call.origin.request_id)
-        await log.add_stream(dialogue_id, request_tag)
+        suffix_writes = (
+            self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id)
+            for digests in compute_stream_digests(call, payloads)
+        )
+        await asyncio.gather(log.add_stream(dialogue_id, request_tag), *suffix_writes)
         return log.has_stream(dialogue_id, request_tag)
 
 

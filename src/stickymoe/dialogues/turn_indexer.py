@@ -1,12 +1,14 @@
-"""Adds OpenAI streams, and turns of the dialogue API, to the `StreamSuffixIndex`.
+"""Adds turns of the dialogue API to the `StreamSuffixIndex`.
 
-Its logs are in other shards, and all turns with an equal message compete for one. So no turn waits
-for the write, and a failed one is retried.
+Its logs are in other shards, whose outage must not fail a turn. So a turn waits for the write for
+a limited time, and a failed write is retried.
 """
 
 import asyncio
+import contextlib
+import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.openai_tenants import OpenAiTenants
@@ -14,7 +16,9 @@ from stickymoe.dialogues.prompt_log import compute_stream_digests
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.errors import RetryableError
 from stickymoe.tasks import TaskSet, contain_failure
+from stickymoe.turn_log.service import OPERATION_TIMEOUT_S
 
+WRITE_WAIT_TIMEOUT_S = OPERATION_TIMEOUT_S
 RETRY_INTERVAL_S = 1.0
 MAX_PENDING_RECORDS = 10_000
 
@@ -35,27 +39,40 @@ class TurnIndexer:
     def has_pending_records(self) -> bool:
         return bool(self._write_tasks) or not (self._retry_task is None or self._retry_task.done())
 
-    def start_indexing(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
-        """The write continues if the turn is cancelled."""
+    def start_indexing(
+        self, call: TurnCall, payloads: Sequence[bytes]
+    ) -> Callable[[], Awaitable[None]]:
+        """Return a function that waits for the write, if the tenant is known to need one.
+
+        The write continues after `WRITE_WAIT_TIMEOUT_S`, and if the turn is cancelled.
+        """
         task = self._tasks.spawn_task(self._write_records(call, payloads))
         self._write_tasks.add(task)
         task.add_done_callback(self._write_tasks.discard)
+        deadline_s = time.monotonic() + WRITE_WAIT_TIMEOUT_S
+
+        async def wait_for_write() -> None:
+            if not task.done() and self._tenants.is_known_tenant(call.key.partition("/")[0]):
+                await asyncio.wait([task], timeout=deadline_s - time.monotonic())
+
+        return wait_for_write
 
     async def _write_records(self, call: TurnCall, payloads: Sequence[bytes]) -> None:
         tenant_name, _, dialogue_id = call.key.partition("/")
-        if call.origin.request_id or await self._tenants.has_tenant(tenant_name):
+        if await self._tenants.has_tenant(tenant_name) is not False:
             for digests in compute_stream_digests(call, payloads):
                 await self._write_or_queue((tenant_name, digests, dialogue_id))
         if self._pending_records and (self._retry_task is None or self._retry_task.done()):
             self._retry_task = self._tasks.spawn_task(self._retry_pending_records())
 
     async def _write_or_queue(self, record: _Record) -> bool:
-        try:
-            await self._suffixes.add_turn(*record)
-        except RetryableError:
-            self._pending_records.append(record)
-            return False
-        return True
+        with contextlib.suppress(RetryableError):
+            if is_needed := await self._tenants.has_tenant(record[0]):
+                await self._suffixes.add_turn(*record)
+            if is_needed is not None:
+                return True
+        self._pending_records.append(record)
+        return False
 
     async def _retry_pending_records(self) -> None:
         while self._pending_records:
