@@ -28,6 +28,7 @@ from stickymoe.dialogues.request_claims import (
     get_request_tag,
 )
 from stickymoe.dialogues.suffix_index import (
+    StreamSuffixIndex,
     SuffixIndex,
     compute_prompt_digests,
     compute_suffix_digests,
@@ -145,7 +146,7 @@ class HistoryIndex:
 
     def __init__(self, turn_log: TurnLog) -> None:
         self.turn_log = turn_log
-        self._prompt_logs = PromptLogs(turn_log)
+        self._prompt_logs = PromptLogs(turn_log, StreamSuffixIndex(turn_log))
         self._suffixes = SuffixIndex(turn_log)
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES)

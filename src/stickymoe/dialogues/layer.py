@@ -24,6 +24,7 @@ from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.standby import StandbyCaches
+from stickymoe.dialogues.suffix_forwarding import ForwardingSuffixIndex
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
 from stickymoe.model.registry import Model
@@ -60,7 +61,17 @@ class DialogueLayer:
         standby = StandbyCaches(transport, self.balancer, caches, copier, costs, tasks)
         self.clock = clock = ClusterClock(transport, membership)
         self.home = Home(
-            config, codec, engine, caches, copier, turn_log, self.balancer, standby, clock, tasks
+            config,
+            codec,
+            engine,
+            caches,
+            copier,
+            turn_log,
+            self.balancer,
+            standby,
+            clock,
+            tasks,
+            ForwardingSuffixIndex(turn_log, transport, membership),
         )
         self.home.user_index.connect_peers(transport, membership)
         watches = WatchClient(

@@ -117,10 +117,10 @@ class PromptLog:
 class PromptLogs:
     """Keeps recent views: a full log needs no round trip, and local writers share one ballot."""
 
-    def __init__(self, turn_log: TurnLog) -> None:
+    def __init__(self, turn_log: TurnLog, stream_suffixes: StreamSuffixIndex) -> None:
         self._turn_log = turn_log
         self._logs = LruCache[PromptLog](LOG_CACHE_CAPACITY)
-        self.stream_suffixes = StreamSuffixIndex(turn_log)
+        self.stream_suffixes = stream_suffixes
 
     def open_log(self, key: str) -> PromptLog:
         log = self._logs.get(key) or PromptLog(self._turn_log.open_dialogue(key))

@@ -63,12 +63,8 @@ class SuffixIndex:
         self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
 
     async def add_turn(self, tenant_name: str, digests: list[bytes], dialogue_id: str) -> None:
-        entry = _SuffixEntry(dialogue_id, digests)
         for digest in digests:
-            view = self._open_view(tenant_name, digest)
-            while len(view.payloads) < self.MAX_ENTRY_COUNT and entry not in _list_entries(view):
-                await propose_entry(view, len(view.payloads), entry)
-            if entry in _list_entries(view):
+            if await self._insert_entry(self._build_key(tenant_name, digest), digests, dialogue_id):
                 return
 
     async def read_dialogue_ids(self, tenant_name: str, digests: list[bytes]) -> set[str]:
@@ -78,7 +74,7 @@ class SuffixIndex:
     async def read_matches(self, tenant_name: str, digests: list[bytes]) -> list[_SuffixEntry]:
         matches: list[_SuffixEntry] = []
         for digest in digests:
-            view = self._open_view(tenant_name, digest)
+            view = self._open_view(self._build_key(tenant_name, digest))
             if len(view.payloads) < self.MAX_ENTRY_COUNT:
                 await view.read()
             entries = _list_entries(view)
@@ -87,8 +83,17 @@ class SuffixIndex:
                 return matches
         return [*matches, _SuffixEntry(UNKNOWN_ID, digests)]
 
-    def _open_view(self, tenant_name: str, digest: bytes) -> DialogueLog:
-        key = build_record_key(tenant_name, self.TRIE_NAME, digest)
+    async def _insert_entry(self, key: str, digests: list[bytes], dialogue_id: str) -> bool:
+        """Returns False if the log `key` is full without the entry."""
+        view, entry = self._open_view(key), _SuffixEntry(dialogue_id, digests)
+        while len(view.payloads) < self.MAX_ENTRY_COUNT and entry not in _list_entries(view):
+            await propose_entry(view, len(view.payloads), entry)
+        return entry in _list_entries(view)
+
+    def _build_key(self, tenant_name: str, digest: bytes) -> str:
+        return build_record_key(tenant_name, self.TRIE_NAME, digest)
+
+    def _open_view(self, key: str) -> DialogueLog:
         view = self._views.get(key) or self._turn_log.open_dialogue(key)
         self._views.put(key, view)
         return view

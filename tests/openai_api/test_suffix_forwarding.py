@@ -1,0 +1,67 @@
+"""Homes forward their writes of the stream suffix index."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from stickymoe.dialogues import suffix_forwarding, suffix_index, turn_indexer
+from stickymoe.dialogues.record_keys import build_record_key
+from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
+from tests.support.configs import create_nearest_home_topology
+from tests.support.dialogue_cluster import run_dialogue_cluster
+from tests.support.openai_clients import TurnSender, build_messages, get_transcript
+from tests.support.turn_indexes import wait_until_tenant_is_known
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(autouse=True)
+def disable_write_timeouts(monkeypatch):
+    monkeypatch.setattr(suffix_forwarding, "FORWARD_TIMEOUT_S", 600)
+    monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
+
+
+def build_log_key(message):
+    (digest,) = compute_prompt_digests((), (), message)
+    return build_record_key("alice", StreamSuffixIndex.TRIE_NAME, digest)
+
+
+@pytest.mark.parametrize("is_replica", [False, True])
+async def test_home_that_is_cut_off_from_two_replicas_indexes_its_turn(tmp_path, is_replica):
+    async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(5)) as cluster:
+        nodes = {node.config.name: node for node in cluster.nodes}
+        get_members = cluster.nodes[0].log.shard_map.get_members
+        *blocked_names, replica_name = members = get_members(build_log_key("hello"))
+        other_name, entry_name = sorted(nodes.keys() - set(members))
+        home, entry = nodes[replica_name if is_replica else other_name], nodes[entry_name]
+        dialogue_id = next(
+            candidate
+            for candidate in map(str, itertools.count())
+            if not set(blocked_names).issubset(get_members(f"alice/{candidate}"))
+        )
+        sender = TurnSender("chat", is_streamed=False)
+        cluster.configure_engines(forced_reply=b"yes")
+        other = await sender.send(entry, build_messages("hello"))
+        await wait_until_tenant_is_known(home)
+        home.transport.set_blocked_sites([nodes[name].site for name in blocked_names])
+        await wait_until(lambda: not any(map(home.membership.is_alive, blocked_names)))
+        assert (await home.put_turn(dialogue_id, 0)).home == home.site
+        await sender.send(entry, build_messages("hello", "yes", "secret"))
+        assert await get_transcript(entry, other.dialogue_id) == ["hello", "yes"]
+
+
+async def test_streams_with_an_equal_message_share_one_proposer(tmp_path, monkeypatch):
+    views, propose_entry = set(), suffix_index.propose_entry
+
+    async def record_view(view, *arguments):
+        if view._proposer._key == build_log_key("hello"):
+            views.add(view)
+        await propose_entry(view, *arguments)
+
+    monkeypatch.setattr(suffix_index, "propose_entry", record_view)
+    async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(3)) as cluster:
+        sender, messages = TurnSender("chat", is_streamed=True), build_messages("hello")
+        for node in cluster.nodes:  # A missed heartbeat must not select another writer.
+            monkeypatch.setattr(node.membership, "is_available", lambda _: True)
+        await asyncio.gather(*(sender.send(node, messages) for node in cluster.nodes))
+    assert len(views) == 1
