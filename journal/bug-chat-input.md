@@ -13,6 +13,10 @@ A tester showed that Ctrl-Z and `fg` restored canonical mode, so SIGCONT clears 
 this crashed after `bg`, because the SIGCONT of `fg` interrupts the stopped `tcsetattr`. That error is now ignored. Skipping the
 call in the background would not do: bash sends no SIGCONT for the `fg` of a running job.
 
+Two echo faults remained. After Ctrl-Z and `fg` at the prompt, the terminal and readline both echoed, so SIGCONT now
+clears `ECHO` too while readline reads. After `chat &`, the chat had copied the modes of the shell's own prompt, without
+`ECHO`. It now calls `tcdrain` first, which stops a background job until `fg`.
+
 **Cost.** A script that ended its input with `/exit` now sends it as a message.
 
 **Test.** `tests/cluster/test_chat_input.py`.

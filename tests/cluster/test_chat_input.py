@@ -100,3 +100,45 @@ async def test_chat_continues_after_it_ran_in_the_background(tmp_path):
                 os.close(terminal)
         assert shell.returncode == 0
         assert await list_messages(cluster) == ["first", "second"]
+
+
+@pytest.mark.parametrize("case", ["suspended", "started in the background"])
+async def test_input_is_echoed_once_after_fg(tmp_path, case):
+    def read_output():
+        with contextlib.suppress(OSError):
+            while data := os.read(terminal, 4096):
+                output.extend(data)
+
+    def is_canonical():
+        return termios.tcgetattr(terminal)[tty.LFLAG] & termios.ICANON
+
+    # `stty` sets the modes of an interactive shell, during and after its own prompt.
+    start = '"$@"' if case == "suspended" else 'stty -echo -icanon; "$@" & wait %1'
+    script = f"{start}; stty echo icanon; echo resuming; fg"
+    async with run_dialogue_cluster(tmp_path) as cluster:
+        cluster.configure_engines(forced_reply=b"yes")
+        output, (terminal, device) = bytearray(), pty.openpty()
+        command = build_command("chat", f"--cluster={tmp_path}", "--max-tokens=4")
+        shell_command = ["setsid", "--ctty", "bash", "-m", "-c", script, "bash", *command]
+        with subprocess.Popen(shell_command, stdin=device, stdout=device, stderr=device) as shell:
+            os.close(device)
+            reader = threading.Thread(target=read_output)
+            reader.start()
+            try:
+                if case == "suspended":
+                    await wait_until(lambda: output.endswith(b"> "), 120)
+                    os.write(terminal, b"typed")
+                    await wait_until(lambda: output.endswith(b"typed"))
+                    os.write(terminal, b"\x1a")  # Ctrl-Z.
+                await wait_until(
+                    lambda: b"resuming" in output and b"> " in output and not is_canonical(), 120
+                )
+                os.write(terminal, b"@\n")
+                await wait_until(lambda: b"[turn 0" in output, 120)
+                os.write(terminal, b"/exit\n")
+                await wait_until(lambda: shell.poll() is not None, 120)
+            finally:
+                shell.kill()
+                reader.join()
+                os.close(terminal)
+    assert output.replace(b'"$@"', b"").count(b"@") == 1

@@ -139,20 +139,34 @@ class ChatSession:
 def _disable_canonical_mode() -> Iterator[None]:
     """In that mode, a terminal truncates a line that arrives during a reply to 4,095 bytes."""
     with contextlib.ExitStack() as stack:
-        # `input` uses readline, which then edits the line, only if both are terminals.
-        if sys.stdin.isatty() and sys.stdout.isatty():
+        if _uses_readline():
+            # Stops a background job until `fg`. Until then, the modes are the shell's own.
+            termios.tcdrain(sys.stdin)
             attributes = termios.tcgetattr(sys.stdin)
             stack.callback(termios.tcsetattr, sys.stdin, termios.TCSANOW, attributes)
-            _clear_canonical_flag()
-            # A shell restores canonical mode when it suspends this process.
-            previous_handler = signal.signal(signal.SIGCONT, _clear_canonical_flag)
+            _clear_local_flags(termios.ICANON)
+            stack.enter_context(_clear_flags_on_resume(termios.ICANON))
+        yield
+
+
+def _uses_readline() -> bool:
+    """`input` uses readline, which then edits and echoes the line, only if both are terminals."""
+    return sys.stdin.isatty() and sys.stdout.isatty()
+
+
+@contextlib.contextmanager
+def _clear_flags_on_resume(flags: int) -> Iterator[None]:
+    """A shell restores canonical mode and echo when it suspends this process."""
+    with contextlib.ExitStack() as stack:
+        if _uses_readline():
+            previous_handler = signal.signal(signal.SIGCONT, lambda *_: _clear_local_flags(flags))
             stack.callback(signal.signal, signal.SIGCONT, previous_handler)
         yield
 
 
-def _clear_canonical_flag(*_signal_arguments: object) -> None:
+def _clear_local_flags(flags: int) -> None:
     attributes = termios.tcgetattr(sys.stdin)
-    attributes[tty.LFLAG] &= ~termios.ICANON
+    attributes[tty.LFLAG] &= ~flags
     # A background job stops in this call. The next SIGCONT interrupts it, and runs this again.
     with contextlib.suppress(termios.error):
         termios.tcsetattr(sys.stdin, termios.TCSANOW, attributes)
@@ -167,7 +181,8 @@ def _read_message() -> str | None:
     message = ""
     try:
         while not message.strip():
-            message = input(PROMPT if is_interactive else "").removesuffix("\r")
+            with _clear_flags_on_resume(termios.ICANON | termios.ECHO):
+                message = input(PROMPT if is_interactive else "").removesuffix("\r")
             is_canonical = is_interactive and not sys.stdout.isatty()
             if is_canonical and len(os.fsencode(message)) >= MAX_CANONICAL_LINE_BYTES:
                 write_notice(f"not sent: the terminal cut it to {MAX_CANONICAL_LINE_BYTES} bytes")
