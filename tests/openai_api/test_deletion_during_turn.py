@@ -53,6 +53,7 @@ async def test_deletion_at_the_home(cluster, first, fields):
     await home.client.delete_dialogue(first.dialogue_id)
     home.engine.token_limit = math.inf
     await assert_ends_as_deleted(home, request)
+    assert home.dialogues._router.counters["home_failures"] == 0
 
 
 async def test_deletion_before_the_stream_entry_is_written(cluster, first, monkeypatch):
