@@ -449,7 +449,8 @@ class ChatService:
     ) -> CompleteEvent:
         position = call.apply_claim(claim)
         seed = claim.derive_seed() if call.needs_fresh_seed else call.turn_input.seed
-        parent_id = turn.prefix.dialogue_id
+        parent_id, previous = turn.prefix.dialogue_id, context.previous
+        source_id = "" if previous is None or position.index else previous.position.dialogue_id
         turn_call = TurnCall(
             build_dialogue_key(call.tenant.name, position.dialogue_id),
             position.index,
@@ -458,7 +459,11 @@ class ChatService:
             parent_key=parent_id and build_dialogue_key(call.tenant.name, parent_id),
             parent_token_count=turn.prefix.token_count,
             origin=TurnOrigin(
-                turn.user_keys, claim.request_id, call.build_claim_key(), claim.request_digest
+                turn.user_keys,
+                claim.request_id,
+                call.build_claim_key(),
+                claim.request_digest,
+                source_id,
             ),
             may_wait=claim.may_be_proposed or claim.position is None,
             # A streamed retry with the same key can join an unstreamed turn.

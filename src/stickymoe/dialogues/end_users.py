@@ -16,7 +16,7 @@ from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.record_keys import build_dialogue_key
-from stickymoe.dialogues.records import collect_user_keys
+from stickymoe.dialogues.records import collect_user_keys, decode_record
 from stickymoe.dialogues.request_claims import REQUEST_ID_PATTERN
 from stickymoe.dialogues.user_index import PATH_DIGITS, Bucket, build_user_keys, get_bucket_order
 from stickymoe.errors import InvalidRequestError
@@ -50,10 +50,25 @@ class EndUserService:
     async def erase_dialogues(self, tenant: Tenant, user: str) -> None:
         """After a failure, a repeated call skips the buckets that this one has finished."""
         (user_key,) = build_user_keys(tenant.name, [user])
-        # The second pass finds the branches that began to copy a dialogue during the first.
-        for _ in range(2):
-            async for buckets in self._home.user_index.read_buckets(user_key):
-                await self._erase_buckets(tenant, user_key, buckets)
+        erased_ids = set(await self._run_erasure_pass(tenant, user_key))
+        # Each further pass finds the branches that copied `erased_ids` during the previous one.
+        has_new_copies = True
+        while has_new_copies:
+            source_ids, has_new_copies = await self._run_erasure_pass(tenant, user_key), False
+            while copy_ids := {
+                dialogue_id
+                for dialogue_id, source_id in source_ids.items()
+                if source_id in erased_ids and dialogue_id not in erased_ids
+            }:
+                erased_ids |= copy_ids
+                has_new_copies = True
+
+    async def _run_erasure_pass(self, tenant: Tenant, user_key: str) -> dict[str, str]:
+        """Return the `TurnOrigin.source_id` of each deleted dialogue, by its id."""
+        source_ids: dict[str, str] = {}
+        async for buckets in self._home.user_index.read_buckets(user_key):
+            source_ids |= await self._erase_buckets(tenant, user_key, buckets)
+        return source_ids
 
     async def _iterate_dialogues(
         self, tenant: Tenant, user: str, after: str | None
@@ -83,17 +98,23 @@ class EndUserService:
         await view.read()
         return user_key in collect_user_keys(view.payloads)
 
-    async def _erase_buckets(self, tenant: Tenant, user_key: str, buckets: list[Bucket]) -> None:
-        is_deleted: dict[str, bool] = {}
+    async def _erase_buckets(
+        self, tenant: Tenant, user_key: str, buckets: list[Bucket]
+    ) -> dict[str, str]:
+        source_ids: dict[str, str] = {}
+
+        def record_deletion(dialogue_id: str, source_id: str | None) -> None:
+            if source_id is not None:
+                source_ids[dialogue_id] = source_id
 
         async def mark_erased(bucket: Bucket) -> None:
             entries = bucket.list_unerased_entries()
-            if entries and all(is_deleted[dialogue_id] for _, dialogue_id in entries):
+            if entries and all(dialogue_id in source_ids for _, dialogue_id in entries):
                 await bucket.mark_erased()
 
         await run_pipelined(
             partial(self._erase_dialogue, tenant, user_key),
-            is_deleted.__setitem__,
+            record_deletion,
             [
                 dialogue_id
                 for bucket in buckets
@@ -102,9 +123,13 @@ class EndUserService:
             MAX_CONCURRENT_DIALOGUES,
         )
         await asyncio.gather(*map(mark_erased, buckets))
+        return source_ids
 
-    async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
-        """Returns False if the user's turn is not saved, and others may use the id."""
+    async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> str | None:
+        """Return the `TurnOrigin.source_id` of the deleted dialogue, which may be empty.
+
+        Returns None if the user's turn is not saved, and others may use the id.
+        """
         key = build_dialogue_key(tenant.name, dialogue_id)
         view = self._home.open_view(key)
         await view.read()
@@ -112,9 +137,10 @@ class EndUserService:
             # A running branch may hold a copy of erased turns. Its id belongs to its request alone.
             await view.delete_if_length(0)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
-            return False
+            return None
+        source_id = decode_record(view.payloads[0]).origin.source_id if view.payloads else ""
         await self._deleter.delete(key)
-        return True
+        return source_id
 
 
 def _parse_cursor(cursor: str | None) -> tuple[str, int]:

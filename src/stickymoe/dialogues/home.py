@@ -33,6 +33,7 @@ from stickymoe.dialogues.messages import (
 from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.prompt_log import PromptLogs
+from stickymoe.dialogues.record_keys import build_dialogue_key
 from stickymoe.dialogues.records import (
     HistoryCodec,
     TurnRecord,
@@ -391,6 +392,8 @@ class Home:
             is_listed = await self._prompt_logs.add_stream(call, view.payloads)
             if not is_listed and (claim_log := self._open_position_claim(call)):
                 await claim_log.mark_unlisted_stream(call.origin.request_id)
+        if call.origin.source_id and (saved := await self._confirm_source(turn, view)):
+            return saved
         reply, result = await self._stream_and_index(turn, view)
         if wait_for_index is not None:  # The tenant's record may have been read meanwhile.
             await wait_for_index()
@@ -413,6 +416,21 @@ class Home:
         assert saved is not None
         return saved
 
+    async def _confirm_source(self, turn: RunningTurn, view: DialogueLog) -> CompleteEvent | None:
+        """End a branch whose source is deleted, unless another attempt has saved it.
+
+        The index write comes first, so an erasure that deletes the source later finds the branch.
+        """
+        call = turn.call
+        turn.require_generation()
+        await self.user_index.add_dialogue(call.origin.user_keys, call.key)
+        tenant_name = call.key.partition("/")[0]
+        source = self.open_view(build_dialogue_key(tenant_name, call.origin.source_id))
+        await source.read()
+        if source.is_deleted:  # The tombstone also stops an attempt at another home.
+            await view.delete_if_length(0)
+        return self._find_saved_turn(call, view)
+
     def _open_position_claim(self, call: TurnCall) -> ClaimLog | None:
         """Returns None unless a keyed request extends a dialogue."""
         if call.origin.claim_key is None or not call.index:
@@ -424,7 +442,7 @@ class Home:
     ) -> tuple[str, GenerationResult]:
         """Stream the reply, while the dialogue is added to the index of each new end user."""
         user_keys = set(turn.call.origin.user_keys) - collect_user_keys(view.payloads[-1:])
-        if not user_keys:
+        if not user_keys or turn.call.origin.source_id:  # See `_confirm_source`.
             return await turn.stream_reply()
         turn.require_generation()  # A refused turn must not write to the log.
         indexing = asyncio.create_task(self.user_index.add_dialogue(user_keys, turn.call.key))

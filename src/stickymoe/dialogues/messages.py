@@ -37,6 +37,8 @@ class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
     claim_key: str | None = None
     """The `ClaimLog` of a keyed request. With `request_digest`, it restores a lost claim."""
     request_digest: str = ""
+    source_id: str = ""
+    """The dialogue from which this turn 0 copies text that its client did not send."""
 
     def may_repeat(self, original: "TurnOrigin") -> bool:
         """Return whether this sender may join or replay an equal turn of `original`."""
