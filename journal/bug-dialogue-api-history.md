@@ -11,21 +11,34 @@ his history as a chat completion, which extended her dialogue, and his DELETE re
 dialogue API to the [trie of prompts](bug-edited-history.md), beside the generation.
 
 **What failed.** The first version needed that write before the save. A tester showed that an outage of the
-record's shard then failed turns whose own shard was healthy. No turn waits for it now,
+record's shard then failed turns whose own shard was healthy. No turn fails for it now,
 and the home retries a failed write in the background. An outage of the tenant's record also added 5 s
 to all of its turns. That record is now read and written by one task, which turns await only in its first second.
 And nothing wrote it for a tenant of an earlier release, until the scan at each start did.
 
-**Rejected.** Indexing every tenant's turns. It would add a permanent key and a decided write per turn where no
-history can ever be resent. One record per dialogue would make every later turn read the dialogues with its opening.
+**Pending records.** With a home cut off from two of five sites, 4 of 30 histories still joined another conversation.
 
-**Cost.** That key and write, for a tenant that uses both APIs. Otherwise one read per home and second.
+| Change | Shared dialogues |
+| --- | --- |
+| The first token waits for the write, for up to 5 s | 4 of 30: that home had no quorum for the record |
+| The home also forwards the write to a replica, or to another site | 0 of 30 |
 
-**Still open.** Turns that earlier releases saved, or that precede the tenant's first OpenAI turn or follow it
-within a second, are not indexed. Nor is a turn whose write is still pending; a home keeps 10,000 of those, in memory.
-Indexing old turns
-would need a scan of every log at a tenant's first OpenAI request, and would miss deleted dialogues.
+A tenant record that could not be read within 1 s also counted as absent. Such a turn's record is now queued until the read ends.
 
-**Tests.** `tests/openai_api/test_dialogue_api_histories.py`, whose third case is expected to fail.
+**Cost.** For a tenant that uses both APIs, a permanent key and a write per turn. With 30 ms between sites, its first token
+takes 0.18 s instead of 0.09 s, and 5 s more while the record's shard has no quorum. Other tenants cost one read per home and
+second, for which no turn waits.
+
+**Still open.**
+
+| The sender's turn | Why it stays open |
+| --- | --- |
+| Ran while its record's shard, or the tenant's, had no quorum, and the queued record is not yet written or was lost with its home | The turn must complete while its own shard has a quorum. A lookup has only the text, and so cannot find that shard. It reads the same logs, and has the same request, as if the turn had never run. |
+| Precedes the tenant's first OpenAI turn, or follows it within about a second | Indexing every tenant's turns closes this: the expected failure then passes. That gives every tenant the cost above, about 40 ms more CPU time per turn on the measured cluster, and a record per turn that neither deletion nor retention removes. It was rejected, since most of them never resend a history. |
+| Was saved by a release through 29e2305 | If it was deleted or unfinished, nothing of it remains, so the request is indistinguishable from the owner's. Saved ones could be indexed by a scan of every log, during which every history must branch. That was not built. |
+
+One record per dialogue would make every later turn read the dialogues with its opening.
+
+**Tests.** `tests/openai_api/test_suffix_forwarding.py`, and `test_dialogue_api_histories.py`, which has two expected failures.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

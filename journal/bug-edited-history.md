@@ -19,19 +19,26 @@ It also named turns instead of dialogues, so a conversation with 17 equal exchan
 
 | The sender's own history | Fix | Cost |
 | --- | --- | --- |
-| Ended with an unfinished stream | The home adds the prompt to a second trie, in the background, from the turn's start. Another dialogue's stream there makes a history branch. | One more permanent record per streamed or keyed turn, and one more read. A conversation branches once if its first message was also streamed in another context. |
+| Ended with an unfinished stream | The home adds the prompt to a second trie before the first token. Another dialogue's stream there makes a history branch. | One more permanent record per streamed or keyed turn, and one more read. A conversation branches once if its first message was also streamed in another context. |
 | Had a longer last reply, which the client cut | The other saved replies to that prompt are read. A history branches if one begins with its reply, or is unreadable. | Up to eight dialogue reads after a regeneration. Deleting a discarded reply causes one branch. |
 | Was saved by 4ef07f7 or 5d0fafb | Each node adds those turns to the trie, once, in the background. A history that ends with such a turn branches. | One record per old turn, and one branch per old conversation. |
 
 The first token waited for that write at first. A tester sent one message in 28 conversations at seven
-sites, whose ballots then competed for one log: the first token took 1.8 s instead of 0.2 s.
+sites, whose ballots then competed for one log: the first token took 1.8 s instead of 0.2 s. So the write
+moved to the background, which was wrong: with a home cut off from two of five sites, 6 of 30 trimmed streams
+continued another conversation's dialogue. The token waits again (0 of 30), and homes forward the write to one
+replica, so that no ballots compete. If the write fails, the turn moves to another site, or gets 503.
+
+| First token, 30 ms between five sites, one run on two shared CPUs | Background write | Awaited | Awaited and forwarded |
+| --- | --- | --- | --- |
+| One stream, median of 25 | 0.16 s | 0.15 s | 0.17 s |
+| 20 streams with one new message, median and maximum | 0.32, 0.56 s | 1.60, 1.97 s | 0.41, 0.53 s |
 
 Marking a finished stream in the second trie would save that first branch, but needs another write
 per turn. Branching every history until the old turns are indexed was rejected: on a large log that
 takes hours, and each branch stores a copy.
 
-**Still open.** A trim of an unfinished stream before that write ends, or if its home fails first.
-A trim, if an earlier release left nothing to index: its unfinished streams, and
+**Still open.** A trim, if an earlier release left nothing to index: its unfinished streams, and
 dialogues of 4ef07f7 and 5d0fafb that are deleted or not yet indexed. Only a hash of their whole text remains.
 
 Also any other rewrite that gives exactly another conversation's history, such as a replaced
@@ -43,7 +50,7 @@ values prevent it.
 **Cost.** One more index write per OpenAI turn, and one more read per resent history, each beside
 the existing ones. The record, with up to 16 digests of 8 bytes, is permanent.
 
-**Tests.** `tests/openai_api/test_altered_histories.py` and `test_legacy_index.py`.
+**Tests.** `tests/openai_api/test_altered_histories.py`, `test_suffix_forwarding.py` and `test_legacy_index.py`.
 `test_rewritten_reply_does_not_continue_an_equal_conversation` is expected to fail.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

@@ -132,3 +132,14 @@ async def test_turn_is_indexed_after_an_outage_of_the_tenant_record(cluster, mon
     await wait_until_indexed(cluster)
     await SENDER.send(node, build_messages("hello", "yes", "secret"))
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
+
+
+@IS_UNINDEXED
+async def test_history_whose_record_outlasts_the_wait_continues_no_other(cluster, monkeypatch):
+    node = cluster.nodes[0]
+    cluster.configure_engines(forced_reply=b"yes")
+    other = await SENDER.send(node, build_messages("hello"))
+    monkeypatch.setattr(StreamSuffixIndex, "add_turn", lambda *_: asyncio.Event().wait())
+    await node.put_turn("own", 0)
+    await SENDER.send(node, build_messages("hello", "yes", "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
