@@ -22,4 +22,8 @@ that is still in its lookup commits to a branch, whose id is known from the star
 
 **Cost.** An error after 12 s is an event, a broken connection or a body with status 200, instead of a status.
 
+**Still open.** An unstreamed request that is refused after 12 s thus gets no explicit `busy`. Its first byte had to be a
+status, and the SDKs retry a broken connection, but not an error body with status 200.
+`test_late_refusal_is_an_explicit_busy` is expected to fail for it.
+
 **Test.** `tests/openai_api/test_slow_lookups.py`.

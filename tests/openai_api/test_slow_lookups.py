@@ -138,20 +138,36 @@ async def test_confirmed_turn_gets_its_headers_before_it_is_saved(
         assert b'"finish_reason":"' in await response.read()
 
 
-@pytest.mark.parametrize("error_type", [BusyError, ContextLengthExceededError])
-async def test_refusal_after_the_headers_is_not_a_reply(
-    cluster, monkeypatch, expire_silence_timeout, is_streamed, error_type
-):
+async def read_late_refusal(cluster, monkeypatch, is_streamed, error_type):
     async def refuse_turn(*_):
         raise error_type("refused")
 
     monkeypatch.setattr(DialogueService, "route_turn", refuse_turn)
     barrier = MethodBarrier(monkeypatch, DialogueService, "route_turn")
-    expire_silence_timeout()
     async with await start_request(cluster, is_streamed, "a") as response:
         barrier.may_continue.set()
         [body] = await asyncio.gather(response.read(), return_exceptions=True)
+    return body
+
+
+@pytest.mark.parametrize("error_type", [BusyError, ContextLengthExceededError])
+async def test_refusal_after_the_headers_is_not_a_reply(
+    cluster, monkeypatch, expire_silence_timeout, is_streamed, error_type
+):
+    expire_silence_timeout()
+    body = await read_late_refusal(cluster, monkeypatch, is_streamed, error_type)
     if error_type is BusyError and not is_streamed:
         assert isinstance(body, aiohttp.ClientPayloadError)
     else:
         assert json.loads(body.rpartition(b"data: ")[2])["error"]["code"] == error_type.code
+
+
+async def test_late_refusal_is_an_explicit_busy(
+    request, cluster, monkeypatch, expire_silence_timeout, is_streamed
+):
+    if not is_streamed:
+        reason = "journal/bug-silent-history-lookup.md"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    expire_silence_timeout()
+    body = await read_late_refusal(cluster, monkeypatch, is_streamed, BusyError)
+    assert isinstance(body, bytes) and b'"busy"' in body
