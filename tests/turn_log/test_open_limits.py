@@ -20,7 +20,7 @@ from stickymoe.turn_log import (
     transfer_limiter,
 )
 from stickymoe.turn_log.core import entry_reader
-from stickymoe.turn_log.core.messages import Accept, Read, ReadEntries
+from stickymoe.turn_log.core.messages import Accept, Purge, Read, ReadEntries
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import TOMBSTONE
@@ -316,3 +316,14 @@ async def test_sync_step_precedes_queued_votes_only_during_catch_up(cluster, is_
     *_, earlier_batch_count = await asyncio.gather(*votes, sync_step)
 
     assert (earlier_batch_count <= 1) == is_catching_up
+
+
+async def test_purge_precedes_a_full_queue_of_votes(cluster):
+    node = cluster.get_replicas(KEY)[0]
+    requests = [*[Read(KEY, None)] * MAX_QUEUED_JOBS, Purge(KEY)]
+    calls = (node.log._environment.call(node.name, request) for request in requests)
+
+    *votes, outcome = await asyncio.gather(*calls, return_exceptions=True)
+
+    assert not isinstance(outcome, UnavailableError), outcome
+    assert votes[0].head.is_purged

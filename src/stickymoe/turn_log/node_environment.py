@@ -23,6 +23,7 @@ from stickymoe.turn_log.core.messages import (
     ListHeads,
     ListShard,
     Prepare,
+    Purge,
     Read,
     ReadEntries,
     Register,
@@ -130,7 +131,9 @@ class NodeEnvironment:
     ) -> ResponseT:
         """The time of a large call depends on link and disk, so it fails only if `node` does."""
         if node == self.name:
-            return await self._worker.run_request(lambda replica: replica.handle_request(request))
+            return await self._worker.run_request(
+                lambda replica: replica.handle_request(request), isinstance(request, Purge)
+            )
         method: Method[Any, ResponseT] = METHODS[type(request)]
         try:
             if is_large:

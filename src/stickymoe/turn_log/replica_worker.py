@@ -58,6 +58,7 @@ class _QueuedJob(NamedTuple):
     job: Job
     future: asyncio.Future[Any]
     is_request: bool
+    is_purge: bool
 
 
 def create_incarnation() -> int:
@@ -99,21 +100,26 @@ class ReplicaWorker:
         Raises UnavailableError if the disk fails or stalls. `job` may still take effect.
         The queue's limit does not apply, so the caller must bound its concurrent jobs.
         """
-        return await self._enqueue_job(job, is_request=False)
+        return await self._enqueue_job(job, is_request=False, is_purge=False)
 
-    async def run_request(self, job: Callable[[Replica], ResultT]) -> ResultT:
+    async def run_request(
+        self, job: Callable[[Replica], ResultT], is_purge: bool = False
+    ) -> ResultT:
         """Like `run_job`, for jobs whose number grows with the load.
 
         A full queue refuses them, and those of `run_job` precede them during a catch-up.
+        Erasure has a deadline, so a purge precedes other requests, and has twice their limit.
         """
-        if len(self._queue) >= MAX_QUEUED_JOBS:
+        if len(self._queue) >= MAX_QUEUED_JOBS * (2 if is_purge else 1):
             raise UnavailableError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
-        return await self._enqueue_job(job, is_request=True)
+        return await self._enqueue_job(job, is_request=True, is_purge=is_purge)
 
-    async def _enqueue_job(self, job: Callable[[Replica], ResultT], is_request: bool) -> ResultT:
+    async def _enqueue_job(
+        self, job: Callable[[Replica], ResultT], is_request: bool, is_purge: bool
+    ) -> ResultT:
         self._check_open()
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append(_QueuedJob(job, future, is_request))
+        self._queue.append(_QueuedJob(job, future, is_request, is_purge))
         if self._drain_task is None:
             self._drain_task = asyncio.create_task(self._drain_queue())
         return await future
@@ -206,6 +212,7 @@ class ReplicaWorker:
     async def _drain_queue(self) -> None:
         time_limit_s = 0.0
         while self._queue:
+            self._queue.sort(key=lambda queued: not queued.is_purge)
             if self.status.catching_up_shards:
                 self._queue.sort(key=lambda queued: queued.is_request)
             jobs = [queued.job for queued in self._queue]
@@ -220,7 +227,7 @@ class ReplicaWorker:
             if purged_keys := {self._purged_keys.popleft() for _ in range(len(self._purged_keys))}:
                 async with contain_failure("turn log purge notification", backoff_s=0):
                     self.on_purge(purged_keys)
-            for (_, future, _), outcome in zip(finished, outcomes, strict=True):
+            for (_, future, _, _), outcome in zip(finished, outcomes, strict=True):
                 if future.cancelled():
                     continue
                 if isinstance(outcome, Exception):
