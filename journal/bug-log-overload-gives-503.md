@@ -16,7 +16,9 @@ turns completed, at least 500 and 650 got 503, and no GET did.
 **Rejected.** `busy` from that queue: a node cannot recognize a replay before its read.
 
 **Cost.** A request in such a burst can wait for over 10 s. A home lookup that waits 1 s returns no hint, which costs a
-redirect.
+redirect. On 300 ms links with 3,000 GETs in flight (three runs each), the queue about halves a node's GET throughput, while
+another tenant's turn takes 4.6 s instead of about 17 (0.9 s idle). Its later [round-robin order](bug-read-queue-blocks-healthy-shards.md)
+keeps that throughput.
 
 **Still open.** In the remaining 503s, a home had failed and its replacement was busy: the nodes' logs show that they
 declared each other dead during the burst. `busy` would be wrong then, since it promises that nothing was saved, and the
