@@ -13,7 +13,8 @@ no attempt succeeds. That is the normal case for a tenant's limit on replies of 
   was saved after 115 s. But another tester's turn needed nearly the whole pool, and closed every node for 135 s. One waiting turn
   also blocked its tenant's replies of 2,048 tokens for over 185 s.
 
-A fix probably has to preempt running turns, or lease a reply's memory as it grows.
+No admission rule avoids both. Running turns are never preempted, so the large turn fits only after the longest of them has ended. Until then,
+the node must refuse every reply that would overlap it, and that is the lockout. A fix has to preempt running turns, or lease a reply's memory as it grows.
 
 **Test.** `tests/engine/test_fair_admission.py::test_overlapping_replies_of_minutes_do_not_starve_a_large_turn` is expected to fail.
 That file's two tests that end in `at_most_20_s` cover the lockouts.
