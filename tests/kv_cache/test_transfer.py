@@ -110,6 +110,33 @@ async def test_frames_of_a_cancelled_copy_do_not_reach_reused_blocks(tmp_path):
         assert await run_turn(target, "b", TOKEN_IDS) == 9999
 
 
+def stall_chunks(monkeypatch):
+    monkeypatch.setattr(CacheTransfer, "_read_chunk", lambda *_: asyncio.Event().wait())
+
+
+async def test_ending_a_sent_copy_frees_its_key_and_answers_the_sender(tmp_path, monkeypatch):
+    stall_chunks(monkeypatch)
+    async with start_pair(tmp_path, transfer_index=slice(2)) as ((sender, receiver), _, target):
+        copy = asyncio.create_task(sender.send_cache(TARGET, "a"))
+        await wait_until(lambda: target.get_usage().lease_count)
+        await receiver.incoming_copies.end_copies("a")
+        assert target.get_usage().lease_count == 0
+        assert not await copy
+
+
+async def test_extending_a_standby_copy_for_a_turn_times_out(tmp_path, monkeypatch):
+    stall_chunks(monkeypatch)
+    monkeypatch.setattr("stickymoe.kv_cache.transfer._ATTACH_TIMEOUT_S", 0.5)
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        await run_turn(target, "a", TOKEN_IDS[:1024])
+        target.set_standby("a", True)
+        attachment = asyncio.create_task(transfer.attach_cache(SOURCE, "a"))
+        await asyncio.wait([attachment], timeout=20)
+        assert attachment.done() and not attachment.result()
+        await wait_until(lambda: target.get_usage().lease_count == 0)
+        assert await run_turn(target, "a", TOKEN_IDS) == 1024
+
+
 async def test_copy_stops_when_the_source_gets_another_history(tmp_path):
     async with start_pair(tmp_path, SLOW_LINK) as (transfer, source, target):
         copy = asyncio.create_task(transfer.send_cache(TARGET, "a"))

@@ -15,6 +15,7 @@ from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.dialogues.balancer import LOAD_TOPIC
 from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.kv_cache.incoming_copies import IncomingCopies
 from stickymoe.model.registry import load_model
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import TurnRequest
@@ -67,6 +68,7 @@ class StreamedTurn:
 
 class FakeCopier:
     def __init__(self, node, cluster):
+        self.incoming_copies = IncomingCopies()
         self._node, self._cluster = node, cluster
 
     async def send_cache(self, peer, key):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from stickymoe.config.node_config import NodeConfig
+from stickymoe.kv_cache.incoming_copies import IncomingCopies
 from stickymoe.model.config import ModelConfig
 
 # A nominal rate of one core. The two estimates usually differ by an order of magnitude.
@@ -32,6 +33,8 @@ class LocalCaches(Protocol):
 
 class CacheCopier(Protocol):
     """`kv_cache.transfer.CacheTransfer` describes the methods."""
+
+    incoming_copies: IncomingCopies
 
     async def send_cache(self, peer: str, key: str) -> bool: ...
 

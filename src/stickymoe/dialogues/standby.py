@@ -10,7 +10,6 @@ import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Set
-from typing import Any
 
 import msgspec
 
@@ -24,7 +23,6 @@ from stickymoe.transport.transport import Transport
 
 MAX_REBUILD_TOKENS = 10_000
 RESTORE_TIMEOUT_S = 8.0
-INCOMING_COPY_TIMEOUT_S = 2.0
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 16.0
 
 
@@ -56,7 +54,6 @@ class StandbyCaches:
         self._tasks = tasks
         self._pending_token_counts: dict[str, int] = {}
         self._restore_tasks: dict[str, asyncio.Task[None]] = {}
-        self._incoming_copies: dict[asyncio.Task[Any], str] = {}
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         transport.register_stream(STORE_COPY, self._store_copy)
 
@@ -76,21 +73,13 @@ class StandbyCaches:
 
         Concurrent calls share one fetch, which continues for a retry if they are cancelled.
         """
-        await self._end_incoming_copies(key)
+        await self._copier.incoming_copies.end_copies(key)
         if key not in self._restore_tasks and self._needs_copy(key, token_count):
             task = self._tasks.spawn_task(self._fetch_copy(key, token_count, excluded_nodes))
             task.add_done_callback(lambda _task: self._restore_tasks.pop(key))
             self._restore_tasks[key] = task
         if key in self._restore_tasks:
             await asyncio.wait([self._restore_tasks[key]])
-
-    async def _end_incoming_copies(self, key: str) -> None:
-        """A copy leases `key`, and one from a slow former home can last for many minutes."""
-        if tasks := [task for task, other_key in self._incoming_copies.items() if other_key == key]:
-            await asyncio.wait(tasks, timeout=INCOMING_COPY_TIMEOUT_S)
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)
 
     def _needs_copy(self, key: str, token_count: int) -> bool:
         is_costly = token_count**2 - self._caches.count_tokens(key) ** 2 > MAX_REBUILD_TOKENS**2
@@ -148,10 +137,5 @@ class StandbyCaches:
     async def _store_copy(self, peer: str, request: StoreRequest, _send: ItemCallback) -> bool:
         if not self._needs_copy(request.key, request.token_count):
             return True
-        task = asyncio.current_task()
-        assert task is not None
-        self._incoming_copies[task] = request.key
-        try:
-            return await self._copier.fetch_cache(peer, request.key, is_standby=True)
-        finally:
-            del self._incoming_copies[task]
+        copy = self._copier.fetch_cache(peer, request.key, is_standby=True)
+        return await self._copier.incoming_copies.run_copy(request.key, copy)

@@ -4,6 +4,7 @@ The receiver pulls chunks and is the only writer of its leased blocks. A respons
 after its call was cancelled has no destination, so it cannot overwrite reused blocks.
 """
 
+import asyncio
 import logging
 
 import msgspec
@@ -12,6 +13,7 @@ import numpy as np
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.entry import CacheLease, TokenIds, count_blocks
+from stickymoe.kv_cache.incoming_copies import IncomingCopies
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.peer_lookup import CacheLookup, find_entry
 from stickymoe.kv_cache.snapshots import SnapshotExchange
@@ -23,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_PENDING_CHUNKS = 24
 _DESCRIBE_TIMEOUT_S = 30.0
+_ATTACH_TIMEOUT_S = 8.0
 
 
 class _Description(msgspec.Struct, array_like=True):
@@ -53,6 +56,7 @@ class CacheTransfer:
     """Serves this node's caches to peers, and fetches theirs."""
 
     def __init__(self, manager: KvCacheManager, transport: Transport) -> None:
+        self.incoming_copies = IncomingCopies()
         self._transport = transport
         self._manager = manager
         self._snapshots = SnapshotExchange(manager, transport)
@@ -76,7 +80,11 @@ class CacheTransfer:
         A standby copy is extended at once instead: replacing it would lose it if `peer` failed.
         """
         if (entry := self._manager.get_entry(key)) is not None and entry.is_standby:
-            return await self.fetch_cache(peer, key, is_standby=True)
+            try:
+                async with asyncio.timeout(_ATTACH_TIMEOUT_S):
+                    return await self.fetch_cache(peer, key, is_standby=True)
+            except TimeoutError:
+                return False
         return await self._snapshots.attach_cache(peer, key)
 
     async def fetch_cache(self, peer: str, key: str, is_standby: bool = False) -> bool:
@@ -102,7 +110,7 @@ class CacheTransfer:
         return not lease.is_dropped
 
     async def _receive_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
-        return await self.fetch_cache(peer, key)
+        return await self.incoming_copies.run_copy(key, self.fetch_cache(peer, key))
 
     async def _fill_lease(
         self, peer: str, lease: CacheLease, version: int, token_ids: TokenIds
