@@ -623,3 +623,15 @@ The second reader found that, once shards have moved, copies were counted only a
 `additions` plans now have a round that kills all sites during a rebalance and counts copies first. Its first run reported 465
 turns on no disk, all from the OpenAI endpoints: the round compared state digests, which those responses lack. Comparing
 their replies instead, the same seed (1799445717, three such rounds, 1,115 turns) had no violation.
+
+### The `restarts` plan with 400 clients on four CPUs
+
+One run each, with seed 131405. The second has the fixes for silent OpenAI requests, slow catch-up, the log's batch limit and
+restarted waits; their gains were not measured separately.
+
+| Source | Turns | Violations | Waits over 90 s | Attempts silent for 15 s | Errors without a quorum |
+| --- | --- | --- | --- | --- | --- |
+| 21ed652 | 78,138 | 1 stall | 84 | 1,249 | 3,227 |
+| ccdc6d7 | 68,336 | 0 | 10 | 199 | 1,130 |
+
+The second run's longest wait was 124 s of `busy`. One of its nodes was briefly saturated twice, and refused 110 requests.

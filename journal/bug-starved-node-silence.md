@@ -41,7 +41,8 @@ sites have, until its next repair pass. A pause of over 1 s is followed by a pro
 Requests that were running when the starvation began, and new HTTPS connections, can still wait for over 15 s.
 
 **Result.** Two runs of the plan still failed after the first fixes. At a03d1be, one run had no violation in 137,492 turns.
-All seven replays and all seven GETs at a slow node got `unavailable`, which the plan does not count.
+All seven replays and all seven GETs at a slow node got `unavailable`, which the plan did not count then.
+At 7dead4b it [counts the replays](bug-saturated-node-refuses-replays.md), and those seven were the only violations in 116,390 turns.
 
 **Tests.** `tests/dialogues/test_saturated_node.py`, `tests/transport/test_acceptor.py`, and the last five of
 `tests/transport/test_speed_monitor.py`.
