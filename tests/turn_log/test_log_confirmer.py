@@ -249,6 +249,27 @@ async def test_only_surviving_log_restores_an_empty_cluster(create_cluster):
     await assert_payloads(cluster, [OWN_TEXT])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-other-clusters-log.md")
+async def test_cluster_without_dialogues_adopts_no_foreign_log(create_cluster):
+    cluster = await create_cluster(OWN_TEXT, [])
+    await install_foreign_logs(cluster.nodes[:1], await create_cluster(FOREIGN_TEXT))
+
+    await restart_cluster(cluster)
+
+    await assert_payloads(cluster, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-other-clusters-log.md")
+async def test_two_foreign_sites_do_not_outvote_a_log_of_format_1(create_cluster):
+    cluster = await create_cluster(OWN_TEXT)
+    await convert_to_format_1(cluster.nodes)
+    await install_foreign_logs(cluster.nodes[:2], await create_cluster(FOREIGN_TEXT))
+
+    await start_cluster(cluster)
+
+    await assert_payloads(cluster, [OWN_TEXT])
+
+
 async def test_file_that_the_warning_names_ends_the_wait(create_cluster, caplog):
     cluster = await create_cluster(OWN_TEXT)
     await convert_to_format_1(cluster.nodes)

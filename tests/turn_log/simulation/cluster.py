@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.catch_up import sync_from_peer
+from stickymoe.turn_log.core.divergence import DivergedLogError
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard_map
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import (
@@ -162,7 +163,8 @@ class SimulatedCluster:
                 for checker in self.checkers:
                     checker.check_voters()
                 await process.run_on_replica(Replica.erase_moved_shards)
-            except UnavailableError:
+            except UnavailableError as error:
+                assert not isinstance(error, DivergedLogError), "a saved turn is contradicted"
                 await self.scheduler.sleep(self.rng.random() * 50)
                 continue
             due_ms = self.scheduler.now_ms + self.rng.random() * self.repair_interval_ms

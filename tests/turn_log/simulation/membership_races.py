@@ -628,6 +628,34 @@ async def restart_restored_survivor_that_has_only_the_map(cluster):
     await cluster.sync_node("d", "a")
 
 
+@register_race("merge_diverged_log", "vote_with_diverged_log")
+async def restore_snapshot_of_abandoned_history(cluster):
+    """All snapshots are of the same processes, and return to the same directories."""
+
+    def restore_snapshot(node, image):
+        cluster.crash_node(node)
+        cluster.disk_images[node].append(image)
+        cluster.start_node(node)
+
+    common_images = {node: cluster.processes[node].store.durable_image for node in "abc"}
+    for index in range(2):
+        with cluster.restrict_votes("ab"):
+            await (proposer := cluster.create_proposer()).read()
+            await proposer.append(index, b"abandoned")
+    abandoned_image = cluster.processes["a"].store.durable_image
+    for node, image in common_images.items():
+        restore_snapshot(node, image)
+    cluster.checker = KeyChecker(KEYS[0], cluster.network)
+    for node in "abcabc":
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    await cluster.save_turn_on("bc")
+    restore_snapshot("a", abandoned_image)
+    for node in "abcabc":
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    await cluster.assert_available()
+    cluster.restart_node("a", image_index=0)
+
+
 @register_race("recover_without_catch_up")
 async def accept_data_loss_that_loses_nothing(cluster):
     await _save_turn_on_newcomer(cluster)

@@ -10,6 +10,7 @@ from stickymoe.turn_log.core import (
     acceptor,
     catch_up,
     data_loss,
+    divergence,
     proposer,
     quorum,
     reconfiguration,
@@ -33,6 +34,8 @@ MUTATIONS = {
     "vote_on_salvaged_shard": patch.object(reopening, "find_changed_shards", lambda *_: set()),
     "erase_tombstone": patch.object(acceptor, "PURGED_HEAD", EMPTY_HEAD),
     "recover_without_partial_voters": patch.object(data_loss, "CATCH_UP_ROLES", [Role.CATCHING_UP]),
+    "merge_diverged_log": patch.object(divergence, "check_suffix", lambda *_: None),
+    "vote_with_diverged_log": patch.object(divergence, "check_shorter_log", lambda *_: None),
     "finish_with_one_seal": patch.object(shard_planner, "QUORUM_SIZE", 1),
 }
 

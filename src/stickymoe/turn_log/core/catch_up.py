@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core import divergence
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.messages import (
     ExchangeMaps,
@@ -165,6 +166,7 @@ def _merge_heads(replica: Replica, session: SyncSession, page: HeadPage) -> list
     positions = []
     for key, peer_head in page.heads:
         head = replica.store.get_head(key)
+        divergence.check_shorter_log(replica.store, key, head, peer_head)
         if (merged := merge_heads(head, peer_head)) == head:
             continue
         if merged.is_purged or merged.digest == head.digest:

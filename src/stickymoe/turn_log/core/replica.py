@@ -8,7 +8,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core import acceptor, messages, ranges
+from stickymoe.turn_log.core import acceptor, divergence, messages, ranges
 from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.directory_trust import Trust, encode_withheld_copy
 from stickymoe.turn_log.core.fences import Generation
@@ -212,6 +212,7 @@ class Replica:
     def merge_suffixes(self, session: SyncSession, suffixes: list[messages.LogSuffix]) -> None:
         self._check_session(session, {get_shard(suffix.key) for suffix in suffixes})
         for suffix in suffixes:
+            divergence.check_suffix(self.store, suffix)
             acceptor.merge_suffix(self.store, suffix)
 
     def finish_sync(
