@@ -1,6 +1,6 @@
-# After a rollback of all nodes, one node's newer copy replaces saved turns (open)
+# After a rollback of all nodes, one node's newer copy replaced saved turns (partly open)
 
-**Found by** a model that tested the operator's tools. Another model wrote the test; the labels are model-labelled.
+**Found by** a model that tested the operator's tools. Other models wrote the test and the fix; the labels are model-labelled.
 
 **How it showed.** Every node was restored from an old copy, and the cluster saved new turns. One node was then
 restored from a copy taken between the old one and the rollback. Its turns replaced the new ones at every site.
@@ -19,17 +19,25 @@ lower count was erased instead of merged. That passed the test below. Four scrip
 | All nodes start on a wrong, older backup, and then get the right one, one at a time | Kept | **Every later turn is erased** |
 
 The first and the last run have the same steps, and differ only in which history the operator wants. So no rule can
-discard either safely; the count was not kept. A fix would have to refuse the copy, which needs the last option below.
+discard either safely; the count was not kept.
 
-These were considered, and not built:
+**Fix.** `rebalance --accept-data-loss` now [ends the earlier history of every shard](bug-unblocked-shards-skip-recovery.md),
+which is the operator's choice. Without that step, a sync refuses two logs that one history cannot produce, and changes
+neither. In one history, a shorter log differs from a longer one only in its last entry, whose ballot is then the lower.
+Ballots follow the clock, so a turn saved after the rollback has the higher one. Both sides check, so the copy neither spreads
+nor votes. This needs no stored state, so it also covers restores in place, snapshots of one process and earlier releases'
+copies. A wrong clock can only hide a conflict. The last run above has no conflict, and still merges.
 
-- A new `cluster_id` whenever all nodes start on copies. All nodes must change it together, every older copy would then
-  be refused although it is harmless, and a restore in place or from a snapshot is not recognized as a copy.
-- Refusing a merge whose hash chain differs from the local decided entries. Tombstones have no chain, and a last
-  entry may legitimately differ, so most of the loss would remain.
-- Each node remembers all incarnations of its peers, and refuses a log whose last one it never saw. This is the most
-  promising, but needs stored history that survives empty disks and site changes, and misses a copy of the same process.
+**Rejected.** A new `cluster_id` whenever all nodes start on copies: it refuses harmless older copies, and misses a restore in
+place. A history of each peer's incarnations: it misses two snapshots of one process. Comparing hash chains alone: a last
+entry may legitimately differ.
 
-After a rollback, discard every copy that is newer than the restored ones.
+**Cost.** Until the copy is removed, its node counts as down for the shards that it has not merged.
 
-**Expected to fail:** `tests/turn_log/test_rolled_back_cluster.py::test_one_copy_replaces_no_turn_saved_after_a_rollback[abandoned]`.
+**Still open,** if the operator omits the command. The copy's tombstones erase dialogues that were continued after the rollback;
+those deletions had been confirmed. A tombstone has no ballot, so it equals one that the peer missed. Adding one would change
+the stored format, would not help existing copies, and was not tried. Peers also adopt the copy's later shard map, and its turns in
+dialogues that nobody continued; a turn that is saved during that merge can be replaced.
+
+**Test.** `tests/turn_log/test_rolled_back_cluster.py`, and the race `restore_snapshot_of_abandoned_history`. Every random
+schedule fails if a sync is refused. `test_abandoned_deletion_erases_no_turn_saved_after_a_rollback` is expected to fail.

@@ -14,8 +14,13 @@ has none. Replicas already refused another id. A node now also exits, and names 
 **Rejected.** Comparing records, as for logs of format 1: each restart would wait for a peer, and an old copy whose
 dialogues have expired would be rejected. Creating the map without every node could give two ids.
 
-**Limit.** Two starts on empty disks that both ran an earlier release have the same id.
+**Limit.** Two starts on empty disks that both ran an earlier release have the same id. A sync then
+[refuses conflicting turns](bug-copy-from-abandoned-history.md), but not a tombstone. It holds only its key, so two replicas
+cannot tell it from a deletion that one of them missed. Asking the third would stop deletions during its outage. One
+`rebalance --accept-data-loss` before the restore makes the node erase the copy.
 
 **Cost.** A new cluster serves nothing until all of its nodes have run at the same time.
 
 **Test.** `tests/cluster/test_cluster_reset.py::test_copy_from_before_a_start_on_empty_disks_is_refused`.
+The tombstone case of
+`tests/turn_log/test_rolled_back_cluster.py::test_copy_from_before_a_reset_by_an_earlier_release_replaces_no_turn` is expected to fail.

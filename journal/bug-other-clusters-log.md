@@ -27,8 +27,22 @@ peers that run at that moment: the first node to start would never be checked.
 cluster without any key cannot tell a foreign log from its only backup. Two foreign sites confirm
 each other unless a bound log with data answers. Format 2 has none of these limits.
 
+**Why they remain.** Format 1 stores nothing of the authority, so in each case the same three files also arise in a run
+that must be accepted.
+
+| Case | Equal run | Effect |
+| --- | --- | --- |
+| A cluster without keys | Two sites lost their disks, and the third has the only log | The foreign dialogues are served. No turn is lost. |
+| Two foreign sites | The other cluster upgrades with one foreign site | The own log is renamed, not erased. |
+| A clone's later turn at the last index | A node accepted a later proposal for a slot that only one peer had accepted | That turn replaces the saved one. |
+
+If both peers hold the saved turn, a comparison of all three logs could refuse the clone's, but repair must work between
+two. A sync [refuses the clone's other conflicts](bug-copy-from-abandoned-history.md), except its tombstones.
+
 **Cost.** The first start must be able to write. A new authority needs a manual step at each node.
 With a format-1 log, a node reads its heads twice, and does not listen before a second site runs. No
 deletion reaches a renamed file, which is kept because it may be another cluster's only copy.
 
-**Test.** `tests/turn_log/test_cluster_identity.py` and `tests/turn_log/test_log_confirmer.py`.
+**Test.** `tests/turn_log/test_cluster_identity.py` and `tests/turn_log/test_log_confirmer.py`. Expected to fail:
+`test_cluster_without_dialogues_adopts_no_foreign_log` and `test_two_foreign_sites_do_not_outvote_a_log_of_format_1` there, and
+`tests/turn_log/test_rolled_back_cluster.py::test_later_turn_in_a_format_1_log_of_a_cloned_cluster_replaces_no_turn`.

@@ -35,6 +35,11 @@ power and restart on their disks; with C, they must save turns. In run 3, A and 
 machines start beside C. The old side sees run 1 and the new side sees run 2, so both save. Only an outside fact, that
 the old machines are off, separates runs 2 and 3.
 
+The argument holds for any protocol whose nodes see only their disks, clocks and messages. Runs 1 and 2 each end with a
+saved turn after a finite time, and run 3 delays all messages between the sides for longer. Leases do not help: run 1 makes A
+and B renew them without C. Machine ids and hardware keys would be such an outside fact, but a cloned machine can keep them.
+With three replaced nodes, run 2 is a move of the cluster, and the same argument applies unless every move needs a confirmation.
+
 **Test.** `tests/turn_log/test_replaced_directories.py`, and the races from `replace_two_nodes_on_empty_disks` on.
 `tests/turn_log/test_open_bugs.py::test_old_processes_of_two_replaced_nodes_save_no_second_turn` uses clones, and is
 expected to fail. The random schedules duplicate several nodes, each once the last successor has caught up. Those that

@@ -8,7 +8,7 @@ that, and 5 of 5 later turns were replaced. `status` had exited with 0 throughou
 **Cause.** Such a copy is erased only once the map records that the survivors have merged. Only `rebalance` records it,
 so an earlier release's recovery, or an interrupted one, leaves it out.
 
-**Fix.** One `rebalance` is an upgrade step. Until it has run, `status` names it and exits with 1. A restore before
-that step still loses those turns.
+**Fix.** One `rebalance` is an upgrade step. Until it has run, `status` names it and exits with 1. A restored node
+now also [asks its peers](bug-backup-predates-recovery.md), unless none of them is in its established directory.
 
 **Test.** `tests/upgrade/test_unfinished_recovery.py`.

@@ -167,12 +167,13 @@ class ShardAssignment(Struct, frozen=True):
     nodes: list[str]
 
 
-class RebalanceRequest(Struct, frozen=True, forbid_unknown_fields=True):
+class RebalanceRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """Body of `POST /admin/shards/rebalance`."""
 
     retiring_sites: tuple[str, ...] = ()
     lost_sites: tuple[str, ...] = ()
     accept_data_loss: bool = False
+    recover_all_shards: bool = False
 
 
 class ErrorDetail(Struct, frozen=True):

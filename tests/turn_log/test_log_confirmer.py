@@ -252,7 +252,8 @@ async def test_only_surviving_log_restores_an_empty_cluster(create_cluster):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-other-clusters-log.md")
 async def test_cluster_without_dialogues_adopts_no_foreign_log(create_cluster):
     cluster = await create_cluster(OWN_TEXT, [])
-    await install_foreign_logs(cluster.nodes[:1], await create_cluster(FOREIGN_TEXT))
+    foreign_cluster = await create_cluster(FOREIGN_TEXT)
+    await install_foreign_logs(cluster.nodes[:1], foreign_cluster, has_fences=False)
 
     await restart_cluster(cluster)
 

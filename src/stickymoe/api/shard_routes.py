@@ -45,7 +45,7 @@ class ShardRoutes:
         self._check_remaining_slots(body)
         try:
             status = await self._turn_log.rebalance_shards(
-                body.retiring_sites, body.lost_sites, body.accept_data_loss
+                body.retiring_sites, body.lost_sites, body.accept_data_loss, body.recover_all_shards
             )
         except UsageError as error:
             raise InvalidRequestError(str(error)) from None

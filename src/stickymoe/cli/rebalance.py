@@ -37,7 +37,10 @@ def run_rebalance(
     )
 
     request = RebalanceRequest(
-        tuple(retiring_sites or ()), tuple(lost_sites or ()), accept_data_loss
+        tuple(retiring_sites or ()),
+        tuple(lost_sites or ()),
+        accept_data_loss,
+        recover_all_shards=accept_data_loss and not lost_sites,
     )
     cluster = load_cluster_file(cluster_file)
     if not lost_sites:  # A lost site must be replaced before any node restarts.

@@ -6,6 +6,8 @@ from collections import deque
 from collections.abc import Callable, Collection
 from typing import Any
 
+from msgspec.structs import replace
+
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.errors import RetryableError, ServiceError, UsageError
@@ -115,6 +117,8 @@ async def rebalance_shards(
                 urls.rotate(-1)
             elif status.is_complete:
                 return status
+            elif status.recovered_shards == SHARD_COUNT:
+                request = replace(request, recover_all_shards=False)
             if status is not None and status != previous_status:
                 on_progress(_describe_status(status, lost_nodes))
                 previous_status = status
@@ -152,7 +156,7 @@ def _describe_status(status: RebalanceStatus, lost_nodes: set[str]) -> str:
     if status.recovered_shards:
         return (
             f"{text}{status.recovered_shards} of {SHARD_COUNT} shards continue from their "
-            "surviving replicas; turns and deletions that only the lost sites held are gone"
+            "surviving replicas; turns and deletions that only lost disks held are gone"
         )
     text += f"{status.moving_shards} shards moving"
     if status.waiting_for:

@@ -327,6 +327,7 @@ class TurnLog:
         retiring_sites: Collection[str] = (),
         lost_sites: Collection[str] = (),
         accept_data_loss: bool = False,
+        recover_all_shards: bool = False,
     ) -> RebalanceStatus:
         """Take one step toward an even spread of the shards over the other configured sites.
 
@@ -338,7 +339,7 @@ class TurnLog:
         retiring = {node for node in known if known[node].site in retiring_sites}
         lost = {node for node in known if known[node].site in lost_sites}
         targets = {node: known[node] for node in configured.keys() - retiring - lost}
-        goal = RebalanceGoal(targets, retiring, lost, accept_data_loss)
+        goal = RebalanceGoal(targets, retiring, lost, accept_data_loss, recover_all_shards)
         try:
             async with asyncio.timeout(REBALANCE_STEP_TIMEOUT_S):
                 return await advance_shard_map(self._environment, goal)

@@ -8,7 +8,7 @@ from itertools import count
 from unittest.mock import patch
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core import catch_up
+from stickymoe.turn_log.core import catch_up, shard_planner
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import (
     Accept,
@@ -347,7 +347,7 @@ async def replace_two_nodes_on_former_and_empty_directories(cluster):
     await _replace_pair_with_former_directory(cluster, "abc", former_index)
 
 
-@register_race("omit_claim_of_newcomer")
+@register_race("ignore_claim_of_newcomer")
 async def replace_two_nodes_on_former_directory_of_learner(cluster):
     await cluster.copy_to_learner()
     former_index = len(cluster.disk_images["d"])
@@ -400,6 +400,18 @@ async def wipe_member_while_newcomer_restarts(cluster):
     await cluster.enter_transitional_epoch("ac")
     cluster.restart_node("d")
     cluster.restart_node("a", image_index=0)
+
+
+@register_race("trust_learner_of_earlier_release", violation="never finished")
+async def upgrade_cluster_whose_learner_missed_its_promotion(cluster):
+    """Releases up to 29e2305 stored no directories, and their maps have no claims."""
+    await cluster.copy_to_learner()
+    with (
+        cluster.hold_messages(ExchangeMaps, "d"),
+        patch.object(shard_planner, "compute_claim_round", return_value=0),
+    ):
+        await cluster.advance_map()
+    _move_directories(cluster, "abcd")
 
 
 @register_race("ignore_epochs_in_votes")
@@ -654,6 +666,57 @@ async def restore_snapshot_of_abandoned_history(cluster):
         await cluster.sync_node(node, "abc".replace(node, ""))
     await cluster.assert_available()
     cluster.restart_node("a", image_index=0)
+
+
+async def _restore_copy_after_loss_of_all_replicas(cluster, is_finished):
+    """The copy of a has a tombstone, and higher fences of b and c."""
+    await cluster.create_proposer().delete()
+    for node in "bcbc":
+        cluster.restart_node(node)
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    backup_index = len(cluster.disk_images["a"])
+    cluster.checker.accept_data_loss([])
+    for node in "abc":
+        cluster.restart_node(node, image_index=0)
+    cluster.syncs_in_background = True
+    await cluster.wait_until_caught_up()
+    goal = RebalanceGoal(create_locations("abc"), accept_data_loss=True)
+    await cluster.advance_map(goal._replace(recover_all_shards=True))
+    if is_finished:
+        await cluster.rebalance_shards(goal)
+    await cluster.wait_until_caught_up()
+    await cluster.save_turn_on("abc")
+    cluster.syncs_in_background = False
+    cluster.restart_node("a", backup_index)
+    await catch_up.exchange_maps(cluster.processes["a"], "e")
+    if not is_finished:
+        cluster.restart_node("a")
+    await cluster.sync_node("a", "bcbc")
+    for node in "bc":
+        await cluster.sync_node(node, "a")
+    assert not cluster.processes["b"].replica.is_fenced, "the node's only process is fenced"
+    await cluster.assert_available()
+
+
+@register_race(
+    "recover_only_blocked_shards", "keep_fences_from_before_recovery", violation="is fenced"
+)
+async def restore_copy_after_recovery_of_all_shards(cluster):
+    await _restore_copy_after_loss_of_all_replicas(cluster, is_finished=True)
+
+
+@register_race()
+async def restore_copy_after_interrupted_recovery_of_all_shards(cluster):
+    await _restore_copy_after_loss_of_all_replicas(cluster, is_finished=False)
+
+
+@register_race()
+async def recover_all_shards_beside_failed_disk(cluster):
+    cluster.processes["c"].store.disk_state = DiskState.FAILED
+    goal = RebalanceGoal(create_locations("abc"), accept_data_loss=True, recover_all_shards=True)
+    status = await advance_shard_map(cluster.processes["e"], goal)
+    assert (status.is_complete, status.waiting_for) == (False, ["c"])
+    await cluster.assert_available()
 
 
 @register_race("recover_without_catch_up")

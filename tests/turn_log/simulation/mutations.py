@@ -203,11 +203,11 @@ def trust_former_directory(original, self, previous, fence):
     pass
 
 
-@register_mutation(DirectoryTrust, "record_own_fence")
-def omit_claim_of_newcomer(original, self, previous, fence):
-    claim_count, _ = get_claim(fence)
-    if claim_count:
-        original(self, previous, fence)
+@register_mutation(ShardState, "create_report")
+def ignore_claim_of_newcomer(original, self):
+    claim_count, tag = get_claim(self.generation)
+    report = original(self)
+    return replace(report, trust=Trust.ESTABLISHED) if tag and not claim_count else report
 
 
 @register_mutation(DirectoryTrust, "has_claim")
@@ -271,6 +271,24 @@ def erase_withheld_survivor(original, self, peer, reports):
 def withhold_copy_only_in_memory(original, self, *arguments):
     original(self, *arguments)
     self.is_withheld = False
+
+
+@register_mutation(ShardState, "adopt_replicas")
+def trust_learner_of_earlier_release(original, self, replicas):
+    was_learner = self.replicas.learner == self._name
+    original(self, replicas)
+    if was_learner:
+        self.trust.level = Trust.ESTABLISHED
+
+
+@register_mutation(reconfiguration, "plan_recovery_map")
+def recover_only_blocked_shards(original, current, targets, lost, reports, recover_all_shards):
+    return original(current, targets, lost, reports)
+
+
+@register_mutation(ShardState, "_discard_peer_fences")
+def keep_fences_from_before_recovery(original, self):
+    pass
 
 
 @register_mutation(data_loss, "_needs_confirmation")

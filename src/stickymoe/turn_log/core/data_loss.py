@@ -36,12 +36,18 @@ def plan_recovery_map(
     targets: Mapping[str, Location],
     lost: Collection[str],
     reports: Mapping[str, ReplicaReport],
+    recover_all_shards: bool = False,
 ) -> ShardMap | None:
-    """Continue each blocked shard from its surviving sources. Returns None if none is blocked."""
+    """Continue each blocked shard from its surviving sources. Returns None if none is blocked.
+
+    A shard whose disks were all emptied or restored is not blocked, so only `recover_all_shards`
+    ends its earlier history.
+    """
     blocked_shards = [
         shard
         for shard, replicas in current.shards.items()
-        if _find_lost_quorum(replicas, lost)
+        if recover_all_shards
+        or _find_lost_quorum(replicas, lost)
         or find_awaited_lost_nodes(shard, replicas, lost, reports)
         or _needs_confirmation(shard, replicas, reports)
     ]

@@ -34,6 +34,8 @@ class RebalanceGoal(NamedTuple):
     retiring: Collection[str] = ()
     lost: Collection[str] = ()
     accept_data_loss: bool = False
+    recover_all_shards: bool = False
+    """Needs `accept_data_loss`. Clear it once a status has `recovered_shards`."""
 
 
 class RebalanceStatus(msgspec.Struct, frozen=True):
@@ -75,6 +77,8 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     for shard, replicas in current.shards.items():
         waiting_for.update(find_awaited_lost_nodes(shard, replicas, goal.lost, reports))
 
+    if goal.recover_all_shards:  # A failed disk would block the shards that are now available.
+        silent_nodes |= nodes.difference(working_nodes, goal.lost)
     if goal.accept_data_loss and not silent_nodes:
         recovered = await _recover_shards(environment, current, proposer, goal, reports)
         if recovered is not None:
@@ -82,6 +86,12 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
                 shard.recovery_epoch > current.version for shard in recovered.shards.values()
             )
             return RebalanceStatus(False, recovered.version, count, [], recovered_shards=count)
+
+    if goal.accept_data_loss and goal.recover_all_shards:
+        count = current.count_moving_shards()
+        return RebalanceStatus(
+            False, current.version, count, sorted(silent_nodes), proposer is not None
+        )
 
     planned = None
     if proposer is not None:
@@ -171,7 +181,9 @@ async def _recover_shards(
     reports: Mapping[str, ReplicaReport],
 ) -> ShardMap | None:
     """Install and return a map in which no shard needs a lost node, unless `current` is one."""
-    plan = partial(plan_recovery_map, current, goal.targets, goal.lost, reports)
+    plan = partial(
+        plan_recovery_map, current, goal.targets, goal.lost, reports, goal.recover_all_shards
+    )
     if (planned := await environment.run_on_replica(lambda _: plan())) is None:
         return None
     if proposer is not None:

@@ -127,7 +127,7 @@ class Replica:
             shard: self.store.fences.get(shard, {}) | encode_withheld_copy(replicas)
             for shard, replicas in shard_map.shards.items()
             if self.name in replicas.sources
-            and shard in self.store.digests.shards
+            and (shard in self.store.digests.shards or shard in self.store.fences)
             and replicas.recovery_epoch > previous.shards.get(shard, NO_REPLICAS).recovery_epoch
         }
         if withheld_fences:

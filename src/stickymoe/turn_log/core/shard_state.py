@@ -67,6 +67,8 @@ class ShardState:
         self._merged_sources: set[str] = set()
         self._missing_heads: dict[str, Head] = {}
         self._overflows: dict[str, KeyFilter] = {}  # By the source that has those keys.
+        if self.trust.is_withheld:
+            self._discard_peer_fences()
         self.adopt_replicas(replicas)
 
     @property
@@ -87,11 +89,17 @@ class ShardState:
         if replicas.recovery_epoch != previous.recovery_epoch:
             self.role, self._missing_heads = Role.LEARNER, {}
             self.trust = DirectoryTrust(self._directory_id, self._name, replicas, {})
+            self._discard_peer_fences()
+        # The stored fence shows it after a crash between the writes of the map and the fences.
+        learner_fence = Generation(self.generation.join_version)
+        was_learner = previous.learner == self._name or self.fences.get(self._name) == learner_fence
         self._raise_fences(replicas.fences)
         if self.role is Role.LEARNER and self._name in replicas.sources:
             self._join_sources()
         if self.role is not Role.CATCHING_UP:  # A new member has had no earlier voter.
             self.trust.level = Trust.ESTABLISHED
+        elif was_learner and not self.trust.has_claim(self.generation):
+            self.trust.level = Trust.NEW  # The map promoted a learner in an unknown directory.
 
     def would_raise_fence(self, node: str, generation: Generation) -> bool:
         return self.role is not Role.LEARNER and generation > self.fences.get(node, NO_GENERATION)
@@ -148,6 +156,10 @@ class ShardState:
         self._overflows.pop(node, None)
         if missing.overflow is not None:
             self._overflows[node] = missing.overflow
+
+    def _discard_peer_fences(self) -> None:
+        """Fences from before a recovery may be of a lost history. Every source registers again."""
+        self.fences = {node: fence for node, fence in self.fences.items() if node == self._name}
 
     def _join_sources(self) -> None:
         first_round = compute_claim_round(0, self._directory_id)

@@ -1,0 +1,27 @@
+# Shards that had lost all three disks got no recovery epoch
+
+**Found by** a model that tested the operator's tools. The fix is a model's too.
+
+**How it showed.** Three of four sites started empty, and `--accept-data-loss` finished. One older backup then fenced healthy
+nodes, and replaced 13 of 13 new turns. And after all nodes were restored from backups of different ages, 10 of 29 dialogues
+escaped their end user's erasure, and no command repaired the indexes.
+
+**Cause.** The command recovered only blocked shards. A shard whose disks are all empty or restored starts by itself, so it
+kept its epoch: no index was rebuilt, and no copy counted as older. Even an erased copy kept its fences, which can exceed
+those of a history that began again.
+
+**Fix.** Without `--lost`, the command recovers every shard, once. All sources take part, so it erases nothing that a running
+node holds. A replica that enters a recovery epoch discards its peers' fences; votes and syncs count only within an epoch.
+
+**Rejected.** Starting the epoch without the operator, when all directories are new: a restore in place has none, and a start
+on a wrong backup would make the right one obsolete.
+
+**Cost.** A needless or repeated command is no longer without effect: running turns fail, the shards catch up, and the indexes
+are rebuilt. It waits for a node whose disk has failed. Two recoveries from the same backups get the same epoch, so a copy from
+between them is only [checked for conflicts](bug-copy-from-abandoned-history.md).
+
+**Restores in place.** Two sites whose files are restored into their directories do not wait, although the manual said so.
+A reverted snapshot equals a restart, since the third replica missed the writes. The manual now names the command for that too.
+
+**Test.** The races `restore_copy_after_recovery_of_all_shards` and `restore_copy_after_interrupted_recovery_of_all_shards`,
+and the recovery under load in `tests/faults/test_site_changes.py`.
