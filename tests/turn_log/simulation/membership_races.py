@@ -7,7 +7,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from itertools import count
 from unittest.mock import patch
 
-from stickymoe.errors import UnavailableError
+import pytest
+
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import catch_up, shard_planner
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import (
@@ -717,6 +719,26 @@ async def recover_all_shards_beside_failed_disk(cluster):
     status = await advance_shard_map(cluster.processes["e"], goal)
     assert (status.is_complete, status.waiting_for) == (False, ["c"])
     await cluster.assert_available()
+
+
+@register_race()
+async def restore_log_of_the_map_to_an_earlier_version(cluster):
+    """Only e keeps the last map. The log of the map first ends early, and then is empty."""
+    for step_count in (1, 0):
+        for _ in range(step_count):
+            await cluster.advance_map()
+        images = {node: cluster.processes[node].store.durable_image for node in "abcd"}
+        goal = RebalanceGoal(create_locations("abc"))
+        await cluster.advance_map(goal if step_count else REPLACE_C)
+        for node, image in images.items():
+            cluster.crash_node(node)
+            cluster.disk_images[node].append(image)
+            cluster.start_node(node)
+        cluster.syncs_in_background = True
+        await cluster.wait_until_caught_up()
+        with pytest.raises(UsageError, match="accept-data-loss"):
+            await cluster.advance_map(goal)
+        await cluster.rebalance_shards(goal._replace(accept_data_loss=True))
 
 
 @register_race("recover_without_catch_up")

@@ -13,6 +13,7 @@ from unittest.mock import patch
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import catch_up, ranges
+from stickymoe.turn_log.core.directory_trust import Trust
 from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import (
     Accept,
@@ -128,7 +129,8 @@ class Schedule:
         cluster = self.cluster
         old = cluster.network.old_processes[node]
         return old.store.directory_id != cluster.disk_images[node][-1].directory_id and any(
-            state.trust.has_claim(
+            state.trust.level is Trust.ESTABLISHED
+            and state.trust.has_claim(
                 max(
                     process.replica.shards[shard].fences.get(node, NO_GENERATION)
                     for process in cluster.network.list_processes()

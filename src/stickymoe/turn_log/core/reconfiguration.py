@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core.catch_up import exchange_maps
 from stickymoe.turn_log.core.data_loss import (
     check_lost_nodes,
@@ -59,6 +59,13 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     Raises UsageError for a goal that is impossible, or that needs `accept_data_loss`.
     """
     current, proposer = await _read_shard_map(environment)
+    if proposer is not None and len(proposer.entries) < current.log_index:
+        if not goal.accept_data_loss:
+            raise UsageError(
+                f"shard map {current.version} is missing from its log, whose replicas were all "
+                "emptied or restored; continue from the present disks with --accept-data-loss"
+            )
+        goal, proposer = goal._replace(recover_all_shards=True), None
     nodes = {*current.locations, *goal.retiring}
     responses = await _collect_reports(environment, current, nodes)
     # A lost node that turns out to work is copied before it is replaced, like any other.
@@ -133,7 +140,7 @@ async def _read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer 
             log_key = current.log_key
             proposer = Proposer(environment, log_key, needs_space=False)
             await proposer.read()
-            if proposer.entries:
+            if proposer.entries and len(proposer.entries) >= current.log_index:
                 current = await _install_last_map(environment, proposer)
             if environment.shard_map.log_key == log_key:
                 return current, proposer
