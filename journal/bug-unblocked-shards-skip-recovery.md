@@ -17,11 +17,14 @@ node holds. A replica that enters a recovery epoch discards its peers' fences; v
 on a wrong backup would make the right one obsolete.
 
 **Cost.** A needless or repeated command is no longer without effect: running turns fail, the shards catch up, and the indexes
-are rebuilt. It waits for a node whose disk has failed. Two recoveries from the same backups get the same epoch, so a copy from
-between them is only [checked for conflicts](bug-copy-from-abandoned-history.md).
+are rebuilt. It waits for a node whose disk has failed.
+
+**Failed attempt.** The epoch first was the restored version plus 100,000. A tester rolled back past an earlier recovery, whose
+copy then had the higher epoch, and erased every shard. The version is now at least the clock's time in microseconds. The same
+tester saw a lost node rejoin with its former replica's fences, and fence two wiped peers; a new replica now discards them.
 
 **Restores in place.** Two sites whose files are restored into their directories do not wait, although the manual said so.
 A reverted snapshot equals a restart, since the third replica missed the writes. The manual now names the command for that too.
 
-**Test.** The races `restore_copy_after_recovery_of_all_shards` and `restore_copy_after_interrupted_recovery_of_all_shards`,
+**Test.** The races from `restore_copy_after_recovery_of_all_shards` to `add_lost_node_whose_peers_were_wiped`,
 and the recovery under load in `tests/faults/test_site_changes.py`.

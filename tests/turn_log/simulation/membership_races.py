@@ -741,6 +741,44 @@ async def restore_log_of_the_map_to_an_earlier_version(cluster):
         await cluster.rebalance_shards(goal._replace(accept_data_loss=True))
 
 
+@register_race()
+async def recover_twice_from_the_same_backups(cluster):
+    """A ballot's round stands for the clock. The copy of a is from between the recoveries."""
+    backups = {node: process.store.durable_image for node, process in cluster.processes.items()}
+    goal, copies = RebalanceGoal(create_locations("abc"), accept_data_loss=True), []
+    for time_s, turn_count in ((1_000_000, 2), (1_000_060, 1)):
+        for node, image in backups.items():
+            cluster.crash_node(node)
+            cluster.disk_images[node].append(image)
+        await cluster.scheduler.sleep(CALL_TIMEOUT_MS)
+        cluster.checker.accept_data_loss([])
+        await cluster._restart_all_nodes()
+        cluster.processes["e"].create_ballot(minimum_round=time_s * 10**6)
+        await cluster.advance_map(goal._replace(recover_all_shards=True))
+        await cluster.rebalance_shards(goal)
+        for _ in range(turn_count):
+            await cluster.save_turn_on("ab")
+        copies.append(cluster.processes["a"].store.durable_image)
+    cluster.crash_node("a")
+    cluster.disk_images["a"].append(copies[0])
+
+
+@register_race()
+async def add_lost_node_whose_peers_were_wiped(cluster):
+    for node in "bcbcbc":
+        cluster.restart_node(node)
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    cluster.crash_node("a")
+    for node in "bc":
+        cluster.restart_node(node, image_index=0)
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(cluster.create_goal(lost="a", accept_data_loss=True))
+    goal = cluster.create_goal(retiring="de")
+    await cluster.advance_map(goal)
+    cluster.start_node("a")
+    await cluster.rebalance_shards(goal)
+
+
 @register_race("recover_without_catch_up")
 async def accept_data_loss_that_loses_nothing(cluster):
     await _save_turn_on_newcomer(cluster)

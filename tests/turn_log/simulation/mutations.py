@@ -282,7 +282,7 @@ def trust_learner_of_earlier_release(original, self, replicas):
 
 
 @register_mutation(reconfiguration, "plan_recovery_map")
-def recover_only_blocked_shards(original, current, targets, lost, reports, recover_all_shards):
+def recover_only_blocked_shards(original, current, targets, lost, reports, *_):
     return original(current, targets, lost, reports)
 
 

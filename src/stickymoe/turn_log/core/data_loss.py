@@ -37,11 +37,12 @@ def plan_recovery_map(
     lost: Collection[str],
     reports: Mapping[str, ReplicaReport],
     recover_all_shards: bool = False,
+    time_us: int = 0,
 ) -> ShardMap | None:
     """Continue each blocked shard from its surviving sources. Returns None if none is blocked.
 
     A shard whose disks were all emptied or restored is not blocked, so only `recover_all_shards`
-    ends its earlier history.
+    ends its earlier history. That history may have had later maps, which `time_us` exceeds.
     """
     blocked_shards = [
         shard
@@ -56,6 +57,8 @@ def plan_recovery_map(
     version = current.version + 1
     if get_shard(current.log_key) in blocked_shards:  # The survivors may lack slots of that log.
         version = current.version + RECOVERY_VERSION_STEP
+    if recover_all_shards and not lost:  # Equal commands must give new members equal versions.
+        version = max(version, time_us)
     locations = {**current.locations, **targets}
     allocator = ShardAllocator(targets, locations, current.shards.values())
     shards = current.shards | {

@@ -188,8 +188,15 @@ async def _recover_shards(
     reports: Mapping[str, ReplicaReport],
 ) -> ShardMap | None:
     """Install and return a map in which no shard needs a lost node, unless `current` is one."""
+    time_us = environment.create_ballot(0).round  # Rounds follow the clock.
     plan = partial(
-        plan_recovery_map, current, goal.targets, goal.lost, reports, goal.recover_all_shards
+        plan_recovery_map,
+        current,
+        goal.targets,
+        goal.lost,
+        reports,
+        goal.recover_all_shards,
+        time_us,
     )
     if (planned := await environment.run_on_replica(lambda _: plan())) is None:
         return None

@@ -67,7 +67,8 @@ class ShardState:
         self._merged_sources: set[str] = set()
         self._missing_heads: dict[str, Head] = {}
         self._overflows: dict[str, KeyFilter] = {}  # By the source that has those keys.
-        if self.trust.is_withheld:
+        stored_join_version = fences.get(name, self.generation).join_version
+        if self.trust.is_withheld or stored_join_version != self.generation.join_version:
             self._discard_peer_fences()
         self.adopt_replicas(replicas)
 
@@ -158,7 +159,7 @@ class ShardState:
             self._overflows[node] = missing.overflow
 
     def _discard_peer_fences(self) -> None:
-        """Fences from before a recovery may be of a lost history. Every source registers again."""
+        """Those from before a recovery, or of a former replica, may be of a lost history."""
         self.fences = {node: fence for node, fence in self.fences.items() if node == self._name}
 
     def _join_sources(self) -> None:
