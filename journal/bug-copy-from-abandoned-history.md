@@ -40,4 +40,5 @@ the stored format, would not help existing copies, and was not tried. Peers also
 dialogues that nobody continued; a turn that is saved during that merge can be replaced.
 
 **Test.** `tests/turn_log/test_rolled_back_cluster.py`, and the race `restore_snapshot_of_abandoned_history`. Every random
-schedule fails if a sync is refused. `test_abandoned_deletion_erases_no_turn_saved_after_a_rollback` is expected to fail.
+schedule fails if a sync is refused. `test_abandoned_deletion_erases_no_turn_saved_after_a_rollback` and
+`tests/turn_log/test_open_bugs.py::test_abandoned_site_change_loses_no_turn_saved_after_a_rollback` are expected to fail.

@@ -23,8 +23,5 @@ are rebuilt. It waits for a node whose disk has failed.
 copy then had the higher epoch, and erased every shard. The version is now at least the clock's time in microseconds. The same
 tester saw a lost node rejoin with its former replica's fences, and fence two wiped peers; a new replica now discards them.
 
-**Restores in place.** Two sites whose files are restored into their directories do not wait, although the manual said so.
-A reverted snapshot equals a restart, since the third replica missed the writes. The manual now names the command for that too.
-
 **Test.** The races from `restore_copy_after_recovery_of_all_shards` to `add_lost_node_whose_peers_were_wiped`,
 and the recovery under load in `tests/faults/test_site_changes.py`.

@@ -64,6 +64,48 @@ def test_old_process_that_regains_its_address_beside_a_restarted_peer_fences_no_
     SteppedCluster().run_script(route_restarted_peer_to_old_process)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-in-place.md")
+def test_two_nodes_that_are_restored_into_their_directories_wait():
+    async def restore_two_nodes_in_place(cluster):
+        snapshots = {node: cluster.processes[node].store.durable_image for node in "ab"}
+        await cluster.save_turn_on("ab")
+        for node, image in snapshots.items():
+            cluster.crash_node(node)
+            cluster.disk_images[node].append(image)
+            cluster.start_node(node)
+        for node in "abab":  # Asserts that every quorum has the turn.
+            await cluster.sync_node(node, "abc".replace(node, ""))
+        cluster.restart_node("a", image_index=len(cluster.disk_images["a"]) - 2)
+
+    SteppedCluster().run_script(restore_two_nodes_in_place)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-copy-from-abandoned-history.md"
+)
+def test_abandoned_site_change_loses_no_turn_saved_after_a_rollback():
+    async def restore_copy_with_later_map(cluster):
+        backups = {node: process.store.durable_image for node, process in cluster.processes.items()}
+        cluster.syncs_in_background = True
+        await cluster.rebalance_shards(cluster.create_goal(retiring="bc"))
+        cluster.syncs_in_background = False
+        abandoned_index = len(cluster.disk_images["a"])
+        for node, image in backups.items():
+            cluster.crash_node(node)
+            cluster.disk_images[node].append(image)
+            cluster.start_node(node)
+        for node in "abcde":
+            await cluster.sync_node(node, "abc".replace(node, ""))
+        await cluster.save_turn_on("bc")
+        cluster.restart_node("a", abandoned_index)
+        for node in "bc":
+            await cluster.sync_node(node, "a")
+            cluster.processes[node].replica.erase_moved_shards()
+        assert any(process.store.get_head(KEYS[0]).length for process in cluster.processes.values())
+
+    SteppedCluster().run_script(restore_copy_with_later_map)
+
+
 def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):
     old_key_count, get_key_hash = 2000, shard_map.xxh3_64_intdigest
     monkeypatch.setattr(
