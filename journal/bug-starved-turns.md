@@ -17,8 +17,7 @@ minutes.
 **Cost.** In a long overload a node may exceed its pressure limit by a quarter, and spend a quarter
 of its time emptying memory for old turns.
 
-**Still open.** In an overloaded `restarts` audit of 99,366 turns, two `/v1/responses` requests without an
-`Idempotency-Key` still failed for 180 s. They were not traced. A retry that starts a new branch has a
-new key, and so would never gain priority.
+**Later finds.** Turns still gained no priority [without an `Idempotency-Key`](bug-unkeyed-retry-priority.md), or if they
+[changed their node](bug-first-turn-restarts-wait.md). Both are fixed. [Overlapping long replies](bug-reservation-too-short.md) can still starve one.
 
 **Tests.** `tests/engine/test_fair_admission.py`.
