@@ -39,6 +39,6 @@ second, for which no turn waits.
 
 One record per dialogue would make every later turn read the dialogues with its opening.
 
-**Tests.** `tests/openai_api/test_suffix_forwarding.py`, and `test_dialogue_api_histories.py`, which has two expected failures.
+**Tests.** `tests/openai_api/test_record_writer.py`, and `test_dialogue_api_histories.py`, which has two expected failures.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

@@ -50,7 +50,7 @@ values prevent it.
 **Cost.** One more index write per OpenAI turn, and one more read per resent history, each beside
 the existing ones. The record, with up to 16 digests of 8 bytes, is permanent.
 
-**Tests.** `tests/openai_api/test_altered_histories.py`, `test_suffix_forwarding.py` and `test_legacy_index.py`.
+**Tests.** `tests/openai_api/test_altered_histories.py`, `test_record_writer.py` and `test_legacy_index.py`.
 `test_rewritten_reply_does_not_continue_an_equal_conversation` is expected to fail.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

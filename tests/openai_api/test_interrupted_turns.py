@@ -8,6 +8,7 @@ import pytest
 
 from stickymoe.dialogues import history_index
 from stickymoe.dialogues.home import Home
+from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.errors import TurnConflictError, UnavailableError
 from stickymoe.schema import PageQuery
 from tests.support.dialogue_cluster import verify_history
@@ -26,13 +27,15 @@ def endpoint():
 async def test_history_with_two_saved_replies_branches_without_a_shared_entry(
     cluster, streaming_sender, monkeypatch
 ):
-    async def fail_write(*_arguments):
-        raise UnavailableError("no quorum")
+    async def fail_write(writer, key, view, entry, *arguments, **options):
+        if isinstance(entry, history_index.SharedEntry):
+            raise UnavailableError("no quorum")
+        return await insert_entry(writer, key, view, entry, *arguments, **options)
 
-    node = cluster.nodes[0]
+    node, insert_entry = cluster.nodes[0], RecordWriter.insert_entry
     first = await streaming_sender.send(node, HELLO)
     with monkeypatch.context() as patch:
-        patch.setattr(history_index, "propose_entry", fail_write)
+        patch.setattr(RecordWriter, "insert_entry", fail_write)
         with pytest.raises(openai.APIError, match="no quorum"):
             await streaming_sender.send(node, HELLO)
     await streaming_sender.send(node, build_messages("hello", first.text, "secret"))

@@ -17,9 +17,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import UNSET
 
 from stickymoe.config.api_keys import Tenant
-from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
+from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.request_claims import (
     Claim,
     ClaimLog,
@@ -28,7 +28,6 @@ from stickymoe.dialogues.request_claims import (
     get_request_tag,
 )
 from stickymoe.dialogues.suffix_index import (
-    StreamSuffixIndex,
     SuffixIndex,
     compute_prompt_digests,
     compute_suffix_digests,
@@ -144,10 +143,11 @@ PrefixReader = Callable[[Tenant, Position], Awaitable[SavedPrefix]]
 class HistoryIndex:
     """Each method raises UnavailableError without a quorum."""
 
-    def __init__(self, turn_log: TurnLog) -> None:
+    def __init__(self, turn_log: TurnLog, writer: RecordWriter) -> None:
         self.turn_log = turn_log
-        self._prompt_logs = PromptLogs(turn_log, StreamSuffixIndex(turn_log))
-        self._suffixes = SuffixIndex(turn_log)
+        self._writer = writer
+        self._prompt_logs = PromptLogs(turn_log, writer)
+        self._suffixes = SuffixIndex(turn_log, writer)
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES)
         self._latest_dialogue_ids = LruCache[str](LATEST_DIALOGUE_CAPACITY)
@@ -222,7 +222,9 @@ class HistoryIndex:
                     if (prefix := await read_prefix(history.tenant, turn)).exchanges:
                         break
                 entry = _create_shared_entry(history, position.dialogue_id, prefix)
-            await propose_entry(logs.view, index, entry)
+            await self._writer.insert_entry(
+                logs.key, logs.view, entry, index + 1, updates_view=True
+            )
         self._retain_view(logs.key, logs.view)
         return record
 

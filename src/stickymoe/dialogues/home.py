@@ -34,6 +34,7 @@ from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.prompt_log import PromptLogs
 from stickymoe.dialogues.record_keys import build_dialogue_key
+from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.records import (
     HistoryCodec,
     TurnRecord,
@@ -45,7 +46,6 @@ from stickymoe.dialogues.records import (
 from stickymoe.dialogues.request_claims import ClaimLog, get_request_tag
 from stickymoe.dialogues.running_turn import RunningTurn
 from stickymoe.dialogues.standby import StandbyCaches
-from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.dialogues.turn_indexer import TurnIndexer
 from stickymoe.dialogues.user_index import UserIndex
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, InferenceEngine
@@ -91,14 +91,16 @@ class Home:
         standby: StandbyCaches,
         clock: ClusterClock,
         tasks: TaskSet,
-        stream_suffixes: StreamSuffixIndex,
+        record_writer: RecordWriter,
     ) -> None:
         self.codec = codec
         self._encoder = PromptEncoder(codec.model, codec.context_limit)
         self.user_index = UserIndex(turn_log)
-        self._prompt_logs = PromptLogs(turn_log, stream_suffixes)
+        self._prompt_logs = PromptLogs(turn_log, record_writer)
         self.openai_tenants = OpenAiTenants(turn_log, tasks)
-        self._turn_indexer = TurnIndexer(self.openai_tenants, stream_suffixes, tasks)
+        self._turn_indexer = TurnIndexer(
+            self.openai_tenants, self._prompt_logs.stream_suffixes, tasks
+        )
         self.prompt_token_count = self.cached_token_count = 0
         self._address = config.address
         self._engine = engine

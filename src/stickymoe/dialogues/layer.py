@@ -18,13 +18,13 @@ from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.moved_dialogues import MovedDialogueMonitor
+from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.records import HistoryCodec
 from stickymoe.dialogues.retention import RetentionSweeper
 from stickymoe.dialogues.router import TurnRouter
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.dialogues.shedding import TurnShedder
 from stickymoe.dialogues.standby import StandbyCaches
-from stickymoe.dialogues.suffix_forwarding import ForwardingSuffixIndex
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
 from stickymoe.model.registry import Model
@@ -60,6 +60,7 @@ class DialogueLayer:
         costs = CopyCosts(config, model.config)
         standby = StandbyCaches(transport, self.balancer, caches, copier, costs, tasks)
         self.clock = clock = ClusterClock(transport, membership)
+        record_writer = RecordWriter(turn_log, transport, membership)
         self.home = Home(
             config,
             codec,
@@ -71,7 +72,7 @@ class DialogueLayer:
             standby,
             clock,
             tasks,
-            ForwardingSuffixIndex(turn_log, transport, membership),
+            record_writer,
         )
         self.home.user_index.connect_peers(transport, membership)
         watches = WatchClient(
@@ -92,9 +93,11 @@ class DialogueLayer:
         self._rebuilder = IndexRebuilder(config.name, turn_log, self._reindex_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.legacy_index = LegacyIndex(
-            config.name, turn_log, self.home.user_index, self.home.openai_tenants
+            config.name, turn_log, self.home.user_index, self.home.openai_tenants, record_writer
         )
-        self.chat_service = ChatService(self.service, HistoryIndex(turn_log), self.legacy_index)
+        self.chat_service = ChatService(
+            self.service, HistoryIndex(turn_log, record_writer), self.legacy_index
+        )
         self.drainer = Drainer(
             self.home, self.balancer, engine, caches, transport, turn_log, copier, costs
         )

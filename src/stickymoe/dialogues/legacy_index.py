@@ -12,6 +12,7 @@ from stickymoe.dialogues.branches import remove_context
 from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key, compute_digest
+from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.records import decode_context, decode_record
 from stickymoe.dialogues.request_claims import REQUEST_ID_PATTERN, get_request_tag, is_legacy_id
 from stickymoe.dialogues.suffix_index import SuffixIndex, compute_suffix_digests
@@ -29,11 +30,16 @@ MIN_RECORDED_KEY_COUNT = 10_000
 
 class LegacyIndex:
     def __init__(
-        self, node_name: str, turn_log: TurnLog, user_index: UserIndex, tenants: OpenAiTenants
+        self,
+        node_name: str,
+        turn_log: TurnLog,
+        user_index: UserIndex,
+        tenants: OpenAiTenants,
+        writer: RecordWriter,
     ) -> None:
         self._node_name = node_name
         self._turn_log = turn_log
-        self._suffixes = SuffixIndex(turn_log)
+        self._suffixes = SuffixIndex(turn_log, writer)
         self._id_tries = user_index
         self._tenants = tenants
 

@@ -9,9 +9,9 @@ from collections.abc import Sequence
 
 import msgspec
 
-from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.record_keys import build_record_key
+from stickymoe.dialogues.record_writer import RecordWriter, insert_locally
 from stickymoe.dialogues.records import decode_context, resolve_user_keys
 from stickymoe.dialogues.request_claims import Position, get_request_tag, has_user_tag
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
@@ -54,8 +54,10 @@ def build_prompt_key(
 class PromptLog:
     """Each coroutine raises UnavailableError without a quorum."""
 
-    def __init__(self, view: DialogueLog) -> None:
+    def __init__(self, key: str, view: DialogueLog, writer: RecordWriter) -> None:
+        self._key = key
         self._view = view
+        self._writer = writer
 
     @property
     def is_full(self) -> bool:
@@ -98,17 +100,19 @@ class PromptLog:
     def has_stream(self, dialogue_id: str, request_tag: str) -> bool:
         return _StreamEntry(dialogue_id, request_tag) in self._list_entries()
 
-    async def add_stream(self, dialogue_id: str, request_tag: str) -> None:
-        await self._add_entry(_StreamEntry(dialogue_id, request_tag))
+    async def add_stream(self, dialogue_id: str, request_tag: str) -> bool:
+        """Returns False if the log is too full to list the stream."""
+        entry = _StreamEntry(dialogue_id, request_tag)
+        return await self._writer.insert_entry(self._key, self._view, entry, MAX_ENTRY_COUNT)
 
     async def add_reply(self, history_key: str, position: Position, request_tag: str) -> None:
-        await self._add_entry(
-            _ReplyEntry(position.dialogue_id, position.index, history_key, request_tag)
-        )
-
-    async def _add_entry(self, entry: _StreamEntry | _ReplyEntry) -> None:
-        while not (self.is_full or entry in self._list_entries()):
-            await propose_entry(self._view, len(self._view.payloads), entry)
+        entry = _ReplyEntry(position.dialogue_id, position.index, history_key, request_tag)
+        if position.index:  # Conversations with an equal prompt branch, and so save only turn 0.
+            await insert_locally(self._view, entry, MAX_ENTRY_COUNT)
+        else:
+            await self._writer.insert_entry(
+                self._key, self._view, entry, MAX_ENTRY_COUNT, updates_view=True
+            )
 
     def _list_entries(self) -> list[_StreamEntry | _ReplyEntry]:
         return list(map(_decode_entry, self._view.payloads))
@@ -117,13 +121,14 @@ class PromptLog:
 class PromptLogs:
     """Keeps recent views: a full log needs no round trip, and local writers share one ballot."""
 
-    def __init__(self, turn_log: TurnLog, stream_suffixes: StreamSuffixIndex) -> None:
+    def __init__(self, turn_log: TurnLog, writer: RecordWriter) -> None:
+        self._writer = writer
         self._turn_log = turn_log
         self._logs = LruCache[PromptLog](LOG_CACHE_CAPACITY)
-        self.stream_suffixes = stream_suffixes
+        self.stream_suffixes = StreamSuffixIndex(turn_log, writer)
 
     def open_log(self, key: str) -> PromptLog:
-        log = self._logs.get(key) or PromptLog(self._turn_log.open_dialogue(key))
+        log = self._logs.get(key) or PromptLog(key, self._turn_log.open_dialogue(key), self._writer)
         self._logs.put(key, log)
         return log
 
@@ -141,8 +146,10 @@ class PromptLogs:
             self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id)
             for digests in compute_stream_digests(call, payloads)
         )
-        await asyncio.gather(log.add_stream(dialogue_id, request_tag), *suffix_writes)
-        return log.has_stream(dialogue_id, request_tag)
+        is_listed, _ = await asyncio.gather(
+            log.add_stream(dialogue_id, request_tag), asyncio.gather(*suffix_writes)
+        )
+        return is_listed
 
 
 def compute_stream_digests(call: TurnCall, payloads: Sequence[bytes]) -> list[list[bytes]]:

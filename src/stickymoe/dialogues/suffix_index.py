@@ -9,8 +9,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.record_keys import build_record_key, compute_digest
+from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -58,13 +58,17 @@ class SuffixIndex:
     TRIE_NAME = "suffix-v1"
     MAX_ENTRY_COUNT = 4
 
-    def __init__(self, turn_log: TurnLog) -> None:
+    def __init__(self, turn_log: TurnLog, writer: RecordWriter) -> None:
+        self._writer = writer
         self._turn_log = turn_log
         self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
 
     async def add_turn(self, tenant_name: str, digests: list[bytes], dialogue_id: str) -> None:
+        entry = _SuffixEntry(dialogue_id, digests)
         for digest in digests:
-            if await self._insert_entry(self._build_key(tenant_name, digest), digests, dialogue_id):
+            key = build_record_key(tenant_name, self.TRIE_NAME, digest)
+            view = self._open_view(key)
+            if await self._writer.insert_entry(key, view, entry, self.MAX_ENTRY_COUNT):
                 return
 
     async def read_dialogue_ids(self, tenant_name: str, digests: list[bytes]) -> set[str]:
@@ -74,7 +78,7 @@ class SuffixIndex:
     async def read_matches(self, tenant_name: str, digests: list[bytes]) -> list[_SuffixEntry]:
         matches: list[_SuffixEntry] = []
         for digest in digests:
-            view = self._open_view(self._build_key(tenant_name, digest))
+            view = self._open_view(build_record_key(tenant_name, self.TRIE_NAME, digest))
             if len(view.payloads) < self.MAX_ENTRY_COUNT:
                 await view.read()
             entries = _list_entries(view)
@@ -82,16 +86,6 @@ class SuffixIndex:
             if len(entries) < self.MAX_ENTRY_COUNT:
                 return matches
         return [*matches, _SuffixEntry(UNKNOWN_ID, digests)]
-
-    async def _insert_entry(self, key: str, digests: list[bytes], dialogue_id: str) -> bool:
-        """Returns False if the log `key` is full without the entry."""
-        view, entry = self._open_view(key), _SuffixEntry(dialogue_id, digests)
-        while len(view.payloads) < self.MAX_ENTRY_COUNT and entry not in _list_entries(view):
-            await propose_entry(view, len(view.payloads), entry)
-        return entry in _list_entries(view)
-
-    def _build_key(self, tenant_name: str, digest: bytes) -> str:
-        return build_record_key(tenant_name, self.TRIE_NAME, digest)
 
     def _open_view(self, key: str) -> DialogueLog:
         view = self._views.get(key) or self._turn_log.open_dialogue(key)

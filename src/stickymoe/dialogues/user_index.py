@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.contended_append import FORWARD_TIMEOUT_S, propose_entry
 from stickymoe.dialogues.index_rebuild import RebuildProgress
 from stickymoe.dialogues.record_keys import build_record_key, compute_digest
 from stickymoe.errors import RetryableError, UnavailableError
@@ -27,7 +27,6 @@ from stickymoe.turn_log.service import DialogueLog, TurnLog
 BUCKET_CAPACITY = 32
 PATH_DIGITS = "01234567"
 VIEW_CACHE_CAPACITY = 1024
-FORWARD_TIMEOUT_S = 2.0
 
 # Takes a user key, a bucket path and a dialogue id. Returns False if the bucket is full.
 INSERT_ID = Method("dialogues.insert_user_dialogue", tuple[str, str, str], bool)

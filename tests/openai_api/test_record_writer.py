@@ -2,12 +2,14 @@
 
 import asyncio
 import itertools
+from collections import defaultdict
 
 import pytest
 
-from stickymoe.dialogues import suffix_forwarding, suffix_index, turn_indexer
+from stickymoe.dialogues import record_writer, turn_indexer
 from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
+from stickymoe.turn_log.core.proposer import Proposer
 from tests.support.configs import create_nearest_home_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
@@ -17,7 +19,7 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture(autouse=True)
 def disable_write_timeouts(monkeypatch):
-    monkeypatch.setattr(suffix_forwarding, "FORWARD_TIMEOUT_S", 600)
+    monkeypatch.setattr(record_writer, "FORWARD_TIMEOUT_S", 600)
     monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
 
 
@@ -51,17 +53,17 @@ async def test_home_that_is_cut_off_from_two_replicas_indexes_its_turn(tmp_path,
 
 
 async def test_streams_with_an_equal_message_share_one_proposer(tmp_path, monkeypatch):
-    views, propose_entry = set(), suffix_index.propose_entry
+    proposer_names, try_append = defaultdict(set), Proposer._try_append
 
-    async def record_view(view, *arguments):
-        if view._proposer._key == build_log_key("hello"):
-            views.add(view)
-        await propose_entry(view, *arguments)
+    async def record_proposer(proposer, *arguments, **options):
+        proposer_names[proposer._key].add(proposer._environment.name)
+        return await try_append(proposer, *arguments, **options)
 
-    monkeypatch.setattr(suffix_index, "propose_entry", record_view)
     async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(3)) as cluster:
         sender, messages = TurnSender("chat", is_streamed=True), build_messages("hello")
         for node in cluster.nodes:  # A missed heartbeat must not select another writer.
             monkeypatch.setattr(node.membership, "is_available", lambda _: True)
+            await wait_until_tenant_is_known(node)
+        monkeypatch.setattr(Proposer, "_try_append", record_proposer)
         await asyncio.gather(*(sender.send(node, messages) for node in cluster.nodes))
-    assert len(views) == 1
+    assert set(map(len, proposer_names.values())) == {1}
