@@ -18,7 +18,10 @@ source, and passes repeat while they find a copy of what the first one erased. N
 - The same check for a resent history. Its client sent that text, so the result equals that of a request after the deletion.
   Its source may also belong to another conversation, whose deletion must not fail it.
 
-**Cost.** Such a branch's first token waits for one read, and for the index write if it has an end user. A branch whose
-home fails after its source's deletion gets 404. A home of an earlier release ignores the new field, and makes no check.
+**What failed.** At first a replacement home repeated the check, and so ended a started branch whose source was deleted since.
+The first home now reports its check to the entry node, which tells the replacement.
+
+**Cost.** Such a branch's first token waits for one read, and for the index write if it has an end user.
+A home of an earlier release ignores the new field, and makes no check.
 
 **Test.** `tests/openai_api/test_delayed_branches.py`.

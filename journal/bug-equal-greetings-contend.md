@@ -15,6 +15,9 @@ After 2 s or an error they propose the entry themselves.
 | 20 ms | 1.0-1.3 s | 0.20-0.24 s | 0.13 s |
 | 150 ms | 8-15 s | 1.2-1.4 s, without errors | 0.8 s |
 
+**What failed.** A tester put one of three sites 120 ms away, and a third of the first tokens then waited for it. A node now skips
+a replica that is much more distant than its nearest quorum. Nodes in different regions may thus select different replicas.
+
 **Cost.** One more round trip for each forwarded write, and two for the reply of a dialogue's turn 0, which is read back.
 Equal prompts still take one round trip each at that replica, until their log is full after nine entries.
 

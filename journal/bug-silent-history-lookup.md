@@ -20,6 +20,9 @@ that is still in its lookup commits to a branch, whose id is known from the star
 - Only a shorter padding interval: the headers could name a position that the home is about to refuse, at every attempt.
   So they wait while a home checks the position. That wait is the silence that the dialogue API has too.
 
+**What failed.** A tester erased an end user 14 s into a healthy reply. The SDK returned the error's JSON, which had status 200,
+as a completion without an id. Earlier releases did that after 50 s. Such a body now begins with `error: `, so that no SDK can parse it.
+
 **Cost.** An error after 12 s is an event, a broken connection or a body with status 200, instead of a status.
 
 **Still open.** An unstreamed request that is refused after 12 s thus gets no explicit `busy`. Its first byte had to be a

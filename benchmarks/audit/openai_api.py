@@ -88,7 +88,8 @@ class AuditClient(NodeClient):
             if body["stream"]:
                 result = await _read_events(response.content, on_token)
             else:
-                result = _decode_or_raise(await response.read())
+                content = (await response.read()).lstrip().removeprefix(b"error: ")
+                result = _decode_or_raise(content)
         _record_result(path, result, operation)
 
     async def get_response(self, response_id: str, operation: Operation) -> None:

@@ -114,5 +114,7 @@ async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cl
     ) as response:
         await wait_until_started(cluster)
         await node.client.delete_dialogue(dialogue_id)
-        [body] = await asyncio.gather(response.json(), return_exceptions=True)
-    assert isinstance(body, dict) and body["error"]["code"] == "not_found"
+        [body] = await asyncio.gather(response.read(), return_exceptions=True)
+    # An SDK would return a JSON body as a success.
+    assert isinstance(body, bytes) and body.lstrip().startswith(b"error: ")
+    assert json.loads(body.lstrip().removeprefix(b"error: "))["error"]["code"] == "not_found"

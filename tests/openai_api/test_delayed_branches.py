@@ -1,12 +1,17 @@
 """A branch of a `previous_response_id` does not save the text of a deleted dialogue again."""
 
+import asyncio
+import math
+
 import openai
 import pytest
 
 from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.service import DialogueService
+from stickymoe.errors import UnavailableError
 from stickymoe.schema import PageQuery
 from tests.support.openai_clients import TurnSender
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("headers", [None, {"Idempotency-Key": "key"}], ids=["unkeyed", "keyed"])
@@ -44,3 +49,26 @@ async def test_erasure_follows_a_chain_of_branches(cluster, monkeypatch):
     await node.client.erase_dialogues("ann")
     assert not (await node.client.list_dialogues(PageQuery("ann"))).data
     assert len({reply.dialogue_id for reply in replies}) == 4
+
+
+@pytest.mark.parametrize("is_streamed", [True, False])
+async def test_started_branch_outlasts_its_source_and_its_home(cluster, is_streamed):
+    def find_streaming_home():
+        for home in cluster.nodes:
+            if any(turn.is_streaming for turn in home.dialogues.home._running.values()):
+                return home
+        return None
+
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed)
+    first = await sender.send(node, "hello")
+    await cluster.wait_until_idle()
+    cluster.configure_engines(token_limit=1)
+    fields = {"previous_response_id": first.id, "instructions": "new"}
+    branch = asyncio.create_task(sender.send(node, "next", **fields))
+    await wait_until(find_streaming_home)
+    home = find_streaming_home()
+    await node.client.delete_dialogue(first.dialogue_id)
+    cluster.configure_engines(token_limit=math.inf)
+    home.engine.token_limit, home.engine.failure = 1, UnavailableError("no expert")
+    (outcome,) = await asyncio.gather(branch, return_exceptions=True)
+    assert not isinstance(outcome, Exception)

@@ -63,7 +63,18 @@ async def test_streams_with_an_equal_message_share_one_proposer(tmp_path, monkey
         sender, messages = TurnSender("chat", is_streamed=True), build_messages("hello")
         for node in cluster.nodes:  # A missed heartbeat must not select another writer.
             monkeypatch.setattr(node.membership, "is_available", lambda _: True)
+            monkeypatch.setattr(node.membership, "get_rtt_s", lambda _: 0.0)
             await wait_until_tenant_is_known(node)
         monkeypatch.setattr(Proposer, "_try_append", record_proposer)
         await asyncio.gather(*(sender.send(node, messages) for node in cluster.nodes))
     assert set(map(len, proposer_names.values())) == {1}
+
+
+async def test_no_write_is_forwarded_to_a_distant_replica(cluster, monkeypatch):
+    node, near_node, distant_node = cluster.nodes
+    rtts_s = {node.config.name: 0.0, near_node.config.name: 0.002, distant_node.config.name: 0.12}
+    monkeypatch.setattr(node.membership, "get_rtt_s", rtts_s.get)
+    monkeypatch.setattr(node.membership, "is_available", lambda _: True)
+    select_writer = node.dialogues.home._prompt_logs._writer._select_writer
+    writers = {select_writer(build_log_key(str(index))) for index in range(100)}
+    assert writers == {node.config.name, near_node.config.name}

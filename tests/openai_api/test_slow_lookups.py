@@ -159,7 +159,8 @@ async def test_refusal_after_the_headers_is_not_a_reply(
     if error_type is BusyError and not is_streamed:
         assert isinstance(body, aiohttp.ClientPayloadError)
     else:
-        assert json.loads(body.rpartition(b"data: ")[2])["error"]["code"] == error_type.code
+        prefix = b"data: " if is_streamed else b"error: "
+        assert json.loads(body.partition(prefix)[2])["error"]["code"] == error_type.code
 
 
 async def test_late_refusal_is_an_explicit_busy(

@@ -20,6 +20,8 @@ from stickymoe.errors import RetryableError
 
 # Below the 60 s for which nginx waits for a byte by default. A proxy need not identify itself.
 PADDING_INTERVAL_S = 50.0
+# Makes the body invalid JSON, since an SDK returns any JSON with status 200 as a success.
+LATE_ERROR_PREFIX = b"error: "
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +77,9 @@ async def _send_padded_body(
         logger.info("padded response interrupted", extra={"code": failure.code})
         # A client retries a broken connection, and a POST would save its deleted history again.
         is_final = not isinstance(failure, RetryableError) and request.method == "POST"
-        body = msgspec.json.encode(to_error_event(failure)) if is_final else None
+        body = (
+            LATE_ERROR_PREFIX + msgspec.json.encode(to_error_event(failure)) if is_final else None
+        )
     if body is None or get_headers() != headers:
         request.protocol.force_close()
     else:

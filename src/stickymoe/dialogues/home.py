@@ -394,8 +394,10 @@ class Home:
             is_listed = await self._prompt_logs.add_stream(call, view.payloads)
             if not is_listed and (claim_log := self._open_position_claim(call)):
                 await claim_log.mark_unlisted_stream(call.origin.request_id)
-        if call.origin.source_id and (saved := await self._confirm_source(turn, view)):
-            return saved
+        if call.origin.source_id:
+            if not call.is_source_confirmed and (saved := await self._confirm_source(turn, view)):
+                return saved
+            turn.report_confirmed_source()
         reply, result = await self._stream_and_index(turn, view)
         if wait_for_index is not None:  # The tenant's record may have been read meanwhile.
             await wait_for_index()

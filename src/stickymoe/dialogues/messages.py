@@ -79,6 +79,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """How many leading replies of `turn_input.history` come from saved turns."""
     retry_key: str | None = None
     """See `GenerationRequest.retry_key`."""
+    is_source_confirmed: bool = False
+    """An earlier home has started this turn, so a deletion of `origin.source_id` cannot end it."""
 
     @property
     def waiter_key(self) -> str:

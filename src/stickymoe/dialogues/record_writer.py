@@ -17,6 +17,8 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 VIEW_CACHE_CAPACITY = 1024
+MAX_WRITER_RTT_RATIO = 1.5
+RTT_TOLERANCE_S = 0.005
 # A larger entry may not cross a thin link within `FORWARD_TIMEOUT_S`.
 MAX_FORWARDED_BYTES = 16 << 10
 # Takes a log's key, an entry and the log's capacity. Returns False if the log is full.
@@ -62,7 +64,10 @@ class RecordWriter:
         config, is_available = self._transport.config, self._membership.is_available
         members = list(filter(is_available, self._turn_log.shard_map.get_members(key)))
         if len(members) > 1:
-            return members[0]
+            # A write here needs only the two nearest replicas, so skip a much more distant one.
+            rtts_s = {member: self._membership.get_rtt_s(member) for member in members}
+            max_rtt_s = MAX_WRITER_RTT_RATIO * sorted(rtts_s.values())[1] + RTT_TOLERANCE_S
+            return next(member for member in members if rtts_s[member] <= max_rtt_s)
         peers = (node.name for node in config.nodes if node.site != config.address.site)
         return next(filter(is_available, peers), config.name)
 

@@ -173,6 +173,7 @@ class TurnRouter:
         has_replaced_site = False
         for _ in range(MAX_ROUTING_ATTEMPTS):
             node, call = await self._resolve_home(call, hint)
+            call = replace(call, is_source_confirmed=stream.has_started_turn)
             try:
                 outcome = await self._call_home(node, call, stream)
             except UnavailableError as error:

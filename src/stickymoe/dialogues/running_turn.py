@@ -48,7 +48,7 @@ class RunningTurn:
         self._client_count = 0
         self._waiter_count = 0
         self._sinks: list[TextSink] = []
-        self.has_started = self.is_streaming = False
+        self.has_started = self.is_streaming = self._is_source_confirmed = False
         self._admission: Generation | RetryableError
         try:
             self._admission = engine.submit(request, self._on_tokens)
@@ -81,6 +81,11 @@ class RunningTurn:
             for sink in self._sinks:
                 sink("", TURN_STARTED)
 
+    def report_confirmed_source(self) -> None:
+        self._is_source_confirmed = True
+        for sink in self._sinks:
+            sink("", TURN_STARTED)
+
     def require_generation(self) -> Generation:
         """Return the admitted generation, or raise the engine's refusal."""
         if isinstance(self._admission, RetryableError):
@@ -111,6 +116,8 @@ class RunningTurn:
         self._client_count += 1
         if sink is not None:
             self._sinks.append(sink)
+            if self._is_source_confirmed:
+                sink("", TURN_STARTED)
             self._send_backlog(sink)
         try:
             return await asyncio.shield(self.outcome)
