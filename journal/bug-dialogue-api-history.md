@@ -27,14 +27,15 @@ A tenant record that could not be read within 1 s also counted as absent. Such a
 
 **Cost.** For a tenant that uses both APIs, a permanent key and a write per turn. With 30 ms between sites, its first token
 takes 0.18 s instead of 0.09 s, and 5 s more while the record's shard has no quorum. Other tenants cost one read per home and
-second, for which no turn waits.
+second. A first token waits for that read only if the last one is over 5 s old: without this wait, a tester's first turn
+at each home still joined another conversation.
 
 **Still open.**
 
 | The sender's turn | Why it stays open |
 | --- | --- |
 | Ran while its record's shard, or the tenant's, had no quorum, and the queued record is not yet written or was lost with its home | The turn must complete while its own shard has a quorum. A lookup has only the text, and so cannot find that shard. It reads the same logs, and has the same request, as if the turn had never run. |
-| Precedes the tenant's first OpenAI turn, or follows it within about a second | Indexing every tenant's turns closes this: the expected failure then passes. That gives every tenant the cost above, about 40 ms more CPU time per turn on the measured cluster, and a record per turn that neither deletion nor retention removes. It was rejected, since most of them never resend a history. |
+| Precedes the tenant's first OpenAI turn, or follows it within 5 s | Indexing every tenant's turns closes this: the expected failure then passes. That gives every tenant the cost above, about 40 ms more CPU time per turn on the measured cluster, and a record per turn that neither deletion nor retention removes. It was rejected, since most of them never resend a history. |
 | Was saved by a release through 29e2305 | If it was deleted or unfinished, nothing of it remains, so the request is indistinguishable from the owner's. Saved ones could be indexed by a scan of every log, during which every history must branch. That was not built. |
 
 One record per dialogue would make every later turn read the dialogues with its opening.

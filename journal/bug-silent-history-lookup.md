@@ -26,7 +26,8 @@ as a completion without an id. Earlier releases did that after 50 s. Such a body
 **Cost.** An error after 12 s is an event, a broken connection or a body with status 200, instead of a status.
 
 **Still open.** An unstreamed request that is refused after 12 s thus gets no explicit `busy`. Its first byte had to be a
-status, and the SDKs retry a broken connection, but not an error body with status 200.
+status. The Python SDK retries the broken connection. A tester showed that the Node SDK raises instead, also after a
+late `unavailable`, which earlier releases sent as a status for 50 s.
 `test_late_refusal_is_an_explicit_busy` is expected to fail for it.
 
 **Test.** `tests/openai_api/test_slow_lookups.py`.

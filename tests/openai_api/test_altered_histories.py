@@ -6,7 +6,7 @@ import math
 import openai
 import pytest
 
-from stickymoe.dialogues import running_turn, turn_indexer
+from stickymoe.dialogues import openai_tenants, running_turn, turn_indexer
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex
 from stickymoe.errors import InvalidRequestError
@@ -119,9 +119,11 @@ async def test_trimmed_history_of_a_stopped_stream_continues_no_other(
     assert await get_transcript(node, other.dialogue_id) == texts
 
 
-@pytest.mark.parametrize("api", ["openai", "dialogue"])
+@pytest.mark.parametrize(
+    ("api", "is_tenant_known"), [("openai", True), ("dialogue", True), ("dialogue", False)]
+)
 async def test_trimmed_history_continues_no_other_after_a_slow_index_write(
-    cluster, monkeypatch, api
+    cluster, monkeypatch, api, is_tenant_known
 ):
     """The write proceeds at the second keep-alive, which follows only if no text was sent."""
     may_write, add_turn = asyncio.Event(), StreamSuffixIndex.add_turn
@@ -135,6 +137,9 @@ async def test_trimmed_history_continues_no_other_after_a_slow_index_write(
     other = await sender.send(node, build_messages("question"), 50)
     for home in cluster.nodes:
         await wait_until_tenant_is_known(home)
+        if not is_tenant_known:
+            home.dialogues.home.openai_tenants._views.clear()  # As after a restart.
+    monkeypatch.setattr(openai_tenants, "MAX_WAIT_S", 600)
     monkeypatch.setattr(StreamSuffixIndex, "add_turn", add_after_event)
     monkeypatch.setattr(running_turn, "KEEP_ALIVE_INTERVAL_S", 0.2)
     monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)

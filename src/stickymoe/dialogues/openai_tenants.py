@@ -19,6 +19,8 @@ from stickymoe.turn_log.service import DialogueLog, TurnLog
 
 # Bounds the rate at which all homes read one tenant's record.
 ABSENCE_TTL_S = 1.0
+# After this time, a first token waits for the next read. Only an idle home pays for that.
+MAX_ABSENCE_AGE_S = 5.0
 MAX_WAIT_S = 1.0
 RETRY_INTERVAL_S = 1.0
 
@@ -65,6 +67,10 @@ class OpenAiTenants:
 
     def is_known_tenant(self, tenant_name: str) -> bool:
         return bool(self._open_view(tenant_name).payloads)
+
+    def may_have_tenant(self, tenant_name: str) -> bool:
+        read_age_s = time.monotonic() - self._reads[tenant_name].success_time_s
+        return self.is_known_tenant(tenant_name) or read_age_s > MAX_ABSENCE_AGE_S
 
     async def has_tenant(self, tenant_name: str) -> bool | None:
         """Returns None if the tenant's record could not be read in time."""

@@ -42,7 +42,7 @@ class TurnIndexer:
     def start_indexing(
         self, call: TurnCall, payloads: Sequence[bytes]
     ) -> Callable[[], Awaitable[None]]:
-        """Return a function that waits for the write, if the tenant is known to need one.
+        """Return a function that waits for the write, unless the tenant recently needed none.
 
         The write continues after `WRITE_WAIT_TIMEOUT_S`, and if the turn is cancelled.
         """
@@ -52,7 +52,7 @@ class TurnIndexer:
         deadline_s = time.monotonic() + WRITE_WAIT_TIMEOUT_S
 
         async def wait_for_write() -> None:
-            if not task.done() and self._tenants.is_known_tenant(call.key.partition("/")[0]):
+            if not task.done() and self._tenants.may_have_tenant(call.key.partition("/")[0]):
                 await asyncio.wait([task], timeout=deadline_s - time.monotonic())
 
         return wait_for_write
