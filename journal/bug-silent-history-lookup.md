@@ -22,10 +22,11 @@ that is still in its lookup commits to a branch, whose id is known from the star
 
 **What failed.** A tester erased an end user 14 s into a healthy reply. The SDK returned the error's JSON, which had status 200,
 as a completion without an id. Earlier releases did that after 50 s. Such a body now begins with `error: `, so that no SDK can parse it.
+And an unstreamed turn that starts within 2 s keeps the 50 s, since only its reply is long.
 
 **Cost.** An error after 12 s is an event, a broken connection or a body with status 200, instead of a status.
 
-**Still open.** An unstreamed request that is refused after 12 s thus gets no explicit `busy`. Its first byte had to be a
+**Still open.** An unstreamed request that starts slowly, and is refused after 12 s, gets no explicit `busy`. Its first byte had to be a
 status. The Python SDK retries the broken connection. A tester showed that the Node SDK raises instead, also after a
 late `unavailable`, which earlier releases sent as a status for 50 s.
 `test_late_refusal_is_an_explicit_busy` is expected to fail for it.

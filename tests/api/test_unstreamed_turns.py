@@ -3,10 +3,12 @@
 import asyncio
 import json
 import math
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
 
+from stickymoe.api.openai import reply_writer
 from stickymoe.dialogues.chat import ChatService
 from stickymoe.errors import UnavailableError
 from tests.support.nginx import NGINX_PATH, run_nginx
@@ -118,3 +120,20 @@ async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cl
     # An SDK would return a JSON body as a success.
     assert isinstance(body, bytes) and body.lstrip().startswith(b"error: ")
     assert json.loads(body.lstrip().removeprefix(b"error: "))["error"]["code"] == "not_found"
+
+
+async def test_long_reply_with_a_prompt_start_keeps_its_error_status(cluster, monkeypatch):
+    async def sleep_until_generating(_delay_s):
+        await wait_until_started(cluster)
+        has_expired.set()
+
+    has_expired = asyncio.Event()
+    patched_asyncio = SimpleNamespace(**vars(asyncio) | {"sleep": sleep_until_generating})
+    monkeypatch.setattr(reply_writer, "asyncio", patched_asyncio)
+    monkeypatch.setattr(reply_writer, "SLOW_START_THRESHOLD_S", 600)
+    cluster.configure_engines(token_limit=5)
+    turn = asyncio.create_task(send_turn(cluster, cluster.nodes[0].url, REQUESTS[1]))
+    await has_expired.wait()
+    cluster.configure_engines(failure=UnavailableError("no replica"))
+    [error] = await asyncio.gather(turn, return_exceptions=True)
+    assert isinstance(error, aiohttp.ClientResponseError) and error.status == 503

@@ -11,7 +11,7 @@ from stickymoe.schema import TurnRequest
 
 
 async def send_padded_error(_request):
-    text = '  {"error": {"code": "not_found", "message": "deleted"}}'
+    text = '  error: {"error": {"code": "not_found", "message": "deleted"}}'
     return web.json_response(text=text, headers={"X-Dialogue-Id": "a", "X-Turn-Index": "0"})
 
 

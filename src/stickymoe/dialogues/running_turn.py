@@ -77,7 +77,7 @@ class RunningTurn:
         if self.was_admitted:
             self._schedule_keep_alive()
             self.outcome.add_done_callback(lambda _: self._keep_alive_timer.cancel())
-        if self.call.origin.request_id and self.call.index:
+        if self.call.origin.request_id and not self.call.origin.source_id:
             for sink in self._sinks:
                 sink("", TURN_STARTED)
 

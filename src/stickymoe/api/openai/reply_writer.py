@@ -1,6 +1,7 @@
 """Sends a turn's reply as one JSON body or as an event stream, in either endpoint's format."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
@@ -17,6 +18,8 @@ from stickymoe.schema import CompleteEvent, ErrorDetail
 # A retry without an idempotency key repeats every step, so a client's read timeout could end each
 # attempt. Exceeds the quorum timeouts of two homes, whose error thus keeps its status.
 UNKEYED_SILENCE_TIMEOUT_S = 12.0
+# An unstreamed turn that starts within this time is only long, so its errors keep their status.
+SLOW_START_THRESHOLD_S = 2.0
 
 TurnRunner = Callable[[ChatCall], Awaitable[CompleteEvent]]
 
@@ -50,6 +53,7 @@ class ReplyWriter:
     ) -> None:
         self._request = request
         self._call = call
+        self._arrival_time_s = time.monotonic()
         self._create_encoder = create_encoder
         self._encoder: ReplyEncoder | None = None
 
@@ -60,18 +64,22 @@ class ReplyWriter:
             self._request,
             self._build_body(run_turn),
             lambda: self._build_headers() if hasattr(self._call, "position") else None,
-            None if self._call.idempotency_key else self._commit_after_timeout,
+            None if self._call.idempotency_key else self._commit_after_slow_start,
         )
 
-    async def _commit_after_timeout(self) -> None:
+    async def _commit_after_slow_start(self) -> None:
+        """Never returns if the turn starts within `SLOW_START_THRESHOLD_S`."""
         await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
+        if self._call.start_time_s - self._arrival_time_s < SLOW_START_THRESHOLD_S:
+            await asyncio.Event().wait()
         await self._call.commit_position()
 
     async def _run_with_keep_alives(
         self, run_turn: TurnRunner, stream: EventStream
     ) -> CompleteEvent:
         async def send_keep_alives() -> None:
-            await self._commit_after_timeout()
+            await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
+            await self._call.commit_position()
             while True:
                 stream.write_text("", 0)
                 await asyncio.sleep(KEEP_ALIVE_INTERVAL_S)
