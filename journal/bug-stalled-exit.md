@@ -16,5 +16,8 @@ kernel I/O still holds the process.
 detection. It now waits only as for any stalled disk, and the process ended after 26 s. A long, healthy open is interrupted
 likewise. A disk that also blocks reads, before the log opens, was not tested.
 
+The interrupted open could still write after `serve` had released the directory's lock, as a tester saw in the code. The lock
+is now held until every thread has ended.
+
 **Test.** `tests/cluster/test_stalled_exit.py`, and
 `tests/turn_log/test_replica_worker.py::test_stall_while_the_file_opens_does_not_block_the_stop`.

@@ -1,10 +1,12 @@
 """`stickymoe serve`: runs one node."""
 
+import atexit
 import enum
 import os
 import signal
 import threading
 from collections.abc import Awaitable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
@@ -37,14 +39,16 @@ def serve_node(
     process.limit_blas_threads()
     process.raise_open_file_limit()
     configure_logging(config.name, log_level)
-    with lock_directory(config.data_dir):
-        import uvloop
+    lock = ExitStack()
+    lock.enter_context(lock_directory(config.data_dir))
+    atexit.register(lock.close)  # Runs after the last thread that may write there has ended.
+    import uvloop
 
-        from stickymoe.cluster.preflight import check_ports
-        from stickymoe.node import run_node
+    from stickymoe.cluster.preflight import check_ports
+    from stickymoe.node import run_node
 
-        check_ports([config.address])
-        uvloop.run(_run_with_exit_timeout(run_node(config)))
+    check_ports([config.address])
+    uvloop.run(_run_with_exit_timeout(run_node(config)))
 
 
 async def _run_with_exit_timeout(node: Awaitable[None]) -> None:
