@@ -12,4 +12,7 @@ The fix is a model's too, and the labels are model-labelled.
 **Cost.** About 6 KiB more per change of fences, with 1,024 shards. A node that loses both rows counts as new, and so does one
 whose only row is damaged before its first start on this release.
 
+21ed652 does not update the copy. A salvage directly after running it again may restore older fences, which the protocol
+treats as an old disk. That was reasoned, not run.
+
 **Test.** `tests/turn_log/test_sqlite_store.py::test_damaged_fences_need_a_copy_or_after_a_restart_a_salvage`.

@@ -10,7 +10,10 @@ one was `ready`, while 40 of 40 turns got 503.
 **Fix.** A node gossips the shards on which it does not vote, or all of them if its disk has failed, once that has
 lasted 5 s. The check counts only the other replicas.
 
-That gossip first began only once the log was open, so `/health` stayed 200 while two of three logs took 35 s to open.
+A model that read this fix found that the gossip began only once the log was open:
+`/health` stayed 200 while two of three logs took 35 s to open.
 It now begins before, and a node without a shard map reports every shard.
+
+**Cost.** Two gossip updates for a start that takes over 5 s, and up to four a second while its shards finish.
 
 **Test.** `tests/dialogues/test_voter_health.py`.

@@ -91,6 +91,22 @@ def test_damaged_fences_need_a_copy_or_after_a_restart_a_salvage(log_file, state
         assert (dump_logs(store, ["key"]), store.fences) == (expected, FENCES)
 
 
+@pytest.mark.parametrize(
+    "statement", ["UPDATE fences_copy SET fences = x'00'", "DROP TABLE fences_copy"]
+)
+def test_salvage_without_intact_fences_keeps_the_turns(log_file, statement):
+    with closing(log_file.open_store()) as store:
+        write_payload(store, "key", b"payload")
+        store.commit_fences(FENCES)
+        expected = dump_logs(store, ["key"])
+        store.connection.execute("UPDATE fences SET fences = x'00'")
+        store.connection.execute(statement)
+        store.commit()
+
+    with closing(log_file.open_store()) as store:
+        assert (dump_logs(store, ["key"]), store.fences) == (expected, {})
+
+
 def test_copy_of_an_erased_log_needs_little_space(log_file, monkeypatch):
     with closing(log_file.open_store()) as store:
         write_payload(store, "key", bytes(16 << 20))
