@@ -11,10 +11,17 @@ pass's more than 100 steps waited behind that whole queue, and a refused one end
 **Fix.** The queue's limit applies only to requests, not to the node's own background steps. During a catch-up, those steps
 go first. The same run takes 15 s.
 
-**Rejected.** Priority at all times, or at the peer that serves the pass: periodic repair would then take storage time from
+That fix assumed that a source has no backlog. A tester disproved it with a source at 500 ms per `fsync`: 605 of 1,024 shards
+remained after 120 s. A source now serves first the steps of a peer that gossips [abstentions](bug-health-counts-nonvoters.md).
+That run takes 40 to 50 s.
+
+The copy itself is no faster. In the `shedding` plan, before the source's part of the fix, a wiped node took about 200 s in a cluster with 85,000 turns.
+
+**Rejected.** Priority at all times: periodic repair would then take storage time from
 the votes of an overloaded voter.
 
-**Cost.** During a catch-up, votes on the finished shards can wait for one step per peer in each batch.
+**Cost.** During a catch-up, votes at both ends can wait for one step per peer in each batch.
 
-**Test.** In `tests/turn_log/test_open_limits.py`, `test_sync_step_is_not_refused_behind_a_full_queue_of_votes` and
+**Test.** In `tests/turn_log/test_open_limits.py`, `test_sync_step_is_not_refused_behind_a_full_queue_of_votes`,
+`test_source_serves_only_a_catch_up_before_its_queued_votes` and
 `test_sync_step_precedes_queued_votes_only_during_catch_up`.

@@ -20,10 +20,11 @@ from stickymoe.turn_log import (
     transfer_limiter,
 )
 from stickymoe.turn_log.core import entry_reader
-from stickymoe.turn_log.core.messages import Accept, Purge, Read, ReadEntries
+from stickymoe.turn_log.core.acceptor import merge_suffix
+from stickymoe.turn_log.core.messages import Accept, LogSuffix, Purge, Read, ReadEntries
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
-from stickymoe.turn_log.core.records import TOMBSTONE
+from stickymoe.turn_log.core.records import PURGED_HEAD, TOMBSTONE
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.log_file import LOG_FILE_NAME
@@ -327,3 +328,46 @@ async def test_purge_precedes_a_full_queue_of_votes(cluster):
 
     assert not isinstance(outcome, UnavailableError), outcome
     assert votes[0].head.is_purged
+
+
+@pytest.mark.parametrize("is_catching_up", [True, False])
+async def test_source_serves_only_a_catch_up_before_its_queued_votes(
+    cluster, monkeypatch, is_catching_up
+):
+    node, source, _ = cluster.get_replicas(KEY)
+    session = await node.log._environment.run_on_replica(Replica.begin_sync, source.name, False)
+    monkeypatch.setattr(source.log.abstentions, "get_shard_mask", lambda _: int(is_catching_up))
+    requests = [*[Read(KEY, None)] * MAX_QUEUED_JOBS, session.request]
+    *votes, registration = (
+        asyncio.create_task(source.log._handle_request(node.name, request)) for request in requests
+    )
+
+    await asyncio.wait([votes[MAX_BATCH_JOBS]])
+
+    is_served = registration.done() and registration.exception() is None
+    await asyncio.gather(*votes, registration, return_exceptions=True)
+    assert is_served == is_catching_up
+
+
+@expect_failure("slow-disk-keeps-text")
+async def test_repair_of_a_missed_purge_does_not_wait_behind_queued_votes(cluster):
+    node = cluster.get_replicas(KEY)[0]
+    environment = node.log._environment
+    suffix = LogSuffix(KEY, PURGED_HEAD, 0, [])
+    votes = [environment.call(node.name, Read(KEY, None)) for _ in range(10 * MAX_BATCH_JOBS)]
+    repair_step = environment.run_on_replica(lambda replica: merge_suffix(replica.store, suffix))
+
+    *_, last_vote, _ = await asyncio.gather(*votes, repair_step)
+
+    assert last_vote.head.is_purged
+
+
+@expect_failure("slow-disk-keeps-text")
+async def test_purge_is_not_refused_behind_a_full_queue_of_purges(cluster):
+    node = cluster.get_replicas(KEY)[0]
+    requests = [Purge(KEY)] * (2 * MAX_QUEUED_JOBS + 1)
+    calls = (node.log._environment.call(node.name, request) for request in requests)
+
+    *_, outcome = await asyncio.gather(*calls, return_exceptions=True)
+
+    assert not isinstance(outcome, UnavailableError), outcome

@@ -58,7 +58,7 @@ class _QueuedJob(NamedTuple):
     job: Job
     future: asyncio.Future[Any]
     is_request: bool
-    is_purge: bool
+    is_urgent: bool
 
 
 def create_incarnation() -> int:
@@ -100,26 +100,26 @@ class ReplicaWorker:
         Raises UnavailableError if the disk fails or stalls. `job` may still take effect.
         The queue's limit does not apply, so the caller must bound its concurrent jobs.
         """
-        return await self._enqueue_job(job, is_request=False, is_purge=False)
+        return await self._enqueue_job(job, is_request=False, is_urgent=False)
 
     async def run_request(
-        self, job: Callable[[Replica], ResultT], is_purge: bool = False
+        self, job: Callable[[Replica], ResultT], is_urgent: bool = False
     ) -> ResultT:
         """Like `run_job`, for jobs whose number grows with the load.
 
         A full queue refuses them, and those of `run_job` precede them during a catch-up.
-        Erasure has a deadline, so a purge precedes other requests, and has twice their limit.
+        With `is_urgent`, `job` precedes other requests, and has twice their limit.
         """
-        if len(self._queue) >= MAX_QUEUED_JOBS * (2 if is_purge else 1):
+        if len(self._queue) >= MAX_QUEUED_JOBS * (2 if is_urgent else 1):
             raise UnavailableError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
-        return await self._enqueue_job(job, is_request=True, is_purge=is_purge)
+        return await self._enqueue_job(job, is_request=True, is_urgent=is_urgent)
 
     async def _enqueue_job(
-        self, job: Callable[[Replica], ResultT], is_request: bool, is_purge: bool
+        self, job: Callable[[Replica], ResultT], is_request: bool, is_urgent: bool
     ) -> ResultT:
         self._check_open()
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append(_QueuedJob(job, future, is_request, is_purge))
+        self._queue.append(_QueuedJob(job, future, is_request, is_urgent))
         if self._drain_task is None:
             self._drain_task = asyncio.create_task(self._drain_queue())
         return await future
@@ -212,7 +212,7 @@ class ReplicaWorker:
     async def _drain_queue(self) -> None:
         time_limit_s = 0.0
         while self._queue:
-            self._queue.sort(key=lambda queued: not queued.is_purge)
+            self._queue.sort(key=lambda queued: not queued.is_urgent)
             if self.status.catching_up_shards:
                 self._queue.sort(key=lambda queued: queued.is_request)
             jobs = [queued.job for queued in self._queue]

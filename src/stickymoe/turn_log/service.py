@@ -16,7 +16,15 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
-from stickymoe.turn_log.core.messages import ExchangeMaps, Read, Register, Request, Vote
+from stickymoe.turn_log.core.messages import (
+    ExchangeMaps,
+    Fetch,
+    ListHeads,
+    Read,
+    Register,
+    Request,
+    Vote,
+)
 from stickymoe.turn_log.core.reconfiguration import (
     RebalanceGoal,
     RebalanceStatus,
@@ -400,13 +408,22 @@ class TurnLog:
     async def _call_local_replica(self, peer: str, request: Request[Any]) -> Any:
         environment = self._environment
         if not isinstance(request, Register):
-            return await environment.call(environment.name, request)
+            return await self._run_peer_request(peer, request)
         self._synchronizer.handle_registration(peer, request.incarnation)
         if is_replaced := await self._is_replaced(request):
             request = replace(request, generations={})
-        response = await environment.call(environment.name, request)
+        response = await self._run_peer_request(peer, request)
         process = environment.process_order.get_age()
         return replace(response, is_replaced=is_replaced, process=process)
+
+    async def _run_peer_request(self, peer: str, request: Request[Any]) -> Any:
+        """A peer's catch-up precedes the votes, which are late anyway if they have a backlog."""
+        is_sync_step = isinstance(request, Register | ListHeads | Fetch)
+        if is_sync_step and self.abstentions.get_shard_mask(peer):
+            return await self._worker.run_request(
+                lambda replica: replica.handle_request(request), is_urgent=True
+            )
+        return await self._environment.call(self._environment.name, request)
 
     async def _is_replaced(self, request: Register) -> bool:
         """Only a request with a token can raise a fence."""
