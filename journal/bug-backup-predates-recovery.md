@@ -1,4 +1,4 @@
-# A backup from before `--accept-data-loss` replaced later turns
+# A backup from before `--accept-data-loss` replaced later turns (partly open)
 
 **Found by** a model that tested the operator's tools. The fix and its labels are a model's too.
 
@@ -19,8 +19,12 @@ merged. If one is, that source has already merged this node's surviving disk, so
 would erase the only copy. Letting the nodes write the record themselves: turns could be saved before it, and the restored
 node could get the earlier map from a node that lags.
 
-**Cost.** One more map version, and one more registration per source in a recovery. Without the record, a backup is not
-recognized if no replica is established: all directories are new, or this is the first start after 29e2305.
+**Cost.** One more map version, and one more registration per source in a recovery.
+
+**Still open.** Without the record, a backup is not recognized if no replica is established: all directories are new, or this is
+the first start after 29e2305. Its conflicting turns are [refused](bug-copy-from-abandoned-history.md), but its tombstones erase
+later turns. 29e2305 stored nothing that shows the merge. For a move, a mark that survives copying could; it was not tried.
+`tests/turn_log/test_open_bugs.py::test_backup_in_a_moved_cluster_erases_no_turn_after_an_interrupted_recovery` is expected to fail.
 
 **Test.** The races from `restore_survivor_from_before_data_loss` to `restart_restored_survivor_that_has_only_the_map`,
 in `tests/turn_log/test_simulation.py`.

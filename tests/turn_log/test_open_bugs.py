@@ -9,7 +9,11 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import shard_map
 from stickymoe.turn_log.core.messages import HeadPage
 from stickymoe.turn_log.core.records import PURGED_HEAD
-from tests.turn_log.simulation.membership_races import KEYS, SteppedCluster
+from tests.turn_log.simulation.membership_races import (
+    KEYS,
+    SteppedCluster,
+    restore_survivor_after_interrupted_recovery,
+)
 
 
 @pytest.mark.xfail(
@@ -104,6 +108,22 @@ def test_abandoned_site_change_loses_no_turn_saved_after_a_rollback():
         assert any(process.store.get_head(KEYS[0]).length for process in cluster.processes.values())
 
     SteppedCluster().run_script(restore_copy_with_later_map)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-backup-predates-recovery.md"
+)
+def test_backup_in_a_moved_cluster_erases_no_turn_after_an_interrupted_recovery():
+    async def move_cluster_with_backup(cluster):
+        backup = cluster.processes["a"].store.durable_image
+        await restore_survivor_after_interrupted_recovery(cluster)
+        for node in "ade":
+            cluster.crash_node(node)
+        cluster.disk_images["a"].append(backup._replace(logs={KEYS[0]: (PURGED_HEAD, [])}))
+        for node in "ade":
+            cluster.copy_directory(node)
+
+    SteppedCluster().run_script(move_cluster_with_backup)
 
 
 def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):
