@@ -19,7 +19,8 @@ source, and passes repeat while they find a copy of what the first one erased. N
   Its source may also belong to another conversation, whose deletion must not fail it.
 
 **What failed.** At first a replacement home repeated the check, and so ended a started branch whose source was deleted since.
-The first home now reports its check to the entry node, which tells the replacement.
+The first home now reports its check to the entry node, which tells the replacement. That report then reached a PUT that
+joined the branch, as a token count of -1, and is now filtered out.
 
 **Cost.** Such a branch's first token waits for one read, and for the index write if it has an end user.
 A home of an earlier release ignores the new field, and makes no check.

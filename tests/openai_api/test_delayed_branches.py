@@ -9,8 +9,9 @@ import pytest
 from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.service import DialogueService
 from stickymoe.errors import UnavailableError
-from stickymoe.schema import PageQuery
+from stickymoe.schema import Exchange, PageQuery
 from tests.support.openai_clients import TurnSender
+from tests.support.paused_responses import wait_until_held
 from tests.support.waiting import wait_until
 
 
@@ -72,3 +73,23 @@ async def test_started_branch_outlasts_its_source_and_its_home(cluster, is_strea
     home.engine.token_limit, home.engine.failure = 1, UnavailableError("no expert")
     (outcome,) = await asyncio.gather(branch, return_exceptions=True)
     assert not isinstance(outcome, Exception)
+
+
+async def test_put_that_joins_a_branch_counts_every_token(cluster):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first = await sender.send(node, "hello")
+    cluster.configure_engines(token_limit=1)
+    fields = {"previous_response_id": first.id, "instructions": "new", "max_output_tokens": 12}
+    async with cluster.session.post(
+        f"{node.url}/v1/responses",
+        json={"input": "next", "stream": True} | fields,
+        headers={"Authorization": "Bearer alice"},
+    ) as response:
+        history = (Exchange("hello", first.text),)
+        turn = node.put_turn(
+            response.headers["X-Dialogue-Id"], 0, "next", system="new", history=history
+        )
+        await wait_until_held(cluster)
+        cluster.configure_engines(token_limit=math.inf)
+        await turn.task
+    assert turn.token_count == 12
