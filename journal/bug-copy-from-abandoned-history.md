@@ -32,7 +32,9 @@ copies. A wrong clock can only hide a conflict. The last run above has no confli
 place. A history of each peer's incarnations: it misses two snapshots of one process. Comparing hash chains alone: a last
 entry may legitimately differ.
 
-**Cost.** Until the copy is removed, its node counts as down for the shards that it has not merged.
+**Cost.** Until the copy is removed, its node counts as down for the shards that it has not merged. If nodes had moved in
+the abandoned history, or after a reset, the copy's [claims](bug-former-directory.md) can fence its peers and outdate their
+directories. The shards then wait for `--accept-data-loss`.
 
 **Still open,** if the operator omits the command. The copy's tombstones erase dialogues that were continued after the rollback;
 those deletions had been confirmed. A tombstone has no ballot, so it equals one that the peer missed. Adding one would change

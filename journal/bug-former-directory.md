@@ -20,9 +20,9 @@ enough restarts in the former directory would exceed the claim.
 **Cost.** One more sync pass, of differences only, in a new directory and at the first start after the upgrade. A directory
 that was left under an earlier release is recognized only after that start. One pair of directories in 16 million shares a tag.
 
-More shards now wait for the operator. Seeds 1151, 2111 and 2824 of 3,000 random schedules ended with two nodes outside their
-claimed directories, and no longer recovered alone. The schedule now keeps a duplicate's directory in that case. Of 5,000 more,
-20552 and 21474 still wait, and so fail: a directory was claimed but then discarded, beside another replaced node. None lost a turn.
+More shards now wait for the operator. Seeds 1151, 2111, 2824, 20552 and 21474 of 8,000 random schedules ended with two nodes
+in empty or unclaimed directories, and no longer recovered alone. The schedule now checks that cause, gives the confirmation,
+and still expects every turn. Those seeds and 3,000 more pass.
 
 **Test.** `tests/turn_log/test_replaced_directories.py::test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other`,
 and the races `replace_two_nodes_on_former_and_empty_directories` and `replace_two_nodes_on_former_directory_of_learner`.

@@ -721,7 +721,7 @@ async def recover_all_shards_beside_failed_disk(cluster):
     await cluster.assert_available()
 
 
-@register_race()
+@register_race("ignore_log_behind_map", violation="no refusal")
 async def restore_log_of_the_map_to_an_earlier_version(cluster):
     """Only e keeps the last map. The log of the map first ends early, and then is empty."""
     for step_count in (1, 0):
@@ -738,10 +738,11 @@ async def restore_log_of_the_map_to_an_earlier_version(cluster):
         await cluster.wait_until_caught_up()
         with pytest.raises(UsageError, match="accept-data-loss"):
             await cluster.advance_map(goal)
+            raise AssertionError("no refusal names the missing map")
         await cluster.rebalance_shards(goal._replace(accept_data_loss=True))
 
 
-@register_race()
+@register_race("recover_without_clock")
 async def recover_twice_from_the_same_backups(cluster):
     """A ballot's round stands for the clock. The copy of a is from between the recoveries."""
     backups = {node: process.store.durable_image for node, process in cluster.processes.items()}
@@ -763,7 +764,7 @@ async def recover_twice_from_the_same_backups(cluster):
     cluster.disk_images["a"].append(copies[0])
 
 
-@register_race()
+@register_race("keep_fences_of_former_replica", violation="never finished")
 async def add_lost_node_whose_peers_were_wiped(cluster):
     for node in "bcbcbc":
         cluster.restart_node(node)

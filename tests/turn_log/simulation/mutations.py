@@ -286,6 +286,23 @@ def recover_only_blocked_shards(original, current, targets, lost, reports, *_):
     return original(current, targets, lost, reports)
 
 
+@register_mutation(reconfiguration, "plan_recovery_map")
+def recover_without_clock(original, *arguments):
+    return original(*arguments[:-1], time_us=0)
+
+
+@register_mutation(reconfiguration, "_read_shard_map")
+async def ignore_log_behind_map(original, environment):
+    current, log = await original(environment)
+    return current, log if log and len(log.entries) >= current.log_index else None
+
+
+@register_mutation(ShardState, "__init__")
+def keep_fences_of_former_replica(original, self, *arguments):
+    with patch.object(ShardState, "_discard_peer_fences"):
+        original(self, *arguments)
+
+
 @register_mutation(ShardState, "_discard_peer_fences")
 def keep_fences_from_before_recovery(original, self):
     pass

@@ -13,8 +13,6 @@ from unittest.mock import patch
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import catch_up, ranges
-from stickymoe.turn_log.core.directory_trust import Trust
-from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import (
     Accept,
     ExchangeMaps,
@@ -119,26 +117,23 @@ class Schedule:
                 await self.scheduler.sleep(CALL_TIMEOUT_MS)
                 if cluster.processes[node].replica.is_fenced:
                     cluster.network.old_routes = {(caller, node) for caller in cluster.nodes}
-            if not self._may_lose_writes(node) and self._has_claimed_old_directory(node):
-                cluster.crash_node(node)  # To discard that directory would be a second loss.
-                cluster.disk_images[node].append(cluster.network.old_processes.pop(node).crash())
             cluster.stop_old_process(node)
 
-    def _has_claimed_old_directory(self, node):
-        """Return whether only the old process of `node` has the last claim in some shard."""
-        cluster = self.cluster
-        old = cluster.network.old_processes[node]
-        return old.store.directory_id != cluster.disk_images[node][-1].directory_id and any(
-            state.trust.level is Trust.ESTABLISHED
-            and state.trust.has_claim(
-                max(
-                    process.replica.shards[shard].fences.get(node, NO_GENERATION)
-                    for process in cluster.network.list_processes()
-                    if shard in process.replica.shards
-                )
-            )
-            for shard, state in old.replica.shards.items()
-        )
+    async def _confirm_replaced_directories(self):
+        """Act as the operator if a shard waits for that. The checkers still expect every turn."""
+        processes = self.cluster.processes
+        blocked = [
+            (node, state)
+            for node, process in processes.items()
+            for state in process.replica.shards.values()
+            if state.trust.needs_confirmation
+        ]
+        for node, state in blocked:
+            has_claim = state.trust.has_claim(state.generation)
+            assert node == self.node_with_lost_writes or not has_claim, "a last directory waits"
+        if blocked:
+            self.counts["confirmations"] += 1
+            await self.cluster.rebalance_shards(self.cluster.create_goal(accept_data_loss=True))
 
     async def _recover_cluster(self):
         cluster = self.cluster
@@ -151,6 +146,7 @@ class Schedule:
             cluster.crash_node(node)
         self._restart_cluster(None)
         await self.scheduler.sleep(CALL_TIMEOUT_MS)
+        await self._confirm_replaced_directories()
         if self.has_operators:
             goal = cluster.create_goal(**{self.rng.choice(["retiring", "lost"]): self.homes[0]})
             await cluster.rebalance_shards(goal)
