@@ -31,3 +31,5 @@ async def propose_entry(view: DialogueLog, index: int, entry: object) -> None:
         await asyncio.sleep(random.uniform(0, MAX_BACKOFF_S))
         with contextlib.suppress(UnavailableError):
             await view.read()  # Learns the winner's entry without preempting anyone.
+        if index > len(view.payloads):
+            raise UnavailableError(f"a data loss removed the record's entries before index={index}")
