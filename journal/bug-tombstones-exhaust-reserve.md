@@ -10,8 +10,13 @@ never freed.
 **Fix.** New keys must leave a quarter of the reserve. Catch-up treats one that does not fit as a
 missing head.
 
+Another model then emptied the reserve with 1,900 such deletions. The floor was checked only for a write that did not fit.
+A new key's promise fitted, and its tombstone, now essential, freed a reserve row for more promises. On a full disk, free
+pages now count as reserve until the floor is met.
+
 **Cost.** Half-saved turns get 11/16 of the reserve instead of 12/16. With two full disks, deleting
 an id without a turn eventually gets 503.
 
 **Test.**
-`tests/turn_log/test_disk_faults.py::test_new_keys_leave_the_reserve_that_deletions_and_restarts_need`.
+`tests/turn_log/test_disk_faults.py::test_new_keys_leave_the_reserve_that_deletions_and_restarts_need` and
+`test_new_key_does_not_use_the_space_that_a_tombstone_freed`.

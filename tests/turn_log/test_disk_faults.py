@@ -146,6 +146,22 @@ def test_new_keys_leave_the_reserve_that_deletions_and_restarts_need(directory, 
     limits.fill_disk(directory)
 
 
+def test_new_key_does_not_use_the_space_that_a_tombstone_freed(directory, limits):
+    limits.capacities[directory] = 4 * MIB
+    with open_store(directory) as store:
+        keys = write_until_refused(store)
+        limits.fill_disk(directory)
+        with pytest.raises(DiskFullError):
+            for index in range(20_000):
+                store.put_head(f"tenant/{index:036}", PURGED_HEAD)
+        write_payload(store, next(iter(keys)), TOMBSTONE)
+
+        with suppress(DiskFullError):
+            store.put_head("new", PURGED_HEAD)
+
+        assert store.get_head("new") == EMPTY_HEAD
+
+
 def test_crash_while_closing_keeps_the_blocks_of_the_wal(directory, limits):
     with open_store(directory) as store:
         write_payload(store, "key", b"<secret>")

@@ -74,7 +74,7 @@ class DiskReserve:
     def provide_space(self, byte_count: int, floor: ReserveFloor) -> None:
         """Prepare a write. Raises DiskFullError unless it fits above `floor` or is essential."""
         byte_count += _PAGE_SPLIT_BYTES
-        if self._try_allocate(byte_count):
+        if self._try_allocate(byte_count + self._count_bytes_below_floor(floor)):
             return
         self.is_full = True
         missing_bytes = self.count_used_bytes() + byte_count - self._get_file_bytes()
@@ -131,6 +131,13 @@ class DiskReserve:
 
     def _count_missing_rows(self) -> int:
         return max(self._get_target_row_count() - self._count_rows(), 0)
+
+    def _count_bytes_below_floor(self, floor: ReserveFloor) -> int:
+        """The pages that an essential write has freed below `floor` still belong to the reserve."""
+        if not self.is_full:
+            return 0
+        floor_row_count = math.ceil(self._get_target_row_count() * floor)
+        return max(floor_row_count - self._count_rows(), 0) * _ROW_BYTES
 
     def _get_file_bytes(self) -> int:
         return os.fstat(self._file.fileno()).st_size
