@@ -641,3 +641,5 @@ A third run, at 61b2c7e, had no stall in 70,874 turns, but failed with two findi
 second then bound it. The first one's entry node was killed before its refusal reached the client. The checker excuses such a 409 only
 beside a `busy` that it has seen, so this is a false alarm. The check is unchanged: excusing every lost response would also hide a key
 that a crash frees, and an equally strict check has to read the claims from the disks.
+
+A fourth run, at 818c800, followed further changes to the OpenAI path. It had no violation in 67,503 turns, and four waits of over 90 s.
