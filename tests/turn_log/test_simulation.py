@@ -20,22 +20,30 @@ RANDOM_MUTATIONS = sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS - MEMBERSHIP_MUT
 @pytest.mark.parametrize("first_seed", range(0, 300, 50))
 def test_random_schedules_have_no_violation(first_seed):
     for seed in range(first_seed, first_seed + 50):
-        violation, _ = find_violation(seed)
+        violation, counts = find_violation(seed)
         assert violation is None, f"seed={seed}"
+        assert not counts["confirmations"], f"seed={seed}"
+
+
+def test_schedule_with_two_replaced_directories_loses_nothing_after_a_confirmation():
+    violation, counts = find_violation(1151)
+    assert (violation, counts["confirmations"]) == (None, 1)
 
 
 @pytest.mark.parametrize("first_seed", range(300, 400, 50))
 def test_schedules_with_damaged_entries_have_no_violation(first_seed):
     for seed in range(first_seed, first_seed + 50):
-        violation, _ = find_violation(seed, has_damage=True)
+        violation, counts = find_violation(seed, has_damage=True)
         assert violation is None, f"seed={seed}"
+        assert not counts["confirmations"], f"seed={seed}"
 
 
 @pytest.mark.parametrize("first_seed", range(400, 500, 50))
 def test_schedules_with_paged_reads_have_no_violation(first_seed):
     for seed in range(first_seed, first_seed + 50):
-        violation, _ = find_violation(seed, has_small_pages=True)
+        violation, counts = find_violation(seed, has_small_pages=True)
         assert violation is None, f"seed={seed}"
+        assert not counts["confirmations"], f"seed={seed}"
 
 
 def test_schedule_is_deterministic():
