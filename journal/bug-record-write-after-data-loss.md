@@ -6,4 +6,6 @@
 
 **Fix.** It raises `unavailable` instead. Claims and all other index records share that function.
 
+**Cost.** None.
+
 **Test.** `tests/openai_api/test_contended_append.py` injects the loss. It was not repeated on real processes.
