@@ -17,6 +17,11 @@ fence, so B's sync from it does not count. The map that promotes a learner holds
 directory would wait. Claiming with the first vote: the third replica might never learn of it. A field after the round:
 enough restarts in the former directory would exceed the claim.
 
+**Regression.** A model that tested a rebalance during a rolling upgrade found 92 shards blocked at the next restart. A learner
+of 21ed652 reports no directory, and the map claimed the default one for it. It now claims none. In the reverse case, a learner
+also recognizes itself in a map without a claim. The races are `promote_learner_that_reports_no_directory` and
+`promote_learner_without_claim`.
+
 **Cost.** One more sync pass, of differences only, in a new directory and at the first start after the upgrade. A directory
 that was left under an earlier release is recognized only after that start. One pair of directories in 16 million shares a tag.
 

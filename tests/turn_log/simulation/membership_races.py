@@ -10,7 +10,7 @@ from unittest.mock import patch
 import pytest
 
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log.core import catch_up, shard_planner
+from stickymoe.turn_log.core import catch_up, messages, shard_planner
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import (
     Accept,
@@ -414,6 +414,36 @@ async def upgrade_cluster_whose_learner_missed_its_promotion(cluster):
     ):
         await cluster.advance_map()
     _move_directories(cluster, "abcd")
+
+
+async def _promote_learner_and_lose_outgoing_member(cluster):
+    """Only a process that recognizes itself in the map can vote without c."""
+    await cluster.enter_transitional_epoch("ab")
+    cluster.crash_node("c")
+    await cluster.sync_node("d", "ab")
+    with cluster.restrict_votes("ad"):
+        await cluster.assert_available()
+    cluster.restart_node("a", image_index=0)
+
+
+@register_race()
+async def promote_learner_that_reports_no_directory(cluster):
+    """A report of 21ed652 ends before `directory_id`."""
+    _move_directories(cluster, "d")
+    report_type = messages.ReplicaReport
+
+    def create_report(*arguments, directory_id, **fields):
+        return report_type(*arguments, **fields)
+
+    with patch.object(messages, "ReplicaReport", create_report):
+        await _promote_learner_and_lose_outgoing_member(cluster)
+
+
+@register_race()
+async def promote_learner_without_claim(cluster):
+    """A coordinator of 21ed652 writes round 0."""
+    with patch.object(shard_planner, "compute_claim_round", return_value=0):
+        await _promote_learner_and_lose_outgoing_member(cluster)
 
 
 @register_race("ignore_epochs_in_votes")

@@ -190,7 +190,8 @@ class ReplicaReport(Record, frozen=True):
     is_erased: bool
     write_error: str | None
     damaged_shards: set[int] = msgspec.field(default_factory=set)
-    directory_id: int = 0
+    directory_id: int | None = None
+    """None in a report of 21ed652, whose learners claim no directory."""
 
 
 class GetReport(Request[ReplicaReport], frozen=True):

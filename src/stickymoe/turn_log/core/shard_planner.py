@@ -129,7 +129,7 @@ class _StepPlanner:
         report = self._reports[learner]
         first_generation = Generation(
             replicas.get_join_version(learner),
-            compute_claim_round(0, report.directory_id),
+            0 if report.directory_id is None else compute_claim_round(0, report.directory_id),
             report.incarnation,
         )
         return replace(

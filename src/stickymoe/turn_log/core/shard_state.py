@@ -163,10 +163,10 @@ class ShardState:
         self.fences = {node: fence for node, fence in self.fences.items() if node == self._name}
 
     def _join_sources(self) -> None:
-        first_round = compute_claim_round(0, self._directory_id)
-        first_generation = Generation(self.generation.join_version, first_round, self._incarnation)
-        if self.replicas.fences.get(self._name) == first_generation:
-            self.role, self.generation = Role.NEWCOMER, first_generation
+        first_rounds = 0, compute_claim_round(0, self._directory_id)  # 21ed652 writes round 0.
+        fence = self.replicas.fences.get(self._name, NO_GENERATION)
+        if fence.incarnation == self._incarnation and fence.round in first_rounds:
+            self.role, self.generation = Role.NEWCOMER, fence
         else:
             self.role = Role.CATCHING_UP
             self._raise_generation()
