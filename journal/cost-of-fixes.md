@@ -13,9 +13,11 @@ The load was the standard workload with a mean think time of 10 s, at most 90 s:
 | 29e2305 | 5.34, 4.92, 5.56 | 87.2, 89.9, 81.7 | 131, 124, 132 | 1,314, 727, 1,343 | 15.0, 14.6, 15.3 |
 | 5d0fafb, second set | 4.99, 5.09, 5.06 | 87.2, 90.8, 89.0 | 130, 128, 127 | 724, 1,076, 1,095 | 11.1, 10.9, 10.5 |
 | d7cc922 | 5.39, 4.94, 5.06 | 87.2, 91.7, 88.1 | 128, 121, 132 | 764, 703, 743 | 15.5, 14.8, 14.9 |
+| 5d0fafb, third set | 5.12, 4.76, 5.13 | 88.1, 89.9, 86.2 | 129, 129, 124 | 1,124, 651, 1,103 | 10.8, 10.6, 10.5 |
+| 818c800 | 5.36, 4.81, 4.99 | 80.7, 90.8, 90.8 | 133, 124, 130 | 861, 835, 779 | 15.6, 14.7, 14.8 |
 
 A commit takes about 4 ms longer, which fits the added round trip before `complete`. The other ranges overlap. The median CPU time
 per token was 8% higher in the first set, and equal in the second. Loading the histories took 88-140 s against 136-138 s in the
-first set, and 99-117 s against 116-126 s in the second; that was not traced. The OpenAI endpoints and capacity were not measured.
+first set, 99-117 s against 116-126 s in the second, and 99-114 s against 102-131 s in the third; that was not traced. The OpenAI endpoints and capacity were not measured.
 
 **What failed.** With 560 dialogues and the standard think time, neither commit loaded the histories within 400 s.
