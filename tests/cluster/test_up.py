@@ -16,11 +16,11 @@ from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.locks import find_lock_owner
 from stickymoe.cluster.process import build_command, start_child
 from stickymoe.config.cluster_file import load_cluster_file
-from stickymoe.config.topology import DEFAULT_TOPOLOGY_PATH
+from stickymoe.config.topology import DEFAULT_TOPOLOGY_PATH, load_topology
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import assert_usage_error, run_command, write_topology_file
-from tests.support.configs import create_topology
+from tests.support.configs import count_ports, create_topology
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 
@@ -87,7 +87,10 @@ async def test_up_serves_stops_and_reopens_its_data(arguments, root):
             assert process.wait() == 0
             assert not find_processes(root) and not cluster_file.exists()
 
-        result = run_command(*arguments, "--topology", DEFAULT_TOPOLOGY_PATH)
+        base_port = reserve_ports(count_ports(load_topology(DEFAULT_TOPOLOGY_PATH)))
+        result = run_command(
+            *arguments, "--topology", DEFAULT_TOPOLOGY_PATH, f"--base-port={base_port}"
+        )
         assert_usage_error(result, "different topology")
         async with run_up(arguments, root):
             assert (await client.get_dialogue("saved")).turns[0].reply == turn.reply
