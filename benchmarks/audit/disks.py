@@ -10,10 +10,13 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
-from benchmarks.audit.openai_checker import OPENAI_METHODS
+import msgspec
+
+from benchmarks.audit.openai_checker import OPENAI_METHODS, ClaimLogs
 from benchmarks.audit.record import Finding, Operation
 from stickymoe.bench.history import MIN_SAVED_SITES
 from stickymoe.dialogues.records import decode_record
+from stickymoe.dialogues.request_claims import Claim
 from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
@@ -32,6 +35,7 @@ class SiteDisk:
     damaged_keys: set[str] = field(default_factory=set)
     keys_with_text: set[str] = field(default_factory=set)
     shard_maps: list[ShardMap] = field(default_factory=list)
+    claim_logs: list[tuple[str, list[Claim]]] = field(default_factory=list)
 
     @cached_property
     def _turns_without_digests(self) -> set[tuple[str, int, str]]:
@@ -63,6 +67,7 @@ def read_site_disk(
     fingerprint: str,
     dialogue_keys: Collection[str],
     was_corrupted: bool,
+    claim_keys: Collection[str] = (),
 ) -> SiteDisk:
     """Read copies of the files, so that recovering the write-ahead log is left to the node."""
     disk = SiteDisk()
@@ -75,12 +80,16 @@ def read_site_disk(
             # A node keeps both files from finding injected damage until it is repaired.
             for name in [LOG_FILE_NAME, QUARANTINE_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:
                 if (path := Path(copy_directory, name)).exists():
-                    _read_log_file(path, fingerprint, dialogue_keys, disk)
+                    _read_log_file(path, fingerprint, dialogue_keys, claim_keys, disk)
     return disk
 
 
 def _read_log_file(
-    path: Path, fingerprint: str, dialogue_keys: Collection[str], disk: SiteDisk
+    path: Path,
+    fingerprint: str,
+    dialogue_keys: Collection[str],
+    claim_keys: Collection[str],
+    disk: SiteDisk,
 ) -> None:
     with (
         contextlib.suppress(CorruptLogError),
@@ -91,6 +100,11 @@ def _read_log_file(
         disk.shard_maps.append(store.shard_map)
         for dialogue_key in dialogue_keys:
             _read_dialogue(store, dialogue_key, disk)
+        for claim_key in claim_keys:
+            with contextlib.suppress(DamagedEntriesError):
+                payloads = (entry.payload for entry in store.get_entries(claim_key, 0))
+                claims = [msgspec.msgpack.decode(item, type=Claim) for item in payloads if item]
+                disk.claim_logs.append((claim_key, claims))
 
 
 def _read_dialogue(store: SqliteStore, dialogue_key: str, disk: SiteDisk) -> None:
@@ -104,6 +118,11 @@ def _read_dialogue(store: SqliteStore, dialogue_key: str, disk: SiteDisk) -> Non
         if entry.payload:
             record = decode_record(entry.payload)
             disk.turns.add((dialogue_key, index, record.reply, record.state_digest))
+
+
+def merge_claim_logs(disks: Iterable[SiteDisk]) -> ClaimLogs:
+    logs = [log for disk in disks for log in disk.claim_logs]
+    return dict(sorted(logs, key=lambda log: len(log[1])))
 
 
 def list_completions(operations: Sequence[Operation]) -> list[Operation]:

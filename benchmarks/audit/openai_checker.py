@@ -14,17 +14,23 @@ from msgspec.structs import replace
 from benchmarks.audit.checker import POSSIBLY_APPLIED_OUTCOMES, check_status, is_saved_request
 from benchmarks.audit.clients import RETRYABLE_OUTCOMES
 from benchmarks.audit.record import FRESH_SEED, Finding, Operation
+from stickymoe.dialogues.request_claims import Claim, build_claim_key
 from stickymoe.schema import Turn, TurnRequest
 
 # The API names no sites. `disks.check_all_disks` counts the sites that have the turn.
 UNNAMED_SITES = ["unnamed site 1", "unnamed site 2"]
 OPENAI_METHODS = ("POST", "GET_RESPONSE")
+UNANSWERED_OUTCOMES = ("no_response", "disconnected")
 
 Histories = Mapping[str, Sequence[Turn]]
 """The longest history that a GET returned, by dialogue key."""
+ClaimLogs = Mapping[str, Sequence[Claim]]
+"""The longest log of an Idempotency-Key on any disk, by claim key."""
 
 
-def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], list[Finding]]:
+def convert_posts(
+    operations: Sequence[Operation], claim_logs: ClaimLogs | None = None
+) -> tuple[list[Operation], list[Finding]]:
     """Return only PUT, GET and DELETE operations, and the violations that those cannot show."""
     histories: dict[str, Sequence[Turn]] = defaultdict(list)
     for item in operations:
@@ -39,10 +45,9 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
         )
         named_ids[item.tenant, item.conversation].add(item.dialogue_id)
     unnamed_ids = _list_unnamed_ids(operations)
-    refusals = defaultdict(list)
+    posts_by_key = defaultdict(list)
     for item in posts:
-        if item.idempotency_key and item.outcome == "busy":
-            refusals[item.tenant, item.idempotency_key].append(item)
+        posts_by_key[item.tenant, item.idempotency_key].append(item)
     findings = [
         *_check_idempotency_keys(list(attempts_by_request.values())),
         *_check_unkeyed_copies(attempts_by_request.values()),
@@ -53,10 +58,12 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
         first = next((item for item in attempts if item.event), None)
         if key and first:
             saved_s = min(item.end_s for item in attempts if item.event)
+            claims = (claim_logs or {}).get(build_claim_key(tenant, key.encode()), ())
+            refusals = _list_other_refusals(first, posts_by_key[tenant, key], claims)
             converted += (
                 _convert_attempt(item, first.dialogue_id, first.index, histories)
                 for item in attempts
-                if item.start_s >= saved_s or not _was_key_held(item, refusals[tenant, key])
+                if item.start_s >= saved_s or not _was_key_held(item, refusals)
             )
         elif not (key and attempts[-1].outcome == "turn_conflict"):
             dialogue_ids = named_ids[tenant, conversation] | unnamed_ids[tenant, attempts[0].user]
@@ -65,13 +72,40 @@ def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], lis
     return sorted(converted, key=lambda item: item.start_s), findings
 
 
+def list_conflicting_claim_keys(operations: Iterable[Operation]) -> set[str]:
+    return {
+        build_claim_key(item.tenant, item.idempotency_key.encode())
+        for item in operations
+        if item.idempotency_key and item.outcome == "turn_conflict"
+    }
+
+
+def _list_other_refusals(
+    saved: Operation, posts: Iterable[Operation], claims: Sequence[Claim]
+) -> list[Operation]:
+    """Return the attempts of other requests with the key of `saved` that may have released it.
+
+    An attempt without a response counts only if `claims` has more releases by other requests than
+    their `busy` responses explain. A key that a crash unbinds has no such entry.
+    """
+    others = [
+        item
+        for item in posts
+        if replace(item.request, stream=saved.request.stream) != saved.request
+    ]
+    refusals = [item for item in others if item.outcome == "busy"]
+    release_count = sum(
+        claim.is_released and claim.request_digest != claims[-1].request_digest for claim in claims
+    )
+    if release_count > len(refusals):
+        refusals += (item for item in others if item.outcome in UNANSWERED_OUTCOMES)
+    return refusals
+
+
 def _was_key_held(attempt: Operation, refusals: Iterable[Operation]) -> bool:
     """A different request holds the Idempotency-Key until it gets `busy`, and then frees it."""
     return (attempt.outcome, attempt.dialogue_id) == ("turn_conflict", "") and any(
-        replace(item.request, stream=attempt.request.stream) != attempt.request
-        and item.start_s < attempt.end_s
-        and attempt.start_s < item.end_s
-        for item in refusals
+        item.start_s < attempt.end_s and attempt.start_s < item.end_s for item in refusals
     )
 
 
