@@ -11,6 +11,7 @@ from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_equal_to_reference
 from tests.support.configs import create_topology
+from tests.support.homes import create_dialogue_at
 
 REQUEST = TurnRequest(message="Tell me about tides.", max_tokens=20, ignore_eos=True)
 SITE_FIELDS = {"expert_slots": 512, "max_experts_per_layer": 32}
@@ -30,15 +31,6 @@ async def wait_for_health(node, expected):
             await asyncio.sleep(0.2)
 
 
-async def create_dialogue_at(client, site):
-    """On a busy machine, an entry node can miss its forecast and choose another home."""
-    for dialogue_id in map(str, range(100)):
-        if (await client.put_turn(dialogue_id, 0, REQUEST)).home == site:
-            return dialogue_id
-        await asyncio.sleep(1)
-    raise AssertionError(f"no dialogue has its home at site={site}")
-
-
 async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(cluster):
     slow_site, *other_sites = cluster.sites
     async with (
@@ -47,7 +39,7 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
         cluster.connect(*other_sites) as client,
     ):
         node = NodeClient(session, cluster.get_node(slow_site).url, cluster.api_key)
-        dialogue_id = await create_dialogue_at(slow_client, slow_site)
+        dialogue_id, _ = await create_dialogue_at(slow_client, slow_site, REQUEST)
         with throttle_processes([cluster.get_node(slow_site).pid]):
             await wait_for_health(node, expected=False)
             assert (await cluster.get_status(slow_site))["state"] == "slow"

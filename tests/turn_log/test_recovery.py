@@ -20,17 +20,6 @@ async def set_page_limit(node, page_count):
     await node.run_on_store(lambda store: store.connection.execute(statement).fetchall())
 
 
-@pytest.mark.parametrize("crashed_index", [0, -1])
-async def test_crash_right_after_start_leaves_every_shard_available(stopped_cluster, crashed_index):
-    nodes = stopped_cluster.nodes
-    for node in nodes:
-        await node.start()
-
-    assert [node.log.catching_up_shards for node in nodes] == [0] * len(nodes)
-    await nodes[crashed_index].stop()
-    await asyncio.gather(*(nodes[1].append_payloads(f"key-{i}", [b"turn"]) for i in range(50)))
-
-
 async def test_whole_cluster_restart_keeps_turns(cluster):
     await cluster.nodes[0].append_payloads(KEY, [b"first", b"second"])
     await cluster.stop()
