@@ -119,12 +119,7 @@ class ShardState:
 
     def record_sync(self, node: str, source: ShardReport, missing: MissingKeys) -> None:
         """The store has all but the `missing` heads that `node` had at `source`, in this epoch."""
-        if not self.record_trust(node, source):
-            return
-        is_all_new = self.role is Role.CATCHING_UP and self.trust.level is Trust.ALL_NEW
-        if is_all_new and not self.trust.has_claim(self.generation):
-            return self._claim_directory()  # A later claim would void the sources' counted syncs.
-        if not self.trust.may_count_source(source.trust):
+        if not (self.record_trust(node, source) and self.trust.may_count_source(source.trust)):
             return
         if self.role is Role.PARTIAL_VOTER:
             if missing.overflow is None:
@@ -192,7 +187,7 @@ class ShardState:
         self._take_generation(Generation(fence.join_version, fence.round + 1, self._incarnation))
 
     def _claim_directory(self) -> None:
-        """After a catch-up or at ALL_NEW, so that a waiting replacement outdates no original."""
+        """Only after a catch-up, so that a waiting replacement does not outdate the original."""
         claim_count, _ = get_claim(self.generation)
         claim_round = compute_claim_round(claim_count + 1, self._directory_id)
         self._take_generation(replace(self.generation, round=claim_round))
