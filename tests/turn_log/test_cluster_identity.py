@@ -5,9 +5,11 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import sqlite_store
+from stickymoe.turn_log.core.shard_map import ReplicaSet, ShardMap, get_shard
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import read_authority_id
 from stickymoe.turn_log.scrubber import copy_store
@@ -141,6 +143,24 @@ def test_authority_id_survives_another_init_and_other_line_endings(tmp_path):
     assert read_authority_id(ca_file) == expected
 
 
+def test_log_without_fences_is_refused_by_a_node_that_holds_none_of_it(tmp_path):
+    owner = "owner-node"
+    shard_map = ShardMap(1, 0, {}, {get_shard("key"): ReplicaSet((owner,))})
+    with closing(save_turn(tmp_path, authority_id=None).open_store()) as store:
+        store.commit_shard_map(shard_map)
+
+    def open_as(node_name):
+        log_file = LogFile(tmp_path, "fingerprint", lambda: SHARD_MAP, OWN_ID, node_name)
+        log_file.confirm_file()
+        return closing(log_file.open_store())
+
+    for _ in range(2):
+        with pytest.raises(UsageError, match=f"belongs to another node.*{owner}"):
+            open_as("other-node")
+    with open_as(owner) as store:
+        assert [entry.payload for entry in store.get_entries("key", 0)] == [PAYLOAD]
+
+
 async def test_node_refuses_the_data_of_a_cluster_with_equal_sites(cluster, tmp_path):
     node = cluster.nodes[0]
     await cluster.stop()
@@ -150,3 +170,28 @@ async def test_node_refuses_the_data_of_a_cluster_with_equal_sites(cluster, tmp_
 
     with pytest.raises(UsageError, match="belongs to another cluster"):
         await node.start()
+
+
+async def test_node_refuses_and_keeps_the_data_of_another_node(cluster):
+    owner, *_ = replicas = cluster.get_replicas("key")
+    node = next(node for node in cluster.nodes if node not in replicas)
+    await owner.append_payloads("key", [PAYLOAD])
+    await owner.wait_until_stored("key", [PAYLOAD])
+    await cluster.stop()
+    node.config = replace(node.config, data_dir=owner.config.data_dir)
+
+    with pytest.raises(UsageError, match=f"belongs to another node.*{owner.name}.*{node.name}"):
+        await node.start()
+    await node.stop()
+    await owner.start()
+    assert await owner.get_stored_payloads("key") == [PAYLOAD]
+
+
+async def test_node_may_reuse_a_directory_without_dialogues(cluster):
+    previous_owner, node, *_ = cluster.nodes
+    await previous_owner.stop()
+    await node.stop()
+    node.config = replace(node.config, data_dir=previous_owner.config.data_dir)
+    await node.start()
+
+    assert node.log.shard_map.version == 0

@@ -10,11 +10,12 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.core.shard_map import NO_REPLICAS, UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.log_identity import (
     NO_AUTHORITY_ID,
     LogSummary,
     UnconfirmedLogError,
+    check_owner,
     get_acceptance_path,
 )
 from stickymoe.turn_log.salvage import copy_intact_records
@@ -36,6 +37,7 @@ class LogFile:
     """`create_initial_map` supplies the shard map of a file that has none.
 
     `authority_id` identifies the cluster. With None, a file of any cluster is accepted.
+    Likewise, `node_name` identifies the node.
     """
 
     def __init__(
@@ -44,6 +46,7 @@ class LogFile:
         fingerprint: str,
         create_initial_map: Callable[[], ShardMap],
         authority_id: str | None = None,
+        node_name: str | None = None,
     ) -> None:
         self.path = directory / LOG_FILE_NAME
         self.unconfirmed_summary: LogSummary | None = None
@@ -54,6 +57,7 @@ class LogFile:
         self._fingerprint = fingerprint
         self._create_initial_map = create_initial_map
         self._authority_id = authority_id
+        self._node_name = node_name
         self._has_unsynced_rename = False
 
     def open_store(self) -> SqliteStore:
@@ -193,6 +197,9 @@ class LogFile:
                 self._salvage_file(store)
             if authority_id is not None and not is_bound:
                 self._check_confirmation(store)
+            if self._node_name is not None:
+                check_owner(self.path, _list_shard_holders(store), self._node_name)
+            if authority_id is not None and not is_bound:
                 store.commit_cluster(authority_id)
             for path in self.path.parent.glob(get_acceptance_path(self.path, "*").name):
                 path.unlink()
@@ -233,6 +240,18 @@ class LogFile:
         _sync_directory(path.parent)
         _delete_database(path)
         _sync_directory(path.parent)
+
+
+def _list_shard_holders(store: SqliteStore) -> list[set[str]]:
+    """A replica stores its own fence with each shard, and keeps it until the shard has moved.
+
+    4ef07f7 stored no fences, but no shard has moved under map version 0.
+    """
+    if store.shard_map.version == 0 and not (store.fences or store.has_cluster()):
+        shards = store.shard_map.shards
+        return [set(shards.get(shard, NO_REPLICAS).holders) for shard in store.digests.shards]
+    rows = (store.fences.get(shard, {}) for shard in store.digests.shards)
+    return [{name for name in row if not name.startswith("#")} for row in rows]
 
 
 def _delete_database(path: Path) -> None:

@@ -2,7 +2,7 @@
 
 import hashlib
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -60,6 +60,20 @@ def check_cluster_row(path: Path, row: tuple[object, object], authority_id: str)
             f"authority {row[0]}, but this node's is {authority_id}; "
             "use this node's own data directory, or, if it is that and you have replaced the "
             f"cluster's authority, keep the data and create the empty file {acceptance_path}"
+        )
+
+
+def check_owner(path: Path, shard_holders: Iterable[set[str]], node_name: str) -> None:
+    """Raise UsageError for another node's file, whose shards `node_name` would erase as moved.
+
+    Each set of `shard_holders` is empty, or includes the node that stored one of those shards.
+    """
+    holder_sets = [holders for holders in shard_holders if holders]
+    if any(node_name not in holders for holders in holder_sets):
+        owners = " or ".join(sorted(set.intersection(*holder_sets)))
+        raise UsageError(
+            f"turn log {path} belongs to another node: it was written by {owners}, but this node "
+            f"is {node_name}; use this node's own or an empty data directory"
         )
 
 

@@ -28,6 +28,7 @@ from stickymoe.turn_log.core.messages import (
     ReadEntries,
     Register,
     Registration,
+    ReplicaReport,
     Request,
     ResponseT,
     Vote,
@@ -131,9 +132,7 @@ class NodeEnvironment:
     ) -> ResponseT:
         """The time of a large call depends on link and disk, so it fails only if `node` does."""
         if node == self.name:
-            return await self._worker.run_request(
-                lambda replica: replica.handle_request(request), isinstance(request, Purge)
-            )
+            return await self._run_local_request(request)
         method: Method[Any, ResponseT] = METHODS[type(request)]
         try:
             if is_large:
@@ -143,6 +142,27 @@ class NodeEnvironment:
             raise
         except ServiceError as error:
             raise UnavailableError(f"node {node} refused {method.name}: {error.message}") from None
+
+    async def _run_local_request(self, request: Request[ResponseT]) -> ResponseT:
+        """A replica that can run no job still reports its disk's failure, but no shard."""
+        try:
+            return await self._worker.run_request(
+                lambda replica: replica.handle_request(request), isinstance(request, Purge)
+            )
+        except UnavailableError:
+            status = self._worker.status
+            if not isinstance(request, GetReport) or status.write_error is None:
+                raise
+            report = ReplicaReport(
+                self.name,
+                status.incarnation,
+                UNKNOWN_SHARD_MAP.version,  # No planner uses a report of another version.
+                shards={},
+                missing_sources=[],
+                is_erased=False,
+                write_error=status.write_error,
+            )
+            return cast(ResponseT, report)
 
     async def broadcast(
         self,

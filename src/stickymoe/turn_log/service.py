@@ -215,7 +215,11 @@ class TurnLog:
         self._membership = membership
         self._peer_shard_map = UNKNOWN_SHARD_MAP
         self._log_file = LogFile(
-            config.data_dir, fingerprint, create_initial_map, read_authority_id(config.ca_file)
+            config.data_dir,
+            fingerprint,
+            create_initial_map,
+            read_authority_id(config.ca_file),
+            config.name,
         )
         self._worker = ReplicaWorker(config.name, self._log_file)
         self._confirmer = LogConfirmer(transport, self._worker, self._log_file)
