@@ -37,9 +37,36 @@ the abandoned history, or after a reset, the copy's [claims](bug-former-director
 directories. The shards then wait for `--accept-data-loss`.
 
 **Still open,** if the operator omits the command. The copy's tombstones erase dialogues that were continued after the rollback;
-those deletions had been confirmed. A tombstone has no ballot, so it equals one that the peer missed. Adding one would change
-the stored format, would not help existing copies, and was not tried. Peers also adopt the copy's later shard map, and its turns in
-dialogues that nobody continued; a turn that is saved during that merge can be replaced.
+those deletions had been confirmed. Peers also adopt the copy's later shard map, and its turns in dialogues that nobody
+continued; a turn that is saved during that merge can be replaced.
+
+**Failed attempts for tombstones.** Both ran as patches of the core in the simulation.
+
+- *Ballots.* A purged head keeps its tombstone's ballot, and a sync refuses a turn with a higher one.
+- *Witnesses.* A voter takes no tombstone from a replica that is catching up. That replica refuses its own copy if both other voters
+  lack one of its tombstones.
+
+| Run | Unchanged | Ballots | Witnesses |
+| --- | --- | --- | --- |
+| The copy starts beside running peers | Lost | Kept | Kept |
+| All nodes restart with it | Lost | Kept | **Lost** |
+| An existing release wrote the tombstone | Lost | **Lost** | Kept |
+| The node had missed the tombstone's accept, and got only the purge | Lost | **Lost** | Kept |
+| No rollback: B misses a deletion, C fails, and A restarts | Erased | Erased | **B keeps the deleted text** |
+| No rollback: one node runs 21ed652 | Equal digests | **The digests never agree** | Equal digests |
+
+A ballot in the purge itself would repair the fourth row, but not the third or the last. Witnesses break the promise of deletion
+under ordinary faults. Neither was kept.
+
+No rule covers existing tombstones when all nodes restart. Let B alone accept a turn, and let A and C then decide a deletion. C is
+restored from a backup, and copies B's log before it reaches A. A now has a tombstone, and B and C have the same later turn, as
+after the rollback. Only one disk has lost writes, so the tombstone must win. The simulation reaches this state. The same
+run defeats a refusal of the whole copy: if the deletion is the only difference, there is no evidence of divergence.
+
+**Failed attempt for site changes.** A former holder kept a moved shard until two of its new members voted. The turn then stayed
+on B and C while the shard waited. But they had stored the later map, in which they are no sources, so the confirmation
+continued without the turn, and they erased it. Refusing that map is no option: a node that was restored from a backup, or that missed a
+`rebalance`, receives its map in the same way.
 
 **Test.** `tests/turn_log/test_rolled_back_cluster.py`, and the race `restore_snapshot_of_abandoned_history`. Every random
 schedule fails if a sync is refused. `test_abandoned_deletion_erases_no_turn_saved_after_a_rollback` and

@@ -36,8 +36,11 @@ that must be accepted.
 | Two foreign sites | The other cluster upgrades with one foreign site | The own log is renamed, not erased. |
 | A clone's later turn at the last index | A node accepted a later proposal for a slot that only one peer had accepted | That turn replaces the saved one. |
 
-If both peers hold the saved turn, a comparison of all three logs could refuse the clone's, but repair must work between
-two. A sync [refuses the clone's other conflicts](bug-copy-from-abandoned-history.md), except its tombstones.
+The last equal run exists even if both peers hold the saved turn. B alone accepts it, and A and C then save the other. C is restored
+from a backup, and copies B's log before it reaches A. The simulation reaches that state, in which A's turn must win.
+Only peers that keep running know more, and [relying on them failed](bug-copy-from-abandoned-history.md). In the second case, the two
+foreign sites could wait for the third, but then no cluster could upgrade while a site is down, and the three files would still not
+show which cluster is the right one. A sync [refuses the clone's other conflicts](bug-copy-from-abandoned-history.md), except its tombstones.
 
 **Cost.** The first start must be able to write. A new authority needs a manual step at each node.
 With a format-1 log, a node reads its heads twice, and does not listen before a second site runs. No

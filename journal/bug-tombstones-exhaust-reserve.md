@@ -17,6 +17,11 @@ pages now count as reserve until the floor is met.
 **Cost.** Half-saved turns get 11/16 of the reserve instead of 12/16. With two full disks, deleting
 an id without a turn eventually gets 503.
 
+**Still open** for a reserve that 21ed652 or an earlier release has already emptied. If the disk is still full at the upgrade, the node
+cannot store its fences, and its shards answer 503 until space is freed. No turn is lost. The only other allocated space is the
+write-ahead log's, which deletions need, and which another program could take once it is released.
+`tests/turn_log/test_disk_faults.py::test_restart_stores_fences_after_an_earlier_release_emptied_the_reserve` is expected to fail.
+
 **Test.**
 `tests/turn_log/test_disk_faults.py::test_new_keys_leave_the_reserve_that_deletions_and_restarts_need` and
 `test_new_key_does_not_use_the_space_that_a_tombstone_freed`.
