@@ -4,6 +4,7 @@ from contextlib import suppress
 from itertools import product
 
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import shard_map
@@ -113,17 +114,44 @@ def test_abandoned_site_change_loses_no_turn_saved_after_a_rollback():
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-backup-predates-recovery.md"
 )
-def test_backup_in_a_moved_cluster_erases_no_turn_after_an_interrupted_recovery():
-    async def move_cluster_with_backup(cluster):
+def test_backup_in_an_upgraded_cluster_erases_no_turn_after_a_recovery_by_an_earlier_release():
+    """Releases up to 29e2305 stored no `#` items among the fences, and recorded no merge."""
+
+    async def upgrade_cluster_with_backup(cluster):
         backup = cluster.processes["a"].store.durable_image
         await restore_survivor_after_interrupted_recovery(cluster)
         for node in "ade":
             cluster.crash_node(node)
         cluster.disk_images["a"].append(backup._replace(logs={KEYS[0]: (PURGED_HEAD, [])}))
         for node in "ade":
-            cluster.copy_directory(node)
+            image = cluster.disk_images[node][-1]
+            fences = {
+                shard: {key: fence for key, fence in items.items() if not key.startswith("#")}
+                for shard, items in image.fences.items()
+            }
+            cluster.disk_images[node].append(image._replace(fences=fences))
 
-    SteppedCluster().run_script(move_cluster_with_backup)
+    SteppedCluster().run_script(upgrade_cluster_with_backup)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-paused-peer-fences-node.md"
+)
+def test_paused_peer_does_not_fence_a_node_that_restarts_with_a_lagging_wall_clock(monkeypatch):
+    async def restart_with_lagging_wall_clock(cluster):
+        cluster.network.checks_process_order = True
+        await cluster.sync_node("b", "a")
+        pause_ms = cluster.scheduler.now_ms + 1000
+        cluster.restart_node("a")
+        process = cluster.processes["a"]
+        get_age = process.get_age
+        monkeypatch.setattr(process, "get_age", lambda: replace(get_age(), start_time_s=-1))
+        await cluster.scheduler.sleep(pause_ms)
+        cluster.processes["b"].clock_lag_ms = pause_ms
+        await cluster.sync_node("a", "b")
+        assert not process.replica.is_fenced, "the node's only process is fenced"
+
+    SteppedCluster().run_script(restart_with_lagging_wall_clock)
 
 
 def test_catch_up_lists_few_heads_for_one_missing_turn(monkeypatch):

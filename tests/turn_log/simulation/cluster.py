@@ -63,6 +63,7 @@ class SimulatedCluster:
         try:
             self.scheduler.run_until_complete(coroutine)
         finally:
+            coroutine.close()  # After another task's failure, this ends the script's patches.
             for node in self.nodes:
                 self.crash_node(node)
                 self.stop_old_process(node)

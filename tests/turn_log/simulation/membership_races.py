@@ -8,9 +8,10 @@ from itertools import count
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log.core import catch_up, messages, shard_planner
+from stickymoe.turn_log.core import catch_up, directory_trust, messages, shard_planner
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import (
     Accept,
@@ -25,8 +26,10 @@ from stickymoe.turn_log.core.messages import (
 )
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard_map
+from stickymoe.turn_log.core.records import PURGED_HEAD
 from stickymoe.turn_log.core.shard_map import get_shard
-from tests.turn_log.simulation.checker import KeyChecker
+from stickymoe.turn_log.core.shard_state import ShardState
+from tests.turn_log.simulation.checker import KeyChecker, get_payloads
 from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
 from tests.turn_log.simulation.memory_store import DiskState, MemoryStore
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS
@@ -426,7 +429,7 @@ async def _promote_learner_and_lose_outgoing_member(cluster):
     cluster.restart_node("a", image_index=0)
 
 
-@register_race()
+@register_race("claim_default_directory_for_learner", violation="unavailable")
 async def promote_learner_that_reports_no_directory(cluster):
     """A report of 21ed652 ends before `directory_id`."""
     _move_directories(cluster, "d")
@@ -439,7 +442,7 @@ async def promote_learner_that_reports_no_directory(cluster):
         await _promote_learner_and_lose_outgoing_member(cluster)
 
 
-@register_race()
+@register_race("require_claim_in_promotion", violation="unavailable")
 async def promote_learner_without_claim(cluster):
     """A coordinator of 21ed652 writes round 0."""
     with patch.object(shard_planner, "compute_claim_round", return_value=0):
@@ -620,7 +623,7 @@ async def add_lost_nodes_after_data_loss(cluster):
     await cluster.rebalance_shards(goal)
 
 
-@register_race("erase_copy_before_recovery_has_voter", violation="saved turn|stale read")
+@register_race("erase_copy_before_recovery_has_voter", violation="never finished")
 async def restore_survivor_from_before_data_loss(cluster):
     """The backup of a has three turns, but a had only the first at the recovery."""
     image_indices = []
@@ -653,12 +656,151 @@ def _find_backup_index(cluster):
     return [image.get_head(KEYS[0]).length for image in cluster.disk_images["a"]].index(3)
 
 
-@register_race("keep_copy_from_before_recovery", violation="saved turn|stale read")
+@register_race()
 async def move_cluster_with_backup_from_before_data_loss(cluster):
-    """No directory is established, so only the map shows that the survivors have merged."""
     await restore_survivor_from_before_data_loss(cluster)
     cluster.restart_node("a", _find_backup_index(cluster))
     _move_directories(cluster, "ade")
+
+
+@register_race("keep_copy_from_before_recovery", violation="saved turn|stale read")
+async def move_cluster_of_earlier_release_with_backup(cluster):
+    """21ed652 reports no `caught_up_epoch`, so only the map shows that the survivors merged."""
+    create_report = ShardState.create_report
+    with patch.object(
+        ShardState, "create_report", lambda self: replace(create_report(self), caught_up_epoch=None)
+    ):
+        await move_cluster_with_backup_from_before_data_loss(cluster)
+        await cluster.wait_until_caught_up()
+
+
+async def _restore_deletion_and_move_cluster(cluster, recover):
+    """The backup of a has a deletion that no survivor saw. No sync runs afterwards."""
+    backup = cluster.processes["a"].store.durable_image
+    await recover(cluster)
+    cluster.syncs_in_background = False
+    for node in "ade":
+        cluster.crash_node(node)
+    cluster.disk_images["a"].append(backup._replace(logs={KEYS[0]: (PURGED_HEAD, [])}))
+    await cluster.scheduler.sleep(CALL_TIMEOUT_MS)
+    _move_directories(cluster, "ade")
+
+
+@register_race("omit_caught_up_epoch", violation="deleted without a request")
+async def move_cluster_with_backup_after_interrupted_recovery(cluster):
+    """The first process in a copied directory replaces the stored level of the original."""
+    await _restore_deletion_and_move_cluster(cluster, restore_survivor_after_interrupted_recovery)
+    await cluster.sync_node("d", "e")
+
+
+@register_race("read_caught_up_epoch_only_from_item", violation="deleted without a request")
+async def upgrade_moved_cluster_with_backup_after_interrupted_recovery(cluster):
+    """21ed652 stores only the level."""
+
+    async def recover_without_item(cluster):
+        with patch.object(directory_trust, "_CAUGHT_UP_KEY", "#unknown"):
+            await restore_survivor_after_interrupted_recovery(cluster)
+
+    await _restore_deletion_and_move_cluster(cluster, recover_without_item)
+
+
+async def _recover_all_shards(cluster, nodes):
+    goal = RebalanceGoal(create_locations(nodes), accept_data_loss=True, recover_all_shards=True)
+    while not (await advance_shard_map(cluster.processes["e"], goal)).recovered_shards:
+        pass
+
+
+@register_race(
+    "forget_caught_up_epoch_in_recovery",
+    "date_withheld_copy_by_map",
+    violation="deleted without a request",
+)
+async def recover_again_while_backup_is_withheld(cluster):
+    await _restore_deletion_and_move_cluster(cluster, restore_survivor_from_before_data_loss)
+    await _recover_all_shards(cluster, "ade")
+    await catch_up.exchange_maps(cluster.processes["a"], "e")
+    await cluster.sync_node("a", "dede")
+
+
+async def _restore_all_replicas_from_before_recovery(cluster):
+    """Only d and e keep the recovery's map. Returns the replaced images."""
+    await cluster.save_turn_on("ab")
+    backups = {node: cluster.processes[node].store.durable_image for node in "abc"}
+    cluster.syncs_in_background = True
+    await _recover_all_shards(cluster, "abc")
+    await cluster.rebalance_shards(RebalanceGoal(create_locations("abc")))
+    cluster.syncs_in_background = False
+    images = {node: cluster.processes[node].store.durable_image for node in "abc"}
+    for node, backup in backups.items():
+        cluster.crash_node(node)
+        cluster.disk_images[node].append(backup)
+        cluster.start_node(node)
+        await catch_up.exchange_maps(cluster.processes[node], "e")
+    for node in "abcabcabc":
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    assert all(cluster.processes[node].replica.needs_confirmation for node in "abc"), "no wait"
+    return images
+
+
+@register_race("erase_copy_without_later_source", violation="saved turn")
+async def confirm_backups_of_all_replicas_from_before_recovery(cluster):
+    await _restore_all_replicas_from_before_recovery(cluster)
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(RebalanceGoal(create_locations("abc"), accept_data_loss=True))
+
+
+@register_race("merge_backups_without_confirmation", violation="no wait")
+async def return_directories_after_backups_of_all_replicas(cluster):
+    images = await _restore_all_replicas_from_before_recovery(cluster)
+    for node in "ab":
+        cluster.crash_node(node)
+        cluster.disk_images[node].append(images[node])
+
+
+@register_race("keep_withheld_copy_when_fenced", violation="sync is refused")
+async def sync_fenced_process_that_missed_recovery(cluster):
+    """The old process of a has turns that the recovery loses. A refused sync erases no text."""
+    for _ in range(2):
+        await cluster.save_turn_on("ab")
+    old_process = cluster.detach_process("a")
+    old_process.replica.mark_fenced()
+    old_process.crash()  # Ends only its background syncs.
+    cluster.checker.accept_data_loss([])
+    for node in "ab":
+        cluster.restart_node(node, image_index=0)
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(RebalanceGoal(create_locations("abc"), accept_data_loss=True))
+    await cluster.save_turn_on("bc")
+    await cluster.sync_process(old_process, "bcbc")
+    payloads = get_payloads(old_process.store.get_entries(KEYS[0], 0))
+    assert payloads == cluster.checker.decided, "the sync is refused"
+
+
+@register_race("trust_unconfirmed_caught_up_epoch")
+async def restore_abandoned_recovery_during_recovery(cluster):
+    """The copy of c has caught up in a recovery that a rollback of all nodes has abandoned."""
+    backups = {node: process.store.durable_image for node, process in cluster.processes.items()}
+    cluster.syncs_in_background = True
+    await _recover_all_shards(cluster, "abc")
+    await cluster.wait_until_caught_up()
+    abandoned_image = cluster.processes["c"].store.durable_image
+    for node, backup in backups.items():
+        cluster.crash_node(node)
+        cluster.disk_images[node].append(backup)
+    await cluster.scheduler.sleep(CALL_TIMEOUT_MS)
+    await cluster._restart_all_nodes()
+    cluster.syncs_in_background = False
+    await cluster.scheduler.sleep(CALL_TIMEOUT_MS)
+    await cluster.save_turn_on("ab")
+    cluster.processes["e"].create_ballot(minimum_round=10**12)  # Stands for the clock.
+    await _recover_all_shards(cluster, "abc")
+    cluster.crash_node("c")
+    cluster.disk_images["c"].append(abandoned_image)
+    cluster.start_node("c")
+    for node in "abc":
+        await catch_up.exchange_maps(cluster.processes[node], "e")
+    for node in "ab":
+        await cluster.sync_node(node, "c")
 
 
 @register_race("withhold_copy_only_in_memory")

@@ -10,6 +10,7 @@ from stickymoe.turn_log.core import (
     acceptor,
     catch_up,
     data_loss,
+    directory_trust,
     divergence,
     proposer,
     quorum,
@@ -271,6 +272,64 @@ def erase_withheld_survivor(original, self, peer, reports):
 def withhold_copy_only_in_memory(original, self, *arguments):
     original(self, *arguments)
     self.is_withheld = False
+
+
+@register_mutation(DirectoryTrust, "encode_level")
+def omit_caught_up_epoch(original, self):
+    with patch.object(self, "caught_up_epoch", 0):
+        return original(self)
+
+
+@register_mutation(directory_trust, "_decode_caught_up_epoch")
+def read_caught_up_epoch_only_from_item(original, name, replicas, stored):
+    items = {key: item for key, item in stored.items() if not key.startswith("#directory")}
+    return original(name, replicas, items)
+
+
+@register_mutation(ShardState, "adopt_replicas")
+def forget_caught_up_epoch_in_recovery(original, self, replicas):
+    if replicas.recovery_epoch != self.replicas.recovery_epoch:
+        self.trust.caught_up_epoch = 0
+    original(self, replicas)
+
+
+@register_mutation(ShardState, "get_copy_epoch")
+def date_withheld_copy_by_map(original, self):
+    return self.replicas.recovery_epoch
+
+
+@register_mutation(ShardState, "is_copy_obsolete")
+def erase_copy_without_later_source(original, self, node, source):
+    return original(self, node, replace(source, caught_up_epoch=None))
+
+
+@register_mutation(ShardState, "is_copy_obsolete")
+def trust_unconfirmed_caught_up_epoch(original, self, node, source):
+    return original(self, node, source) or source.caught_up_epoch > self.trust.copy_epoch
+
+
+@register_mutation(Replica, "_erase_copies_before_merged_recovery")
+def keep_withheld_copy_when_fenced(original, self):
+    pass
+
+
+@register_mutation(DirectoryTrust, "record_source")
+def merge_backups_without_confirmation(original, self, node, level, other_sources, _):
+    original(self, node, level, other_sources, is_recovery_merged=False)
+
+
+@register_mutation(reconfiguration, "_collect_reports")
+async def claim_default_directory_for_learner(original, *arguments):
+    reports = await original(*arguments)
+    return [replace(report, directory_id=report.directory_id or 0) for report in reports]
+
+
+@register_mutation(ShardState, "_join_sources")
+def require_claim_in_promotion(original, self):
+    original(self)
+    if self.role is Role.NEWCOMER and not self.trust.has_claim(self.generation):
+        self.role = Role.CATCHING_UP
+        self._raise_generation()
 
 
 @register_mutation(ShardState, "adopt_replicas")

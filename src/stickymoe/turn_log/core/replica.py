@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import acceptor, divergence, messages, ranges
 from stickymoe.turn_log.core.accept_order import AcceptOrder
-from stickymoe.turn_log.core.directory_trust import Trust, encode_withheld_copy
+from stickymoe.turn_log.core.directory_trust import encode_withheld_copy
 from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.missing_keys import MissingKeys
@@ -100,8 +100,8 @@ class Replica:
     def install_shard_map(self, shard_map: ShardMap) -> None:
         """Adopt `shard_map` if it is newer.
 
-        A new replica starts empty, and so does one whose disk has missed a recovery: after a
-        declared data loss, an old copy has another history.
+        A new replica starts empty. One whose disk has missed a recovery withholds its copy, which
+        may have another history.
         """
         self._check_cluster_id(shard_map.cluster_id)
         previous = self.store.shard_map
@@ -115,27 +115,26 @@ class Replica:
             # A salvage may lose the map. A holder since version 0 has one replica in all of them.
             or (previous == UNKNOWN_SHARD_MAP and not replicas.get_join_version(self.name))
         }
-        retained_shards -= {
-            shard
-            for shard, replicas in shard_map.shards.items()
-            if self.name in replicas.holders
-            and replicas.merged_recovery_epoch
-            > previous.shards.get(shard, NO_REPLICAS).recovery_epoch
-        }
         self._erase_other_shards(retained_shards)
-        withheld_fences = {
-            shard: self.store.fences.get(shard, {}) | encode_withheld_copy(replicas)
+        copy_epochs = {
+            shard: self.shards[shard].get_copy_epoch() if shard in self.shards else 0
             for shard, replicas in shard_map.shards.items()
             if self.name in replicas.sources
             and (shard in self.store.digests.shards or shard in self.store.fences)
             and replicas.recovery_epoch > previous.shards.get(shard, NO_REPLICAS).recovery_epoch
         }
+        withheld_fences = {
+            shard: self.store.fences.get(shard, {})
+            | encode_withheld_copy(shard_map.shards[shard].recovery_epoch, copy_epoch)
+            for shard, copy_epoch in copy_epochs.items()
+        }
         if withheld_fences:
             self.store.commit_fences(self.store.fences | withheld_fences)
         self.store.commit_shard_map(shard_map)
         self._index_shard_map(previous)
-        for shard in withheld_fences:
-            self.shards[shard].trust.is_withheld = True
+        for shard, copy_epoch in copy_epochs.items():
+            trust = self.shards[shard].trust
+            trust.is_withheld, trust.copy_epoch = True, copy_epoch
 
     def _erase_other_shards(self, retained_shards: Container[int]) -> None:
         while ranges.erase_other_shards(self.store, retained_shards):
@@ -146,12 +145,22 @@ class Replica:
         return {shard for shard in candidates if self.shards[shard].trust.is_withheld}
 
     def _resolve_withheld_shards(self, peer: str, reports: dict[int, ShardReport]) -> None:
-        """A source that has caught up in the recovery epoch has merged this replica's survivor."""
-        obsolete_shards = set()
-        for shard in self._find_withheld_shards(reports):
-            report = reports[shard]
-            if self.shards[shard].record_trust(peer, report) and report.trust is Trust.ESTABLISHED:
-                obsolete_shards.add(shard)
+        """Erase first: `record_trust` can end the withholding of a copy."""
+        shards = self._find_withheld_shards(reports)
+        self._erase_withheld_shards(
+            {shard for shard in shards if self.shards[shard].is_copy_obsolete(peer, reports[shard])}
+        )
+        for shard in shards:
+            self.shards[shard].record_trust(peer, reports[shard])
+
+    def _erase_copies_before_merged_recovery(self) -> None:
+        """A fenced process gets no reports, and a diverged copy would block later deletions."""
+        states = {shard: self.shards[shard] for shard in self._find_withheld_shards(self.shards)}
+        self._erase_withheld_shards(
+            {shard for shard, state in states.items() if state.predates_merged_recovery}
+        )
+
+    def _erase_withheld_shards(self, obsolete_shards: set[int]) -> None:
         if obsolete_shards:
             self._erase_other_shards(self.store.digests.shards.keys() - obsolete_shards)
             self.store.commit()
@@ -173,6 +182,8 @@ class Replica:
     def begin_sync(self, peer: str, has_other_fences: bool) -> SyncSession:
         """Register only where that can change something, so that a repair pass stays small."""
         self._promote_partial_voters()
+        if self.is_fenced:
+            self._erase_copies_before_merged_recovery()
         shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, [])
         generations = {}
         if not self.is_fenced and (peer in self._awaited_peers or has_other_fences):

@@ -68,7 +68,7 @@ class ReplicaSet(Record, frozen=True):
     recovery_epoch: int = 0
     """The last epoch that dropped sources without a seal."""
     merged_recovery_epoch: int = 0
-    """The last recovery epoch that has had a voter. A copy from before it is no longer needed."""
+    """The last recovery epoch that has had a voter. An earlier copy is no survivor's."""
 
     @property
     def is_transitional(self) -> bool:

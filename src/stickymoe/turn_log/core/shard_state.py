@@ -47,6 +47,8 @@ class ShardReport(Record, frozen=True):
     fences: Fences
     trust: Trust = Trust.ESTABLISHED
     needs_confirmation: bool = False
+    caught_up_epoch: int | None = None
+    """The last recovery epoch in which the disk had a voter. None in a report of 21ed652."""
 
 
 class ShardState:
@@ -76,8 +78,12 @@ class ShardState:
     def is_superseded(self) -> bool:
         return self.fences.get(self._name, NO_GENERATION) > self.generation
 
+    @property
+    def predates_merged_recovery(self) -> bool:
+        return self.replicas.merged_recovery_epoch > self.get_copy_epoch()
+
     def create_report(self) -> ShardReport:
-        trust = self.trust.level, self.trust.needs_confirmation
+        trust = self.trust.level, self.trust.needs_confirmation, self.trust.caught_up_epoch
         return ShardReport(self.role, self.is_ready, self.generation, self.fences, *trust)
 
     def adopt_replicas(self, replicas: ReplicaSet) -> None:
@@ -89,7 +95,8 @@ class ShardState:
                 self.role, self._overflows = Role.CATCHING_UP, {}
         if replicas.recovery_epoch != previous.recovery_epoch:
             self.role, self._missing_heads = Role.LEARNER, {}
-            self.trust = DirectoryTrust(self._directory_id, self._name, replicas, {})
+            stored = self.trust.encode_level()
+            self.trust = DirectoryTrust(self._directory_id, self._name, replicas, stored)
             self._discard_peer_fences()
         # The stored fence shows it after a crash between the writes of the map and the fences.
         learner_fence = Generation(self.generation.join_version)
@@ -110,11 +117,29 @@ class ShardState:
         if self.role is not Role.LEARNER:
             self._raise_fences(fences)
 
+    def get_copy_epoch(self) -> int:
+        """Return the recovery epoch to which the stored keys belong."""
+        return self.trust.copy_epoch if self.trust.is_withheld else self.replicas.recovery_epoch
+
+    def is_copy_obsolete(self, node: str, source: ShardReport) -> bool:
+        """A source that has caught up in a later recovery has merged this replica's survivor."""
+        if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
+            return False
+        epoch = source.caught_up_epoch
+        if source.trust is Trust.ESTABLISHED or epoch == self.replicas.recovery_epoch:
+            return True
+        # An earlier `epoch` may be of an abandoned history, so the map must confirm a merge.
+        return self.predates_merged_recovery and (epoch is None or epoch > self.trust.copy_epoch)
+
     def record_trust(self, node: str, source: ShardReport) -> bool:
         """Return whether `source` is the current report of an awaited source."""
         if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
             return False
-        self.trust.record_source(node, source.trust, set(self.replicas.sources) - {self._name})
+        replicas = self.replicas
+        is_merged = replicas.merged_recovery_epoch == replicas.recovery_epoch
+        self.trust.record_source(
+            node, source.trust, set(replicas.sources) - {self._name}, is_merged
+        )
         return True
 
     def record_sync(self, node: str, source: ShardReport, missing: MissingKeys) -> None:
@@ -128,6 +153,8 @@ class ShardState:
             self._record_missing_keys(node, missing)
             self._merged_sources.add(node)
             self._advance_role()
+            if self.role in _VOTING_ROLES:
+                self.trust.caught_up_epoch = self.replicas.recovery_epoch
 
     def is_caught_up(self, key: str, get_head: Callable[[str], Head]) -> bool:
         if self._overflows and any(keys.may_contain(key) for keys in self._overflows.values()):

@@ -1,0 +1,25 @@
+# Three backups from before `--accept-data-loss` were all erased
+
+**Found by** a model that read the code. The reproduction, the fix and the labels are a model's too.
+
+**How it showed.** Four sites were backed up, and finished `rebalance --accept-data-loss`. Three of them were then restored from
+those backups. The dialogues of the shards that only they held answered 404 at once, and stayed empty after a confirmation.
+Without the recovery, the same restore kept every dialogue.
+
+**Cause.** The fourth site's map recorded that the recovery had merged its survivors. A disk that reached such a map
+[erased its copy](bug-backup-predates-recovery.md), whether or not a later copy still existed.
+
+**Fix.** The node withholds such a copy, and erases it only when a source reports a later
+`caught_up_epoch`. If no source does, and the map records the merge, all copies are backups. The shard then asks for the
+confirmation, whose new recovery epoch merges them. A withheld copy keeps its own epoch through that recovery, so that a
+source with later data still erases it. Only a fenced process, which gets no reports, still erases by the map alone.
+
+**Rejected.** Merging the backups without the operator: the directories with the later turns may still exist, and the backups'
+tombstones would erase those. Counting a source's earlier epoch without the map's record: a copy from an abandoned
+recovery would erase the survivors of a running one.
+
+**Cost.** Such shards answer 503 until the confirmation. An obsolete copy stays on disk until one source answers.
+A peer of 21ed652 reports no epoch, and counts as later, as before.
+
+**Test.** The races from `recover_again_while_backup_is_withheld` to `restore_abandoned_recovery_during_recovery`, in
+`tests/turn_log/test_simulation.py`. Of 120 random sequences of recoveries, moves and restores, 32 failed before; of 600, none does now.
