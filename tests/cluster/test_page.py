@@ -128,6 +128,22 @@ async def test_chat_shows_text_as_text_with_the_sites_that_served_it(cluster, pa
     assert await page.evaluate("sessionStorage.length") == 0
 
 
+async def test_chat_shows_the_saved_history_after_a_back_navigation(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, "first")
+    await expect(page.locator(".usage")).to_be_visible()
+    async with page.expect_response("**/v1/dialogues/*") as history_response:
+        await page.reload()
+    await send_message(page, "second")
+    await expect(page.locator(".usage")).to_be_visible()
+    await page.goto(f"{cluster.nodes[0].url}/health")
+    await page.go_back()
+
+    await expect(page.locator(".message").first).to_be_visible()
+    assert await page.locator(".message").all_text_contents() == ["first", "second"]
+    assert (await history_response.value).headers["cache-control"] == "no-store"
+
+
 async def test_chat_keeps_the_message_after_a_refusal_or_a_conflict(cluster, page):
     await sign_in(page, "API key", cluster.api_key)
     await send_message(page, "mine", max_tokens=32_768)

@@ -84,7 +84,8 @@ async def read_body(request: web.Request, on_size: Callable[[int], None] | None 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
-    return web.Response(body=body, status=status, content_type="application/json")
+    headers = {"Cache-Control": "no-store"}
+    return web.Response(body=body, status=status, headers=headers, content_type="application/json")
 
 
 async def send_chunked_headers(request: web.Request, response: web.StreamResponse) -> None:

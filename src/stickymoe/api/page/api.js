@@ -17,7 +17,9 @@ export function isRetryable(error) {
 
 export async function sendRequest(method, path, key, signal, body) {
   const headers = { Authorization: `Bearer ${key}`, "Content-Type": "application/json" };
-  const response = await fetch(path, { method, headers, signal, body: JSON.stringify(body) });
+  // A history navigation would accept a stale response that an earlier release left in the cache.
+  const options = { method, headers, signal, body: JSON.stringify(body), cache: "no-store" };
+  const response = await fetch(path, options);
   if (response.ok) return response;
   throw new ApiError(await readErrorDetail(response), response.headers.get("Retry-After"));
 }
