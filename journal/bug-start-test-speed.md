@@ -21,4 +21,6 @@ waited for a confirmation. It was undone, and the pass remains a cost of that fi
 **Fix.** The first test now runs five real processes, with the same order of starts, crashes, 50 writes and 10 s limit.
 The second creates dialogues until the entry node keeps one, as the test of slow nodes already did.
 
+The first replacement also found [a bug](bug-first-start-crash.md) that the former test could not reach.
+
 **Test.** `tests/cluster/test_first_start.py`, `tests/test_node.py`.

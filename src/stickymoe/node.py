@@ -7,6 +7,7 @@ import logging
 import os
 import signal
 import time
+from collections.abc import Awaitable
 from pathlib import Path
 
 import numpy as np
@@ -120,6 +121,8 @@ class Node:
             tasks.spawn_task(create_missing_shard_map(self._transport, self._turn_log))
             tasks.spawn_essential_task(self._cluster_id_checker.check_until_confirmed())
             tasks.spawn_essential_task(self._disconnect_peers_while_fenced())
+            if not await self._start_turn_log(self._turn_log.wait_for_first_syncs(), stop_event):
+                return
             await self._wait_for_peers()
             await self._server.start()
             stack.push_async_callback(self._server.close)
@@ -269,7 +272,7 @@ class Node:
             if service is not self._turn_log:
                 await service.start()
                 stack.push_async_callback(service.close)
-            elif not await self._start_turn_log(stop_event):
+            elif not await self._start_turn_log(self._turn_log.start(), stop_event):
                 return False
             if service is self._membership:  # The node already has caches, and peers send more.
                 tasks = TaskSet()
@@ -277,9 +280,9 @@ class Node:
                 tasks.spawn_essential_task(self._dialogues.purger.purge_deleted_caches())
         return True
 
-    async def _start_turn_log(self, stop_event: asyncio.Event) -> bool:
+    async def _start_turn_log(self, step: Awaitable[None], stop_event: asyncio.Event) -> bool:
         """A log of format 1 waits for another site, without a timeout."""
-        start_task = asyncio.create_task(self._turn_log.start())
+        start_task = asyncio.ensure_future(step)
         stop_task = asyncio.create_task(stop_event.wait())
         try:
             await asyncio.wait([start_task, stop_task], return_when=asyncio.FIRST_COMPLETED)

@@ -5,11 +5,11 @@ from contextlib import closing
 
 import pytest
 
-from stickymoe.turn_log import bootstrap
+from stickymoe.turn_log import bootstrap, synchronizer
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP
 from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_node_configs, create_topology
-from tests.support.log_cluster import LogCluster
+from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster
 from tests.support.log_stores import write_payload
 from tests.support.transports import FINGERPRINT
 from tests.support.waiting import wait_until
@@ -37,6 +37,25 @@ async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_
         await wait_until(task.done)
         assert bool(created_maps) != has_surviving_map
         await second.append_payloads("alice/d", [b"turn"])
+    finally:
+        await cluster.stop()
+
+
+async def test_only_the_last_node_of_a_new_cluster_waits_for_the_catch_up(tmp_path, monkeypatch):
+    """START_TIMEOUT_S must end neither wait."""
+    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 3600)
+    cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)))
+    first, second, last = cluster.nodes
+    try:
+        for node in (first, second):
+            await node.start(is_joining=True)
+            await asyncio.wait_for(node.log.wait_for_first_syncs(), WAIT_TIMEOUT_S)
+        await last.start(is_joining=True)
+        task = asyncio.create_task(bootstrap.create_missing_shard_map(first.transport, first.log))
+        await asyncio.wait_for(last.log.wait_for_first_syncs(), WAIT_TIMEOUT_S)
+
+        assert [node.log.catching_up_shards for node in cluster.nodes] == [0, 0, 0]
+        await task
     finally:
         await cluster.stop()
 

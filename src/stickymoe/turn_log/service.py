@@ -275,6 +275,10 @@ class TurnLog:
         tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
         await asyncio.gather(self._synchronizer.start(), self._scrubber.start())
 
+    async def wait_for_first_syncs(self) -> None:
+        """Call this after `start`, while bootstrap.py can create a new cluster's shard map."""
+        await self._synchronizer.wait_for_first_syncs()
+
     async def close(self) -> None:
         await self._scrubber.close()
         await self._worker.close()

@@ -50,6 +50,7 @@ class Synchronizer:
         self._pending: dict[str, _PendingSync] = {}
         self._seen_incarnations: dict[str, int] = {}
         self._has_synced = False
+        self._has_started_without_map = False
 
     async def start(self) -> None:
         """Return once this node and each reachable peer have caught up from each other.
@@ -61,14 +62,30 @@ class Synchronizer:
         if not self._worker.status.peers:
             with suppress(TimeoutError):  # These passes also copy the shards of the fetched map.
                 await asyncio.wait_for(self._fetch_shard_map(), START_TIMEOUT_S)
+        self._has_started_without_map = not self._worker.status.shard_map.shards
         self._worker.on_status_change = self._handle_status_change
         self._request_all_syncs()
         self._environment.tasks.spawn_essential_task(self._repair_periodically())
         with suppress(TimeoutError):
             async with asyncio.timeout_at(deadline_s):
-                peers = self._worker.status.peers
-                if all(await asyncio.gather(*map(self._wait_for_mutual_sync, peers))):
-                    await self._wait_for_blocked_syncs({self._environment.name, *peers})
+                await self._wait_for_peer_syncs()
+
+    async def wait_for_first_syncs(self) -> None:
+        """Complete a `start` that had no shard map. A new cluster gets one once all nodes run."""
+        if not self._has_started_without_map:
+            return
+        requests = dict.fromkeys(self._list_other_nodes(), GetProgress())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(START_TIMEOUT_S):
+                responses = await self._environment.broadcast(requests, lambda _: False)
+                while len(responses) == len(requests) and not self._worker.status.shard_map.shards:
+                    await asyncio.sleep(FIRST_RETRY_DELAY_S)
+                await self._wait_for_peer_syncs()
+
+    async def _wait_for_peer_syncs(self) -> None:
+        peers = self._worker.status.peers
+        if all(await asyncio.gather(*map(self._wait_for_mutual_sync, peers))):
+            await self._wait_for_blocked_syncs({self._environment.name, *peers})
 
     def request_sync(self, peer: str) -> None:
         """Schedule a pass that starts after this call, if `peer` shares a shard with this node."""
