@@ -13,7 +13,8 @@ sequence: the lookup, a conflict at the home, the branch and its index records. 
 50 s, and the client's disconnect discarded all progress. A keyed retry keeps its progress in its claim.
 
 **Fix.** After 12 s, a request without a key commits to its position, and sends its headers and a byte every 4 s. A request
-that is still in its lookup commits to a branch, whose id is known from the start.
+that is still in its lookup commits to a branch, whose id is known from the start. An unstreamed request does so only if it
+repeats one whose client disconnected from this node after 12 s or more, in the last five minutes.
 
 **Rejected.**
 - `busy` at a deadline: every attempt would be refused.
@@ -22,13 +23,13 @@ that is still in its lookup commits to a branch, whose id is known from the star
 
 **What failed.** A tester erased an end user 14 s into a healthy reply. The SDK returned the error's JSON, which had status 200,
 as a completion without an id. Earlier releases did that after 50 s. Such a body now begins with `error: `, so that no SDK can parse it.
-And an unstreamed turn that starts within 2 s keeps the 50 s, since only its reply is long.
 
-**Cost.** An error after 12 s is an event, a broken connection or a body with status 200, instead of a status.
+A refusal after 12 s also became a broken connection, which the Node SDK does not retry. Exempting the turns that start
+within 2 s left that for the slow ones, which are the likeliest to be refused. The disconnect replaces that rule: only a client that
+has shown its short timeout needs the early status. A 1xx response would keep the status open, but we expect proxies and some
+clients to take it as final, and did not try it.
 
-**Still open.** An unstreamed request that starts slowly, and is refused after 12 s, gets no explicit `busy`. Its first byte had to be a
-status. The Python SDK retries the broken connection. A tester showed that the Node SDK raises instead, also after a
-late `unavailable`, which earlier releases sent as a status for 50 s.
-`test_late_refusal_is_an_explicit_busy` is expected to fail for it.
+**Cost.** In a stream, an error after 12 s is an event. An unstreamed client with a short timeout loses one attempt per node
+that it tries, and a late error of its retry breaks the connection, as its own timeout did.
 
 **Test.** `tests/openai_api/test_slow_lookups.py`.

@@ -130,7 +130,6 @@ async def test_long_reply_with_a_prompt_start_keeps_its_error_status(cluster, mo
     has_expired = asyncio.Event()
     patched_asyncio = SimpleNamespace(**vars(asyncio) | {"sleep": sleep_until_generating})
     monkeypatch.setattr(reply_writer, "asyncio", patched_asyncio)
-    monkeypatch.setattr(reply_writer, "SLOW_START_THRESHOLD_S", 600)
     cluster.configure_engines(token_limit=5)
     turn = asyncio.create_task(send_turn(cluster, cluster.nodes[0].url, REQUESTS[1]))
     await has_expired.wait()

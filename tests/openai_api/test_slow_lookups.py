@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 
 import aiohttp
 import pytest
@@ -19,6 +20,8 @@ from tests.support.openai_clients import TurnSender, build_messages, get_transcr
 CLIENT_SILENCE_TIMEOUT_S = 15
 # Below `PADDING_INTERVAL_S`, after which every unstreamed turn gets its headers.
 HEADER_TIMEOUT_S = 40
+# Outlasts an `UNKEYED_SILENCE_TIMEOUT_S` of 0, whose timer starts earlier on the same event loop.
+LATE_REFUSAL_DELAY_S = 0.5
 
 pytestmark = pytest.mark.parametrize("is_streamed", [True, False])
 
@@ -39,7 +42,12 @@ class MethodBarrier:
 
 
 @pytest.fixture
-def expire_silence_timeout(monkeypatch):
+def assume_earlier_disconnect(monkeypatch):
+    monkeypatch.setattr(reply_writer, "DISCONNECT_TTL_S", math.inf)
+
+
+@pytest.fixture
+def expire_silence_timeout(monkeypatch, assume_earlier_disconnect):
     monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
     for module in (reply_writer, unstreamed_reply):
         monkeypatch.setattr(module, "KEEP_ALIVE_INTERVAL_S", 0.01)
@@ -60,6 +68,7 @@ async def send_turn(cluster, *texts):
     return await TurnSender("chat", False).send(cluster.nodes[0], build_messages(*texts))
 
 
+@pytest.mark.usefixtures("assume_earlier_disconnect")
 async def test_request_gets_a_byte_during_a_slow_lookup(cluster, monkeypatch, is_streamed):
     barrier = MethodBarrier(monkeypatch, ChatService, "continue_history")
     request = start_request(cluster, is_streamed, "a", "b", "c")
@@ -163,12 +172,40 @@ async def test_refusal_after_the_headers_is_not_a_reply(
         assert json.loads(body.partition(prefix)[2])["error"]["code"] == error_type.code
 
 
-async def test_late_refusal_is_an_explicit_busy(
-    request, cluster, monkeypatch, expire_silence_timeout, is_streamed
-):
-    if not is_streamed:
-        reason = "journal/bug-silent-history-lookup.md"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    expire_silence_timeout()
-    body = await read_late_refusal(cluster, monkeypatch, is_streamed, BusyError)
-    assert isinstance(body, bytes) and b'"busy"' in body
+async def test_late_refusal_is_an_explicit_busy(cluster, monkeypatch, is_streamed):
+    async def refuse_turn(*_):
+        await asyncio.sleep(LATE_REFUSAL_DELAY_S)
+        raise BusyError("refused")
+
+    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
+    monkeypatch.setattr(DialogueService, "route_turn", refuse_turn)
+    for _ in range(2):
+        async with await start_request(cluster, is_streamed, "a") as response:
+            assert response.status == (200 if is_streamed else 429)
+            assert b'"busy"' in await response.read()
+
+
+async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, is_streamed):
+    outcomes = asyncio.Queue()
+
+    async def delay_turn(_service, call, _sink):
+        await asyncio.sleep(LATE_REFUSAL_DELAY_S)
+        if call.turn_input.message == "other":
+            raise BusyError("refused")
+        outcomes.put_nowait("silent")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            outcomes.put_nowait("cancelled")
+
+    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
+    monkeypatch.setattr(DialogueService, "route_turn", delay_turn)
+    attempt = start_request(cluster, False, "a")
+    assert await outcomes.get() == "silent"
+    assert attempt.cancel()
+    assert await outcomes.get() == "cancelled"
+    async with await start_request(cluster, False, "other") as response:
+        assert response.status == 429
+    async with asyncio.timeout(HEADER_TIMEOUT_S):
+        async with await start_request(cluster, is_streamed, "a") as response:
+            assert response.status == 200 and await response.content.readany()

@@ -8,9 +8,7 @@ Only a retry with the same idempotency key joins or replays a turn.
 import asyncio
 import contextlib
 import dataclasses
-import math
 import reprlib
-import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -93,7 +91,6 @@ class ChatCall:
     request_tag: str = field(init=False, default="")
     branch: TurnPlan | None = field(init=False, default=None)
     attempt_id: str = field(init=False)
-    start_time_s: float = field(init=False, default=math.inf)
     is_position_committed: bool = field(init=False, default=False)
     may_commit_position: asyncio.Event = field(init=False, default_factory=asyncio.Event)
     """Clear while a home has yet to confirm that `position` is its dialogue's next one."""
@@ -480,7 +477,6 @@ class ChatService:
 
         def write_text(text: str, token_count: int) -> None:
             if token_count == TURN_STARTED:
-                call.start_time_s = min(call.start_time_s, time.monotonic())
                 call.may_commit_position.set()
                 return
             text_parts.append(text)

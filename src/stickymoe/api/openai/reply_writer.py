@@ -1,6 +1,7 @@
 """Sends a turn's reply as one JSON body or as an event stream, in either endpoint's format."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import Protocol
@@ -11,15 +12,18 @@ from stickymoe.api.event_stream import EventStream
 from stickymoe.api.protocol import to_error_event, to_service_error
 from stickymoe.api.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.chat import ChatCall
+from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.dialogues.request_claims import Position
 from stickymoe.dialogues.running_turn import KEEP_ALIVE_INTERVAL_S
+from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent, ErrorDetail
 
 # A retry without an idempotency key repeats every step, so a client's read timeout could end each
 # attempt. Exceeds the quorum timeouts of two homes, whose error thus keeps its status.
 UNKEYED_SILENCE_TIMEOUT_S = 12.0
-# An unstreamed turn that starts within this time is only long, so its errors keep their status.
-SLOW_START_THRESHOLD_S = 2.0
+# How long, and for how many unstreamed requests, a node remembers that the client disconnected.
+DISCONNECT_TTL_S = 300.0
+DISCONNECT_CACHE_CAPACITY = 10_000
 
 TurnRunner = Callable[[ChatCall], Awaitable[CompleteEvent]]
 
@@ -50,29 +54,42 @@ class ReplyWriter:
         request: web.Request,
         call: ChatCall,
         create_encoder: Callable[[Position, str], ReplyEncoder],
+        disconnect_times_s: LruCache[float],
     ) -> None:
         self._request = request
         self._call = call
-        self._arrival_time_s = time.monotonic()
+        self._disconnect_times_s = disconnect_times_s
+        self._request_digest: str | None = None
         self._create_encoder = create_encoder
         self._encoder: ReplyEncoder | None = None
 
     async def send_reply(self, run_turn: TurnRunner, is_streamed: bool) -> web.StreamResponse:
         if is_streamed:
             return await self._send_stream(run_turn)
-        return await send_unstreamed_reply(
-            self._request,
-            self._build_body(run_turn),
-            lambda: self._build_headers() if hasattr(self._call, "position") else None,
-            None if self._call.idempotency_key else self._commit_after_slow_start,
-        )
+        try:
+            return await send_unstreamed_reply(
+                self._request,
+                self._build_body(run_turn),
+                lambda: self._build_headers() if hasattr(self._call, "position") else None,
+                None if self._call.idempotency_key else self._commit_slow_retry,
+            )
+        except asyncio.CancelledError:
+            if self._request_digest is not None:
+                self._disconnect_times_s.put(self._request_digest, time.monotonic())
+            raise
 
-    async def _commit_after_slow_start(self) -> None:
-        """Never returns if the turn starts within `SLOW_START_THRESHOLD_S`."""
+    async def _commit_slow_retry(self) -> None:
+        """Never returns unless the client of an equal request disconnected from a slow attempt.
+
+        Padding needs status 200, so any other client keeps the status of a late error instead.
+        """
         await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
-        if self._call.start_time_s - self._arrival_time_s < SLOW_START_THRESHOLD_S:
+        call = self._call
+        self._request_digest = compute_digest(call.tenant.name, call.user_keys, call.turn_input)
+        disconnect_time_s = self._disconnect_times_s.get(self._request_digest) or -math.inf
+        if time.monotonic() - disconnect_time_s > DISCONNECT_TTL_S:
             await asyncio.Event().wait()
-        await self._call.commit_position()
+        await call.commit_position()
 
     async def _run_with_keep_alives(
         self, run_turn: TurnRunner, stream: EventStream

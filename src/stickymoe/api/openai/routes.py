@@ -11,7 +11,11 @@ from aiohttp import web
 from stickymoe.api import event_stream
 from stickymoe.api.openai.chat_completions import ChatEncoder, ChatRequest
 from stickymoe.api.openai.parameters import decode_parameters
-from stickymoe.api.openai.reply_writer import ReplyWriter, build_position_headers
+from stickymoe.api.openai.reply_writer import (
+    DISCONNECT_CACHE_CAPACITY,
+    ReplyWriter,
+    build_position_headers,
+)
 from stickymoe.api.openai.responses import ResponseEncoder, ResponseRequest, parse_response_id
 from stickymoe.api.protocol import (
     authenticate_tenant,
@@ -27,6 +31,7 @@ from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.dialogues.request_claims import get_request_tag
 from stickymoe.dialogues.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
+from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
 
 REPLAY_BATCH_CHARACTERS = 256
@@ -38,6 +43,7 @@ class OpenAiRoutes:
         self._chat_service = dialogues.chat_service
         self._key_store = key_store
         self._model_name = model_name
+        self._disconnect_times_s = LruCache[float](DISCONNECT_CACHE_CAPACITY)
         self._model_description = {
             "id": model_name,
             "object": "model",
@@ -71,7 +77,8 @@ class OpenAiRoutes:
         parameters = decode_parameters(await read_body(request), ChatRequest)
         self._check_model(parameters.model)
         call = _create_call(request, tenant, parameters)
-        writer = ReplyWriter(request, call, partial(ChatEncoder, self._model_name, parameters))
+        create_encoder = partial(ChatEncoder, self._model_name, parameters)
+        writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
         return await writer.send_reply(self._chat_service.continue_history, parameters.stream)
 
     async def _create_response(self, request: web.Request) -> web.StreamResponse:
@@ -80,7 +87,8 @@ class OpenAiRoutes:
         self._check_model(parameters.model)
         call = _create_call(request, tenant, parameters)
         tag = parameters.compute_instructions_tag()
-        writer = ReplyWriter(request, call, partial(ResponseEncoder, self._model_name, tag))
+        create_encoder = partial(ResponseEncoder, self._model_name, tag)
+        writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
         return await writer.send_reply(partial(self._run_response, parameters), parameters.stream)
 
     async def _run_response(self, parameters: ResponseRequest, call: ChatCall) -> CompleteEvent:
