@@ -7,12 +7,12 @@ his history as a chat completion, which extended her dialogue, and his DELETE re
 
 **Cause.** Turns of the dialogue API had no index records, so the history counted as returned once.
 
-**Fix.** Once a tenant has saved an OpenAI turn, a record says so. Its homes then add each turn of the
-dialogue API to the [trie of prompts](bug-edited-history.md), beside the generation.
+**First fix.** Once a tenant had saved an OpenAI turn, its homes added each turn of the dialogue API to the
+[trie of prompts](bug-edited-history.md), beside the generation.
 
 **What failed.** The first version needed that write before the save. A tester showed that an outage of the
-record's shard then failed turns whose own shard was healthy. No turn fails for it now,
-and the home retries a failed write in the background. An outage of the tenant's record also added 5 s
+record's shard then failed turns whose own shard was healthy. So the home retried
+a failed write in the background. An outage of the tenant's record also added 5 s
 to all of its turns. That record is now read and written by one task, which turns await only in its first second.
 And nothing wrote it for a tenant of an earlier release, until the scan at each start did.
 
@@ -23,23 +23,39 @@ And nothing wrote it for a tenant of an earlier release, until the scan at each 
 | The first token waits for the write, for up to 5 s | 4 of 30: that home had no quorum for the record |
 | The home also forwards the write to a replica, or to another site | 0 of 30 |
 
-A tenant record that could not be read within 1 s also counted as absent. Such a turn's record is now queued until the read ends.
+A tenant record that could not be read within 1 s also counted as absent. And a first turn at an idle home
+trusted an old read, so a first token now waits for that read if the last one is over 5 s old.
 
-**Cost.** For a tenant that uses both APIs, a permanent key and a write per turn. With 30 ms between sites, its first token
-takes 0.18 s instead of 0.09 s, and 5 s more while the record's shard has no quorum. Other tenants cost one read per home and
-second. A first token waits for that read only if the last one is over 5 s old: without this wait, a tester's first turn
-at each home still joined another conversation.
+**Fix.** Three kinds of turn still had no record. We had left them for their cost, which was the wrong order of priorities.
+
+| The sender's turn | Change | Shared dialogues |
+| --- | --- | --- |
+| Precedes its tenant's first OpenAI turn | Every tenant's turns are indexed. The save waits up to 5 s for the write. | 12 of 12, now 0 |
+| Was saved by an earlier release | A turn stores whether it and its predecessors are indexed. Each node's start-up scan indexes the others, as does the rebuild after a data loss. | 0 of 12 after an upgrade from 21ed652 |
+| Ran while its record's shard had no quorum | If the tenant has an OpenAI turn, the turn gets 503 and no text, as an OpenAI stream does. | In-process test only |
+
+**Rejected.** One record per dialogue: every later turn would read the dialogues with its opening, and a trimmed history has
+another opening. Branching every history of a tenant that has used the dialogue API: one PUT would end the promise
+that a conversation keeps its dialogue, for ever.
+
+**Cost.** Every turn of the dialogue API adds a log key, which neither deletion nor retention removes. Five sites, 30 ms apart, on
+three shared CPUs; 60 turns of 16 tokens by a tenant without OpenAI turns; three alternating runs:
+
+| | First token, s | `complete`, s | CPU time per turn, ms |
+| --- | --- | --- | --- |
+| Before | 0.038-0.039 | 0.106 | 35-36 |
+| After | 0.038-0.039 | 0.204-0.207 | 50-54 |
+
+A longer reply hides the write. While two replicas of a record's shard are down or full, that turn takes 5 s more. For a tenant
+that uses both APIs it fails instead, and its first token always waits for the write: 0.18 s instead of 0.09 s.
 
 **Still open.**
 
 | The sender's turn | Why it stays open |
 | --- | --- |
-| Ran while its record's shard, or the tenant's, had no quorum, and the queued record is not yet written or was lost with its home | The turn must complete while its own shard has a quorum. A lookup has only the text, and so cannot find that shard. It reads the same logs, and has the same request, as if the turn had never run. |
-| Precedes the tenant's first OpenAI turn, or follows it within 5 s | Indexing every tenant's turns closes this: the expected failure then passes. That gives every tenant the cost above, about 40 ms more CPU time per turn on the measured cluster, and a record per turn that neither deletion nor retention removes. It was rejected, since most of them never resend a history. |
-| Was saved by a release through 29e2305 | If it was deleted or unfinished, nothing of it remains, so the request is indistinguishable from the owner's. Saved ones could be indexed by a scan of every log, during which every history must branch. That was not built. |
+| Ran before its home knew of the tenant's first OpenAI turn, and its record is still queued, or was lost with that home | A lookup has only the text, so it reads the same logs as if the turn had never run. The only remedy is to send no text without the record. For a tenant without OpenAI turns, that doubles the time to the first token, against the 300 ms budget, and stops dialogues whose own shard has a quorum. |
+| Was saved by an earlier release, and is deleted, unfinished or not yet scanned | Of the first two nothing remains, so the request is indistinguishable from the owner's. Branching every history during the scan would take hours on a large log, and a node that never returns would never end it. A turn that an old node saves after the scans of all three replicas is missed too. |
 
-One record per dialogue would make every later turn read the dialogues with its opening.
-
-**Tests.** `tests/openai_api/test_record_writer.py`, and `test_dialogue_api_histories.py`, which has two expected failures.
+**Tests.** `tests/openai_api/test_record_writer.py`, and `test_dialogue_api_histories.py`, which has one expected failure.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

@@ -42,10 +42,16 @@ takes hours, and each branch stores a copy.
 dialogues of 4ef07f7 and 5d0fafb that are deleted or not yet indexed. Only a hash of their whole text remains.
 
 Also any other rewrite that gives exactly another conversation's history, such as a replaced
-reply or a removed middle exchange. No complete fix exists: the rewritten request equals the
-owner's own byte for byte, and the owner's must continue its dialogue. Always branching would store
-each conversation quadratically, and deleting its last id would leave its text. Different `user`
-values prevent it.
+reply or a removed middle exchange. No fix keeps the other promises. Take one run in which Ann resends her
+history, and another in which Ben rewrites his to it. The server has the same logs and receives the same bytes, so it
+does the same in both. The manual promises that Ann's request continues her dialogue, so Ben's does too. The alternatives
+withdraw that promise or add to the request:
+
+| Option | What it breaks |
+| --- | --- |
+| Always branch without `user` | A program that deletes a conversation by its one `X-Dialogue-Id` leaves the text, and storage grows quadratically. |
+| Put a hidden marker in the reply | The reply no longer equals the reference. |
+| Require a cookie, a header or `user` | Standard clients resend only the text. Different `user` values already prevent it. |
 
 **Cost.** One more index write per OpenAI turn, and one more read per resent history, each beside
 the existing ones. The record, with up to 16 digests of 8 bytes, is permanent.

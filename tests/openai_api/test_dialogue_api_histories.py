@@ -1,13 +1,17 @@
 """A history that the dialogue API returned continues no other conversation's dialogue."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec import UNSET
 
-from stickymoe.dialogues import openai_tenants
+from stickymoe.dialogues import openai_tenants, turn_indexer
 from stickymoe.dialogues.history_index import is_record_key
+from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex
+from stickymoe.dialogues.turn_indexer import TurnIndexer
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.service import DialogueLog
@@ -26,19 +30,17 @@ IS_UNINDEXED = pytest.mark.xfail(
     [
         ("other", "own"),
         ("unrelated put", "unrelated chat", "own", "other"),
-        pytest.param(("own", "other"), marks=IS_UNINDEXED),
+        ("own", "other"),
     ],
 )
 async def test_history_of_the_dialogue_api_continues_no_other(cluster, monkeypatch, steps):
-    monkeypatch.setattr(openai_tenants, "ABSENCE_TTL_S", 0)
-    monkeypatch.setattr(openai_tenants, "MAX_WAIT_S", 60)
+    monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
     node, texts = cluster.nodes[0], ["hello", "yes", "next", "yes"]
     cluster.configure_engines(forced_reply=b"yes")
     for step in steps:
         for index in range(2):
             if step.endswith(("own", "put")):
                 await node.put_turn(step.split()[0], index, texts[2 * index])
-                await wait_until_indexed(cluster)
             elif step == "other":
                 other = await SENDER.send(node, build_messages(*texts[: 2 * index + 1]))
             else:
@@ -76,12 +78,12 @@ async def test_turn_completes_during_an_outage_of_its_index_record(cluster, monk
         indexed_ids.append(arguments[-1])
 
     cluster.configure_engines(forced_reply=b"yes")
-    other = await SENDER.send(node, build_messages("hello"))
     monkeypatch.setattr(StreamSuffixIndex, "add_turn", add_after_outage)
     (outcome,) = await asyncio.gather(node.put_turn("own", 0).task, return_exceptions=True)
     assert not isinstance(outcome, Exception)
     is_healed.set()
     await wait_until(lambda: "own" in indexed_ids)
+    other = await SENDER.send(node, build_messages("hello"))
     await SENDER.send(node, build_messages("hello", "yes", "secret"))
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
 
@@ -134,12 +136,61 @@ async def test_turn_is_indexed_after_an_outage_of_the_tenant_record(cluster, mon
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
 
 
+async def refuse_record(*_):
+    raise UnavailableError("no quorum")
+
+
+async def test_openai_tenant_gets_no_text_without_an_index_record(cluster, monkeypatch):
+    for node in cluster.nodes:
+        await wait_until_tenant_is_known(node)
+    with monkeypatch.context() as patch:
+        patch.setattr(StreamSuffixIndex, "add_turn", refuse_record)
+        turn = cluster.nodes[0].put_turn("own", 0)
+        (outcome,) = await asyncio.gather(turn.task, return_exceptions=True)
+    assert isinstance(outcome, UnavailableError) and turn.token_count == 0
+    assert (await cluster.nodes[0].put_turn("own", 0)).index == 0
+
+
+@pytest.mark.parametrize("user", [UNSET, "ann"])
+@pytest.mark.parametrize("turn_count", [1, 3])
+async def test_scan_indexes_turns_that_were_saved_without_a_record(
+    cluster, monkeypatch, user, turn_count
+):
+    """The third turn has its record. The later two inherit the end user of the first."""
+    node, texts = cluster.nodes[0], ["hello", "yes", "next", "yes"][: 2 * turn_count]
+    cluster.configure_engines(forced_reply=b"yes")
+    with monkeypatch.context() as patch:
+        patch.setattr(TurnIndexer, "_write_records", AsyncMock(return_value=False))
+        for index, message in enumerate(texts[::2]):
+            await node.put_turn("own", index, message, user=UNSET if index else user)
+    if turn_count == 3:
+        await node.put_turn("own", 2, "last")
+    for item in cluster.nodes:
+        await item.dialogues.legacy_index.index_local_dialogues()
+    fields = {"user": user or None}
+    other = await SENDER.send(node, build_messages(*texts[:-1]), **fields)
+    await SENDER.send(node, build_messages(*texts, "secret"), **fields)
+    assert await get_transcript(node, other.dialogue_id) == texts
+
+
+async def test_scan_skips_indexed_dialogues(cluster, monkeypatch):
+    monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
+    monkeypatch.setattr(LegacyIndex, "index_prompts", index_prompts := AsyncMock())
+    for index in range(2):
+        await cluster.nodes[0].put_turn("own", index)
+    await SENDER.send(cluster.nodes[0], build_messages("question"))
+    for node in cluster.nodes:
+        await node.dialogues.legacy_index.index_local_dialogues()
+    index_prompts.assert_not_called()
+
+
 @IS_UNINDEXED
 async def test_history_whose_record_outlasts_the_wait_continues_no_other(cluster, monkeypatch):
+    """The turn precedes its tenant's first OpenAI turn."""
     node = cluster.nodes[0]
     cluster.configure_engines(forced_reply=b"yes")
-    other = await SENDER.send(node, build_messages("hello"))
-    monkeypatch.setattr(StreamSuffixIndex, "add_turn", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(StreamSuffixIndex, "add_turn", refuse_record)
     await node.put_turn("own", 0)
+    other = await SENDER.send(node, build_messages("hello"))
     await SENDER.send(node, build_messages("hello", "yes", "secret"))
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]

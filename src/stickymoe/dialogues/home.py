@@ -42,6 +42,7 @@ from stickymoe.dialogues.records import (
     count_context_tokens,
     decode_record,
     encode_record,
+    has_complete_index,
 )
 from stickymoe.dialogues.request_claims import ClaimLog, get_request_tag
 from stickymoe.dialogues.running_turn import RunningTurn
@@ -385,10 +386,10 @@ class Home:
         view.check_history(history)
         turn.report_start()
         self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
-        wait_for_index = None
+        index_write = None
         if turn.was_admitted and not call.origin.request_id:
-            wait_for_index = self._turn_indexer.start_indexing(call, view.payloads)
-            await wait_for_index()
+            index_write = self._turn_indexer.start_indexing(call, view.payloads)
+            await index_write.wait_before_streaming()
         if call.needs_stream_entry:  # The prefill is already running.
             turn.require_generation()
             is_listed = await self._prompt_logs.add_stream(call, view.payloads)
@@ -399,13 +400,13 @@ class Home:
                 return saved
             turn.report_confirmed_source()
         reply, result = await self._stream_and_index(turn, view)
-        if wait_for_index is not None:  # The tenant's record may have been read meanwhile.
-            await wait_for_index()
+        is_indexed = index_write is None or await index_write.wait_for_records()
         self.prompt_token_count += len(turn.request.prompt_token_ids)
         self.cached_token_count += result.num_cached_tokens
         if claim_log := self._open_position_claim(call):
             await claim_log.mark_proposed(call.origin.request_id)
-        record = await self._create_record(turn, reply, result)
+        is_indexed = is_indexed and has_complete_index(view.payloads)
+        record = await self._create_record(turn, reply, result, is_indexed)
         if not view.is_deleted:  # A deletion at this node empties the shared view.
             view.check_history(history)
         with report_busy_as_unavailable():
@@ -456,7 +457,7 @@ class Home:
             indexing.cancel()
 
     async def _create_record(
-        self, turn: RunningTurn, reply: str, result: GenerationResult
+        self, turn: RunningTurn, reply: str, result: GenerationResult, is_indexed: bool
     ) -> TurnRecord:
         context_ids = turn.request.prompt_token_ids
         prompt_ids = context_ids[-turn.request.new_token_count :]
@@ -481,6 +482,7 @@ class Home:
             expert_sites=result.expert_sites,
             origin=turn.call.origin,
             context_limit=self.codec.context_limit,
+            is_indexed=is_indexed,
             finished_at_s=await self._clock.create_timestamp(),
         )
 

@@ -139,3 +139,4 @@ class DialogueLayer:
     async def _reindex_dialogue(self, user_keys: Iterable[str], key: str) -> None:
         await self.home.user_index.add_dialogue(user_keys, key)
         await self.chat_service.reindex_dialogue(key)
+        await self.legacy_index.index_prompts(key)

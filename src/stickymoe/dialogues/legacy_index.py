@@ -1,4 +1,4 @@
-"""Writes the index records that earlier releases did not save with their OpenAI turns.
+"""Writes the index records that earlier releases did not save with their turns.
 
 Each node indexes the dialogues of its own replica once, in the background.
 """
@@ -10,12 +10,18 @@ from functools import partial
 
 from stickymoe.dialogues.branches import remove_context
 from stickymoe.dialogues.contended_append import propose_entry
+from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key, compute_digest
 from stickymoe.dialogues.record_writer import RecordWriter
-from stickymoe.dialogues.records import decode_context, decode_record
+from stickymoe.dialogues.records import decode_context, decode_record, has_complete_index
 from stickymoe.dialogues.request_claims import REQUEST_ID_PATTERN, get_request_tag, is_legacy_id
-from stickymoe.dialogues.suffix_index import SuffixIndex, compute_suffix_digests
+from stickymoe.dialogues.suffix_index import (
+    StreamSuffixIndex,
+    SuffixIndex,
+    compute_prompt_digests,
+    compute_suffix_digests,
+)
 from stickymoe.dialogues.user_index import UserIndex
 from stickymoe.errors import RetryableError
 from stickymoe.schema import TurnInput
@@ -40,11 +46,35 @@ class LegacyIndex:
         self._node_name = node_name
         self._turn_log = turn_log
         self._suffixes = SuffixIndex(turn_log, writer)
+        self._stream_suffixes = StreamSuffixIndex(turn_log, writer)
         self._id_tries = user_index
         self._tenants = tenants
 
     async def index_local_dialogues(self) -> None:
-        await _retry_until_available(self._scan_replica)
+        for scan in (
+            ("legacy-index-v1", _may_have_legacy_turns, self._index_dialogue),
+            ("prompt-index-v1", _may_have_unindexed_prompts, self.index_prompts),
+        ):
+            await _retry_until_available(partial(self._scan_replica, *scan))
+
+    async def index_prompts(self, key: str) -> None:
+        """Write the records of `TurnIndexer` for a dialogue's saved turns. Idempotent."""
+        tenant_name, _, dialogue_id = key.partition("/")
+        if not (payloads := await self._read_payloads(key)):
+            return
+        _, exchanges = decode_context(payloads)
+        inherited_keys: set[str] = set()
+        for index, payload in enumerate(payloads, len(exchanges) - len(payloads)):
+            origin = decode_record(payload).origin
+            inherited_keys.update(origin.user_keys)
+            if origin.request_id:
+                continue
+            for user_keys in {origin.user_keys, origin.user_keys or tuple(sorted(inherited_keys))}:
+                message = exchanges[index].message
+                digests = compute_prompt_digests(user_keys, exchanges[:index], message)
+                # The read finds another replica's entry without a ballot.
+                await self._stream_suffixes.read_matches(tenant_name, digests)
+                await self._stream_suffixes.add_turn(tenant_name, digests, dialogue_id)
 
     async def find_branch_id(
         self, tenant_name: str, idempotency_key: bytes, turn_input: TurnInput
@@ -64,22 +94,27 @@ class LegacyIndex:
                         return dialogue_id
         return None
 
-    async def _scan_replica(self) -> None:
+    async def _scan_replica(
+        self,
+        scan_name: str,
+        needs_indexing: Callable[[str, bytes], bool],
+        index_dialogue: Callable[[str], Awaitable[None]],
+    ) -> None:
         version = self._turn_log.get_recovery_version()
-        completion_key = build_record_key("", "legacy-index-v1", self._node_name, version)
+        completion_key = build_record_key("", scan_name, self._node_name, version)
         key_count, needs_record = 0, False
         async for key, last_payload in self._turn_log.scan_last_payloads():
             key_count += 1
             await self._record_tenant(key)
             is_legacy = False
             async with contain_failure("index legacy turns"):
-                is_legacy = _may_have_legacy_turns(key, last_payload)
+                is_legacy = needs_indexing(key, last_payload)
             if not needs_record and (is_legacy or key_count >= MIN_RECORDED_KEY_COUNT):
                 if await self._read_payloads(completion_key):
                     return
                 needs_record = True
             if is_legacy:
-                await _retry_until_available(partial(self._index_dialogue, key))
+                await _retry_until_available(partial(index_dialogue, key))
         if needs_record:
             view = self._turn_log.open_dialogue(completion_key)
             await _retry_until_available(partial(propose_entry, view, 0, key_count))
@@ -119,6 +154,10 @@ def _may_have_legacy_turns(key: str, last_payload: bytes) -> bool:
     if not (last_payload and UNTAGGED_ID_PATTERN.fullmatch(dialogue_id)):
         return False
     return not is_legacy_id(dialogue_id) or decode_record(last_payload).context_limit is None
+
+
+def _may_have_unindexed_prompts(key: str, last_payload: bytes) -> bool:
+    return bool(last_payload) and not is_record_key(key) and not has_complete_index([last_payload])
 
 
 def _build_trie_key(tenant_name: str, turn_input: TurnInput) -> str:

@@ -1,7 +1,7 @@
 """Records which tenants have saved an OpenAI turn.
 
 Only such a tenant has a dialogue that a resent history can continue. So only its turns of the
-dialogue API, whose histories a client may resend too, need index records.
+dialogue API, whose histories a client may resend too, need their index records before any text.
 """
 
 import asyncio

@@ -43,6 +43,8 @@ class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     origin: TurnOrigin = TurnOrigin()
     context_limit: int | None = None
     """The limit under which `max_tokens` was resolved. Earlier releases did not save it."""
+    is_indexed: bool = False
+    """Whether `TurnIndexer` has written its records for this turn and all earlier ones."""
 
     def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
         return CompleteEvent(
@@ -79,6 +81,10 @@ def count_context_tokens(payloads: Sequence[bytes]) -> int:
         return 0
     usage = decode_record(payloads[-1]).usage
     return usage.prompt_tokens + usage.completion_tokens
+
+
+def has_complete_index(payloads: Sequence[bytes]) -> bool:
+    return not payloads or decode_record(payloads[-1]).is_indexed
 
 
 def collect_user_keys(payloads: Sequence[bytes]) -> set[str]:
