@@ -52,6 +52,19 @@ async def test_instructions_apply_to_one_response(cluster, system):
         assert reply.index == expected_index
 
 
+async def test_empty_system_message_outlasts_the_instructions(cluster):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    messages = [{"role": "system", "content": ""}, *build_messages("hello")]
+    reply = await sender.send(node, messages, instructions="first")
+    for instructions, expected_system in [(None, ""), ("new", "new\n\n"), (None, "")]:
+        reply = await sender.send(
+            node, "next", previous_response_id=reply.id, instructions=instructions
+        )
+        assert (await node.client.get_dialogue(reply.dialogue_id)).turns[
+            0
+        ].system == expected_system
+
+
 async def test_unknown_deleted_and_other_tenants_responses_are_not_found(cluster, sender):
     node = cluster.nodes[0]
     first, deleted = [await sender.send(node, message) for message in "ab"]

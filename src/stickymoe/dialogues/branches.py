@@ -90,8 +90,10 @@ class BranchBuilder:
         prefix = await self._decode_prefix(position, payloads, next_message=None)
         system = decode_record(payloads[0]).turn_input.system
         if previous.replaced_length is not None:
-            remainder = (system or "")[previous.replaced_length :]
-            system = join_paragraphs(sent.system, remainder or None)
+            # `replaced_length` includes the separator, which even an empty remainder follows.
+            length = previous.replaced_length
+            remainder = None if system is None or len(system) < length else system[length:]
+            system = join_paragraphs(sent.system, remainder)
         user_keys = resolve_user_keys(sent.user_keys, payloads[: position.index + 1])
         turn_input = replace(turn_input, system=system, history=prefix.exchanges + sent.exchanges)
         return TurnPlan(turn_input, user_keys, prefix)
