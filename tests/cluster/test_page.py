@@ -1,10 +1,12 @@
 """The built-in page in headless Chromium, served by real nodes."""
 
 import asyncio
+import contextlib
 import re
 import shutil
 
 import pytest
+from playwright.async_api import Error as PlaywrightError
 from playwright.async_api import async_playwright, expect
 
 from stickymoe.schema import TurnRequest
@@ -25,13 +27,19 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
-async def page(cluster):
+def ignored_arguments():
+    return []
+
+
+@pytest.fixture
+async def page(cluster, ignored_arguments):
     """Fails the test on a script error or a violation of the content security policy."""
     expect.set_options(timeout=TIMEOUT_MS)
     errors, console_messages = [], []
     async with async_playwright() as playwright:
         browser = await playwright.chromium.launch(
             executable_path=CHROMIUM_PATH,
+            ignore_default_args=ignored_arguments,
             args=["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
         )
         page = await (await browser.new_context()).new_page()
@@ -142,6 +150,30 @@ async def test_chat_shows_the_saved_history_after_a_back_navigation(cluster, pag
     await expect(page.locator(".message").first).to_be_visible()
     assert await page.locator(".message").all_text_contents() == ["first", "second"]
     assert (await history_response.value).headers["cache-control"] == "no-store"
+
+
+@pytest.mark.parametrize("ignored_arguments", [["--disable-back-forward-cache"]])
+async def test_back_navigation_does_not_undo_a_sign_out(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, "private")
+    await expect(page.locator(".usage")).to_be_visible()
+    await page.goto(f"{cluster.nodes[0].url}/?second")
+    async with page.expect_event("load"):
+        await click_button(page, "Sign out")
+    await page.evaluate("setTimeout(() => history.back())")
+
+    async with asyncio.timeout(TIMEOUT_MS / 1000):
+        while not await is_first_page_signed_out(page):
+            await asyncio.sleep(0.1)
+
+
+async def is_first_page_signed_out(page):
+    """Playwright's locators do not follow a document from the back/forward cache."""
+    script = """!location.search && document.getElementById("key-form")?.hidden === false
+        && !document.body.textContent.includes("private")"""
+    with contextlib.suppress(PlaywrightError):  # A navigation destroys the script's context.
+        return await page.evaluate(script)
+    return False
 
 
 async def test_chat_keeps_the_message_after_a_refusal_or_a_conflict(cluster, page):

@@ -68,5 +68,5 @@ maxTokensInput.addEventListener("input", () => {
 });
 window.addEventListener("beforeunload", (event) => {
   // Closing the tab deletes its session storage.
-  if (hasUnsavedText()) event.preventDefault();
+  if (input.isConnected && hasUnsavedText()) event.preventDefault();
 });

@@ -48,5 +48,11 @@ getElement("sign-out").addEventListener("click", () => {
   sessionStorage.clear();
   location.reload();
 });
+window.addEventListener("pageshow", (event) => {
+  if (!event.persisted) return;
+  // A document from the back/forward cache has its old key and text, even after a sign-out.
+  document.body.replaceChildren();
+  location.reload();
+});
 window.addEventListener("hashchange", () => showView());
 showView();
