@@ -7,9 +7,14 @@ import openai
 import pytest
 
 from stickymoe.dialogues.deletion import DialogueDeleter
+from stickymoe.dialogues.end_users import EndUserService
+from stickymoe.dialogues.record_keys import build_dialogue_key
+from stickymoe.dialogues.request_claims import create_request_id
 from stickymoe.dialogues.service import DialogueService
+from stickymoe.dialogues.user_index import build_user_keys
 from stickymoe.errors import UnavailableError
 from stickymoe.schema import Exchange, PageQuery
+from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender
 from tests.support.paused_responses import wait_until_held
 from tests.support.waiting import wait_until
@@ -50,6 +55,79 @@ async def test_erasure_follows_a_chain_of_branches(cluster, monkeypatch):
     await node.client.erase_dialogues("ann")
     assert not (await node.client.list_dialogues(PageQuery("ann"))).data
     assert len({reply.dialogue_id for reply in replies}) == 4
+
+
+async def test_erasure_reaches_a_branch_of_a_deleted_branch(cluster, monkeypatch):
+    """The first branch is deleted after the second pass has listed it, and before it reads it."""
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    replies = [await sender.send(node, "secret", user="ann")]
+    erase_dialogue = EndUserService._erase_dialogue
+
+    async def erase_after_branch(service, tenant, user_key, dialogue_id):
+        if len(replies) < 3 and dialogue_id == replies[-1].dialogue_id:
+            fields = {"previous_response_id": replies[-1].id, "instructions": str(len(replies))}
+            replies.append(await sender.send(node, "next", **fields))
+            if len(replies) == 3:
+                await node.client.delete_dialogue(dialogue_id)
+        return await erase_dialogue(service, tenant, user_key, dialogue_id)
+
+    monkeypatch.setattr(EndUserService, "_erase_dialogue", erase_after_branch)
+    await node.client.erase_dialogues("ann")
+    assert len({reply.dialogue_id for reply in replies}) == 3
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+
+
+async def test_erasure_reaches_a_branch_of_one_that_was_saved_and_deleted_during_its_tombstone(
+    cluster, monkeypatch
+):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first, branches = await sender.send(node, "secret", user="ann"), []
+    delete, delete_if_length = DialogueDeleter.delete, DialogueLog.delete_if_length
+
+    async def delete_after_start(deleter, key):
+        if not branches:
+            cluster.configure_engines(token_limit=1, forced_reply=b"yes")
+            fields = {"previous_response_id": first.id, "instructions": "1"}
+            branches.append(asyncio.create_task(sender.send(node, "next", **fields)))
+            await wait_until(lambda: find_streaming_turns(cluster))
+        await delete(deleter, key)
+
+    async def write_late_tombstone(view, length):
+        if len(branches) == 1 and not view.is_deleted:
+            cluster.configure_engines(token_limit=math.inf)
+            branch = await branches[0]
+            fields = {"previous_response_id": branch.id, "instructions": "2"}
+            branches.append(await sender.send(node, "next", **fields))
+            await cluster.nodes[1].client.delete_dialogue(branch.dialogue_id)
+        return await delete_if_length(view, length)
+
+    await cluster.wait_until_idle()
+    monkeypatch.setattr(DialogueDeleter, "delete", delete_after_start)
+    monkeypatch.setattr(DialogueLog, "delete_if_length", write_late_tombstone)
+    await cluster.nodes[2].client.erase_dialogues("ann")  # The home would know the saved turn.
+    assert len(branches) == 2
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+
+
+async def test_erasure_ends_although_each_pass_finds_a_new_conversation(cluster, monkeypatch):
+    node, user_keys = cluster.nodes[0], build_user_keys("alice", ["ann"])
+    run_pass, dialogue_ids = EndUserService._run_erasure_pass, []
+
+    async def run_after_start(*arguments):
+        if len(dialogue_ids) < 10:
+            dialogue_ids.append(create_request_id(user_keys))
+            key = build_dialogue_key("alice", dialogue_ids[-1])
+            await node.dialogues.home.user_index.add_dialogue(user_keys, key)
+        return await run_pass(*arguments)
+
+    monkeypatch.setattr(EndUserService, "_run_erasure_pass", run_after_start)
+    await node.client.erase_dialogues("ann")
+    assert len(dialogue_ids) < 10
+
+
+def find_streaming_turns(cluster):
+    homes = (node.dialogues.home for node in cluster.nodes)
+    return [turn for home in homes for turn in home._running.values() if turn.is_streaming]
 
 
 @pytest.mark.parametrize("is_streamed", [True, False])

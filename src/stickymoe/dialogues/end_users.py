@@ -25,6 +25,8 @@ from stickymoe.tasks import run_pipelined
 
 CURSOR_PATTERN = re.compile(rf"b([{PATH_DIGITS}]{{0,43}})-([0-9]{{1,2}})")
 MAX_CONCURRENT_DIALOGUES = 32
+# Stands for the source of a dialogue that another request deleted. No dialogue id contains `#`.
+UNKNOWN_SOURCE_ID = "#"
 
 
 class EndUserService:
@@ -50,11 +52,13 @@ class EndUserService:
     async def erase_dialogues(self, tenant: Tenant, user: str) -> None:
         """After a failure, a repeated call skips the buckets that this one has finished."""
         (user_key,) = build_user_keys(tenant.name, [user])
-        erased_ids = set(await self._run_erasure_pass(tenant, user_key))
+        source_ids = await self._run_erasure_pass(tenant, user_key)
+        erased_ids = {UNKNOWN_SOURCE_ID, *source_ids}
         # Each further pass finds the branches that copied `erased_ids` during the previous one.
         has_new_copies = True
         while has_new_copies:
-            source_ids, has_new_copies = await self._run_erasure_pass(tenant, user_key), False
+            source_ids = await self._run_erasure_pass(tenant, user_key) | source_ids
+            has_new_copies = False
             while copy_ids := {
                 dialogue_id
                 for dialogue_id, source_id in source_ids.items()
@@ -101,7 +105,11 @@ class EndUserService:
     async def _erase_buckets(
         self, tenant: Tenant, user_key: str, buckets: list[Bucket]
     ) -> dict[str, str]:
-        source_ids: dict[str, str] = {}
+        source_ids = {
+            dialogue_id: _get_unknown_source_id(dialogue_id)
+            for bucket in buckets
+            for dialogue_id in bucket.list_erased_ids()
+        }
 
         def record_deletion(dialogue_id: str, source_id: str | None) -> None:
             if source_id is not None:
@@ -138,9 +146,16 @@ class EndUserService:
             await view.delete_if_length(0)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
             return None
-        source_id = decode_record(view.payloads[0]).origin.source_id if view.payloads else ""
+        source_id = "" if view.was_deleted_empty else _get_unknown_source_id(dialogue_id)
+        if view.payloads:
+            source_id = decode_record(view.payloads[0]).origin.source_id
         await self._deleter.delete(key)
         return source_id
+
+
+def _get_unknown_source_id(dialogue_id: str) -> str:
+    """Only the OpenAI endpoints create branches."""
+    return UNKNOWN_SOURCE_ID if REQUEST_ID_PATTERN.fullmatch(dialogue_id) else ""
 
 
 def _parse_cursor(cursor: str | None) -> tuple[str, int]:
