@@ -46,7 +46,7 @@ three shared CPUs; 60 turns of 16 tokens by a tenant without OpenAI turns; three
 | Before | 0.038-0.039 | 0.106 | 35-36 |
 | After | 0.038-0.039 | 0.204-0.207 | 50-54 |
 
-A longer reply hides the write. While two replicas of a record's shard are down or full, that turn takes 5 s more. For a tenant
+The rebuild after a data loss, which erasures await, also reads or writes one record per turn. A longer reply hides the write. While two replicas of a record's shard are down or full, that turn takes 5 s more. For a tenant
 that uses both APIs it fails instead, and its first token always waits for the write: 0.18 s instead of 0.09 s.
 
 **Still open.**

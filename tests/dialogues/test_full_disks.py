@@ -1,5 +1,7 @@
 """Every kind of deletion works while all the disks of a cluster are full."""
 
+import asyncio
+
 import pytest
 
 from stickymoe.errors import NotFoundError, UnavailableError
@@ -40,3 +42,13 @@ async def test_retention_deletes_idle_dialogues(full_cluster):
 async def test_end_user_is_erased(full_cluster):
     await full_cluster.nodes[0].client.erase_dialogues("end user")
     await assert_dialogues_are_deleted(full_cluster)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-full-disks-block-index-rebuild.md"
+)
+async def test_end_user_is_erased_after_a_recovery(full_cluster, monkeypatch):
+    for node in full_cluster.nodes:
+        monkeypatch.setattr(node.log, "get_recovery_version", lambda: 1)
+    erasure = full_cluster.nodes[0].client.erase_dialogues("end user")
+    assert await asyncio.gather(erasure, return_exceptions=True) == [None]

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from functools import partial
 
 import openai
 import pytest
@@ -151,6 +152,24 @@ async def test_started_branch_outlasts_its_source_and_its_home(cluster, is_strea
     home.engine.token_limit, home.engine.failure = 1, UnavailableError("no expert")
     (outcome,) = await asyncio.gather(branch, return_exceptions=True)
     assert not isinstance(outcome, Exception)
+
+
+async def test_retry_of_an_unsaved_branch_does_not_restore_its_deleted_source(cluster):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first = await sender.send(node, "secret", user="ann")
+    await cluster.wait_until_idle()
+    cluster.configure_engines(token_limit=1)
+    fields = {"previous_response_id": first.id, "instructions": "new"}
+    send_branch = partial(sender.send, node, "next", headers={"Idempotency-Key": "key"}, **fields)
+    attempt = asyncio.create_task(send_branch())
+    await wait_until(lambda: find_streaming_turns(cluster))
+    await node.client.delete_dialogue(first.dialogue_id)
+    attempt.cancel()
+    await cluster.wait_until_idle()
+    cluster.configure_engines(token_limit=math.inf)
+    with pytest.raises(openai.NotFoundError):
+        await send_branch()
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
 
 
 async def test_put_that_joins_a_branch_counts_every_token(cluster):
