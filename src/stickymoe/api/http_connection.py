@@ -5,13 +5,13 @@ import contextlib
 import logging
 import resource
 import socket
-from typing import Any
+from typing import Any, cast
 
 from aiohttp import StreamReader, web
 from aiohttp.http import HttpProcessingError, RawRequestMessage
 from aiohttp.streams import EMPTY_PAYLOAD
 
-from stickymoe.api.protocol import create_error_response, has_valid_key
+from stickymoe.api.protocol import MAX_WRITE_BYTES, create_error_response, has_valid_key
 from stickymoe.api.slow_node_limiter import REFUSAL_BYTES, SlowNodeLimiter
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.errors import InvalidRequestError
@@ -64,6 +64,7 @@ class HttpConnection(web.RequestHandler):
         "_key_store",
         "_last_body",
         "_limiter",
+        "_open_transport",
         "handshake_socket",
     )
 
@@ -78,6 +79,8 @@ class HttpConnection(web.RequestHandler):
         # aiohttp would also inflate the body of a refused request.
         super().__init__(server, auto_decompress=False, **options)
         self.handshake_socket: socket.socket | None = None
+        # `force_close` clears `transport`, although a TLS shutdown can outlast it by minutes.
+        self._open_transport: asyncio.Transport | None = None
         self._key_store = key_store
         self._budget = budget
         self._limiter = limiter
@@ -86,18 +89,20 @@ class HttpConnection(web.RequestHandler):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self.handshake_socket = None
+        self.handshake_socket, self._open_transport = None, cast(asyncio.Transport, transport)
+        self._open_transport.set_write_buffer_limits(MAX_WRITE_BYTES)  # 512 KiB by default in TLS.
         self._budget.add_bytes(self, 0)
 
     def abort_connection(self) -> None:
-        if self.transport is not None:
-            self.transport.abort()
+        if self._open_transport is not None:
+            self._open_transport.abort()
         elif self.handshake_socket is not None:
             with contextlib.suppress(OSError):
                 self.handshake_socket.shutdown(socket.SHUT_RDWR)
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._budget.release_bytes(self)
+        self._open_transport = None
         self._last_body = EMPTY_PAYLOAD  # It refers to this connection.
         super().connection_lost(exc)
 

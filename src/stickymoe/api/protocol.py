@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
 import msgspec
 from aiohttp import HttpVersion11, web
@@ -23,6 +23,7 @@ from stickymoe.errors import (
 )
 from stickymoe.schema import MAX_BODY_BYTES, ErrorDetail, ErrorEvent
 
+MAX_WRITE_BYTES = 64 << 10
 BODY_TIMEOUT_S = 60.0
 BODY_KEY = web.RequestKey("body", bytes)
 
@@ -83,9 +84,16 @@ async def read_body(request: web.Request, on_size: Callable[[int], None] | None 
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
-    body = msgspec.json.encode(value)
-    headers = {"Cache-Control": "no-store"}
+    data = msgspec.json.encode(value)
+    headers = {"Cache-Control": "no-store", "Content-Length": str(len(data))}
+    body = data if len(data) <= MAX_WRITE_BYTES else _split_body(data)
     return web.Response(body=body, status=status, headers=headers, content_type="application/json")
+
+
+async def _split_body(data: bytes) -> AsyncIterator[bytes]:
+    """A TLS transport accepts one write of any size without pausing the writer."""
+    for offset in range(0, len(data), MAX_WRITE_BYTES):
+        yield data[offset : offset + MAX_WRITE_BYTES]
 
 
 async def send_chunked_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -7,6 +7,9 @@ from collections.abc import Callable
 
 from stickymoe.api.http_connection import HttpConnection, UnauthenticatedBudget
 
+# Its expiry discards the unsent end of a response. Until then, the connection counts as idle.
+TLS_SHUTDOWN_TIMEOUT_S = 620.0
+
 
 async def attach_connection(
     context: ssl.SSLContext | None,
@@ -19,6 +22,11 @@ async def attach_connection(
     connection.handshake_socket = client
     budget.add_bytes(connection, 0)
     try:
-        await loop.connect_accepted_socket(lambda: connection, client, ssl=context)
+        await loop.connect_accepted_socket(
+            lambda: connection,
+            client,
+            ssl=context,
+            ssl_shutdown_timeout=TLS_SHUTDOWN_TIMEOUT_S if context else None,
+        )
     except OSError:
         budget.release_bytes(connection)
