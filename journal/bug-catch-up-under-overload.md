@@ -18,7 +18,7 @@ That run takes 40 to 50 s.
 The copy itself is no faster. In the `shedding` plan, before the source's part of the fix, a wiped node took about 200 s in a cluster with 85,000 turns.
 
 At b6744f6 it again took about 200 s, and samples every 5 s showed proportional work, not starvation. The file grew in every interval, by 1.2 MiB/s on average,
-until it had its peers' 265 MiB. No pass failed. The storage thread was busy for 45% of the time, while the node also served clients.
+until it had its peers' 265 MiB. No failed pass was logged. The storage thread was busy for 45% of the time, while the node also served clients.
 `catching_up_shards` stayed at 512 for the first 135 s, because a shard counts until both of its sources are merged. `file_bytes` shows the progress.
 
 **Rejected.** Priority at all times: periodic repair would then take storage time from
