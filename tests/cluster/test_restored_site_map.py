@@ -1,8 +1,10 @@
-"""Backups can hold a shard map that names a site which the topology no longer has."""
+"""A restored shard map, or a running node, can name a site that the topology no longer has."""
 
+import asyncio
 import contextlib
 import shutil
 
+from stickymoe.cli.status import _is_healthy
 from tests.cluster.test_replica_faults import create_request
 from tests.faults.test_site_changes import Deployment, assert_replies_are_saved
 from tests.support.commands import assert_usage_error
@@ -37,3 +39,32 @@ async def test_backups_from_before_the_removal_of_a_site_can_be_recovered(tmp_pa
         assert result.returncode == 0, result.stderr
         assert "its shard map names edge-4-0, which its configuration lacks" in status.stdout
         await assert_replies_are_saved(cluster, replies)
+
+
+async def test_lost_site_is_replaced_during_the_removal_of_another(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        deployment = Deployment(tmp_path, cleanup)
+        old_cluster = await deployment.configure_sites([1, 2, 3, 4, 5])
+        await old_cluster.restart(*old_cluster.sites)
+        await old_cluster.wait_until_caught_up()
+        (await deployment.rebalance_shards("--retire=edge-5")).check_returncode()
+        old_cluster.kill("edge-5")
+        cluster = await deployment.configure_sites([1, 2, 3, 4], "--change-sites")
+        old_cluster.kill("edge-4")  # No node has restarted with its new files.
+
+        task = asyncio.create_task(deployment.rebalance_shards("--lost=edge-4"))
+        try:
+            while not task.done():
+                assert "edge-5-0" not in (await cluster.get_status("edge-1"))["shard_holders"]
+                await asyncio.wait([task], timeout=0.2)
+        finally:
+            old_cluster.kill(*old_cluster.sites)
+
+        assert task.result().returncode == 0, task.result().stderr
+
+
+def test_status_fails_while_a_shard_map_names_an_unconfigured_node():
+    status = {"state": "ready", "unreachable_nodes": [], "forecast": {}, "shard_holders": ["a-0"]}
+
+    assert _is_healthy(status | {"configured_nodes": ["a-0", "b-0"]}, {"b-0"})
+    assert not _is_healthy(status | {"configured_nodes": ["b-0"]}, {"b-0"})

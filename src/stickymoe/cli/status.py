@@ -47,7 +47,12 @@ def _is_healthy(status: NodeStatus, required_names: set[str]) -> bool:
         and not status.get("unconnected_expert_nodes")
         and not status.get("key_reload_error")
         and not status.get("unmerged_shards")
+        and not _find_unknown_holders(status)
     )
+
+
+def _find_unknown_holders(status: NodeStatus) -> set[str]:
+    return {*status.get("shard_holders", ())} - {*status.get("configured_nodes", ())}
 
 
 async def _fetch_statuses(cluster: ClusterFile) -> dict[str, NodeStatus]:
@@ -99,7 +104,7 @@ def _list_problems(status: NodeStatus) -> list[str]:
             f"{shard_count} log shards have an unfinished recovery; before you restore a backup, "
             "run `stickymoe rebalance`, with --lost or --retire for each excluded site"
         )
-    if unknown_names := {*status.get("shard_holders", ())} - {*status.get("configured_nodes", ())}:
+    if unknown_names := _find_unknown_holders(status):
         problems.append(
             f"its shard map names {', '.join(sorted(unknown_names))}, which its configuration "
             "lacks. Update its files or, if all nodes were restored from before that site's "

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 from msgspec.structs import replace
 
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
+from stickymoe.config.topology import MIN_SITE_COUNT
 from stickymoe.errors import RetryableError, ServiceError, UsageError
 from stickymoe.schema import DrainStatus, RebalanceRequest, ShardAssignment
 from stickymoe.turn_log.core.reconfiguration import RebalanceStatus
@@ -60,9 +61,8 @@ async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str])
         )
 
 
-async def check_rebalance_targets(cluster: ClusterFile, retiring_sites: Collection[str]) -> None:
-    """Raise UsageError for a node with another list of nodes, or an omitted retired site."""
-    expected_names = {node.name for node in cluster.nodes}
+async def _fetch_statuses(cluster: ClusterFile) -> list[dict[str, Any]]:
+    """The status of a node that does not answer is empty."""
 
     async def fetch_status(node: ClusterNode) -> dict[str, Any]:
         client = NodeClient(session, node.url, cluster.admin_key, QUERY_TIMEOUT_S)
@@ -72,8 +72,38 @@ async def check_rebalance_targets(cluster: ClusterFile, retiring_sites: Collecti
             return {}
 
     async with create_session() as session:
-        statuses = await asyncio.gather(*map(fetch_status, cluster.nodes))
-    for node, status in zip(cluster.nodes, statuses, strict=True):
+        return await asyncio.gather(*map(fetch_status, cluster.nodes))
+
+
+async def _find_unsettled_sites(
+    cluster: ClusterFile, excluded_sites: set[str]
+) -> dict[str, set[str]]:
+    """Return, by node URL, the sites that it configures but that are being added or removed.
+
+    Such a site holds no shard, and is missing from cluster.json or from some node's configuration.
+    """
+
+    def get_sites(node_names: Iterable[str]) -> set[str]:
+        return {name.rpartition("-")[0] for name in node_names}
+
+    statuses = await _fetch_statuses(cluster)
+    configured_sites = {
+        node.url: get_sites(status["configured_nodes"])
+        for node, status in zip(cluster.nodes, statuses, strict=True)
+        if "configured_nodes" in status
+    }
+    settled_sites = {node.site for node in cluster.nodes}.intersection(*configured_sites.values())
+    for status in statuses:
+        settled_sites |= get_sites(status.get("shard_holders", ()))
+    if len(settled_sites - excluded_sites) < MIN_SITE_COUNT:
+        return {}
+    return {url: sites - settled_sites for url, sites in configured_sites.items()}
+
+
+async def check_rebalance_targets(cluster: ClusterFile, retiring_sites: Collection[str]) -> None:
+    """Raise UsageError for a node with another list of nodes, or an omitted retired site."""
+    expected_names = {node.name for node in cluster.nodes}
+    for node, status in zip(cluster.nodes, await _fetch_statuses(cluster), strict=True):
         if "configured_nodes" not in status:
             continue
         if names := expected_names ^ set(status["configured_nodes"]):
@@ -98,13 +128,19 @@ async def rebalance_shards(
     if not urls:
         raise UsageError("--retire and --lost name every site")
     lost_nodes = {node.name for node in cluster.nodes if node.site in request.lost_sites}
+    # Without a lost site, `check_rebalance_targets` refuses a site change in progress.
+    unsettled_sites = await _find_unsettled_sites(cluster, excluded_sites) if lost_nodes else {}
     previous_status = None
     async with create_session() as session:
         while True:
             client = NodeClient(session, urls[0], cluster.admin_key, STEP_TIMEOUT_S)
+            lost_sites = (*request.lost_sites, *sorted(unsettled_sites.get(urls[0], ())))
             try:
                 status = await client.request_json(
-                    "POST", "/admin/shards/rebalance", RebalanceStatus, request
+                    "POST",
+                    "/admin/shards/rebalance",
+                    RebalanceStatus,
+                    replace(request, lost_sites=lost_sites),
                 )
             except (RetryableError, ConnectionFailedError) as error:
                 on_progress(f"retrying: {error}")

@@ -1,0 +1,16 @@
+# `rebalance --lost` gave shards to a site that was being removed
+
+**Found by** a model that tested the operator's procedures. The fix is a model's too.
+
+**How it showed.** Site c died during the rolling restart that removes the retired site e. `rebalance --lost c` made e a learner, and
+waited for it without end. Once c was back, `status` printed that its shard map names an unknown node, but exited with 0.
+
+**Cause.** A coordinator takes its targets from its own configuration, which still had e. With `--lost`, the command cannot
+refuse differing configurations, since the site must be replaced before any restart. And the exit status ignored that problem.
+
+**Fix.** The command also excludes each site that holds no shard and is missing from `cluster.json` or from a running node's configuration.
+That covers a site that is being added. If fewer than three sites would remain, it waits for that site as before. `status` exits with 1.
+
+**Cost.** With `--lost`, the command first waits up to 5 s for the nodes' statuses.
+
+**Test.** The last two tests of `tests/cluster/test_restored_site_map.py`.
