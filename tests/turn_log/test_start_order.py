@@ -1,0 +1,17 @@
+"""The waits of `Synchronizer.start`, which a new cluster of node processes does not reach."""
+
+import asyncio
+
+from stickymoe.turn_log import synchronizer
+from tests.support.log_cluster import WAIT_TIMEOUT_S
+
+
+async def test_every_node_has_caught_up_when_the_last_start_returns(stopped_cluster, monkeypatch):
+    """START_TIMEOUT_S must end no wait, so that the result is independent of the CPU's speed."""
+    monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 3600)
+    nodes = stopped_cluster.nodes
+
+    for node in nodes:
+        await asyncio.wait_for(node.start(), 2 * WAIT_TIMEOUT_S)
+
+    assert [node.log.catching_up_shards for node in nodes] == [0] * len(nodes)
