@@ -32,7 +32,7 @@ trusted an old read, so a first token now waits for that read if the last one is
 | --- | --- | --- |
 | Precedes its tenant's first OpenAI turn | Every tenant's turns are indexed. The save waits up to 5 s for the write. | 12 of 12, now 0 |
 | Was saved by an earlier release | A turn stores whether it and its predecessors are indexed. Each node's start-up scan indexes the others, as does the rebuild after a data loss. | 0 of 12 after an upgrade from 21ed652 |
-| Ran while its record's shard had no quorum | If the tenant has an OpenAI turn, the turn gets 503 and no text, as an OpenAI stream does. | In-process test only |
+| Ran while its record's shard had no quorum | If the tenant has an OpenAI turn, the turn gets 503 and no text, as an OpenAI stream does. | 7 of 22 with two of five sites down, now 0 of 17. The other 5 get 503 after 15 s. |
 
 **Rejected.** One record per dialogue: every later turn would read the dialogues with its opening, and a trimmed history has
 another opening. Branching every history of a tenant that has used the dialogue API: one PUT would end the promise
