@@ -12,6 +12,11 @@ The deadline starts at the first failure, and again when an attempt gets further
 A tester showed that the first version could cycle through half of the list for ever, so URLs with fewer
 failures now come first (`test_every_url_is_tried_before_any_is_repeated`).
 
+Another showed the same for a long unstreamed turn. Its first attempt times out after 30 s, before the server's padding begins, and
+started the deadline. The duration of a padded attempt now counts as its progress
+(`test_the_retry_timeout_restarts_when_a_padded_attempt_lasts_longer`). That first attempt is still wasted: a longer first timeout
+would delay the move from a paused node.
+
 **Cost.** A failing call can take its first attempt's duration longer.
 
 **Test.** `tests/client/test_client.py::test_a_silent_site_is_skipped_without_longer_timeouts` and

@@ -152,7 +152,7 @@ class ClusterClient:
     """Retries each operation, moving to another URL after a failure and honouring Retry-After.
 
     No attempt starts later than `retry_timeout_s` after the first failure, or after the end of the
-    attempt that streamed the most tokens; the last error is then raised.
+    attempt that streamed the most tokens or was padded longest; the last error is then raised.
     """
 
     def __init__(
@@ -207,26 +207,31 @@ class ClusterClient:
         get_token_count: Callable[[], int] = int,
         has_keep_alives: bool = False,
     ) -> T:
-        deadline, max_token_count = math.inf, -1
+        deadline, max_progress = math.inf, -1.0
         silence_timeout_s = self._silence_timeout_s
         silent_indices: set[int] = set()
         failure_counts = [0] * len(self._urls)
         url_index = self._url_index
         while True:
             node = NodeClient(self._session, self._urls[url_index], self._key, silence_timeout_s)
+            start_time_s = time.monotonic()
             try:
                 return await operation(node)
             except (RetryableError, ConnectionFailedError) as error:
                 delay_s = (
                     error.retry_after_s if isinstance(error, RetryableError) else RECONNECT_DELAY_S
                 )
-                if (token_count := get_token_count()) > max_token_count:
-                    max_token_count = token_count
+                is_silent = isinstance(error, SilenceTimeoutError)
+                duration_s = time.monotonic() - start_time_s
+                # Only padding lets an unstreamed attempt outlast `silence_timeout_s`.
+                was_padded = not (has_keep_alives or is_silent) and duration_s > silence_timeout_s
+                if (progress := duration_s if was_padded else get_token_count()) > max_progress:
+                    max_progress = progress
                     deadline = time.monotonic() + self._retry_timeout_s
                 if time.monotonic() + delay_s > deadline:
                     raise
                 failure_counts[url_index] += 1
-                if is_silent := isinstance(error, SilenceTimeoutError):
+                if is_silent:
                     silent_indices.add(url_index)
                 url_index = _select_url_index(url_index, failure_counts, silent_indices)
                 if is_silent and (len(silent_indices) == len(self._urls) or not has_keep_alives):

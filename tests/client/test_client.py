@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import random
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -188,6 +189,24 @@ async def test_the_retry_timeout_restarts_only_when_a_stream_gets_further(start_
     with pytest.raises(ConnectionFailedError):
         await client.put_turn("d", 0, REQUEST)
     assert attempt_count == 3
+
+
+@pytest.mark.parametrize(("is_streamed", "expected_attempt_count"), [(False, 4), (True, 2)])
+async def test_the_retry_timeout_restarts_when_a_padded_attempt_lasts_longer(
+    session, monkeypatch, is_streamed, expected_attempt_count
+):
+    clock, durations_s = SimpleNamespace(time_s=0), [30, 130, 140, 135]
+
+    async def put_turn(*_):
+        clock.time_s += durations_s.pop(0)
+        raise SilenceTimeoutError if clock.time_s == 30 else ConnectionFailedError
+
+    monkeypatch.setattr(NodeClient, "put_turn", put_turn)
+    monkeypatch.setattr("stickymoe.client.time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    request = TurnRequest(message="hello", stream=is_streamed)
+    with pytest.raises(ConnectionFailedError):
+        await ClusterClient(session, ["a", "b"], "k").put_turn("d", 0, request)
+    assert 4 - len(durations_s) == expected_attempt_count
 
 
 async def test_final_error_is_not_retried(start_server, session):
