@@ -136,6 +136,18 @@ async def test_turn_is_indexed_after_an_outage_of_the_tenant_record(cluster, mon
     assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
 
 
+async def test_home_that_cannot_read_the_tenant_record_indexes_its_turn(cluster, monkeypatch):
+    node = cluster.nodes[0]
+    cluster.configure_engines(forced_reply=b"yes")
+    other = await SENDER.send(node, build_messages("hello"))
+    monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
+    monkeypatch.setattr(openai_tenants.OpenAiTenants, "has_tenant", AsyncMock(return_value=None))
+    monkeypatch.setattr(openai_tenants.OpenAiTenants, "is_known_tenant", lambda *_: False)
+    await node.put_turn("own", 0)
+    await SENDER.send(node, build_messages("hello", "yes", "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["hello", "yes"]
+
+
 async def refuse_record(*_):
     raise UnavailableError("no quorum")
 

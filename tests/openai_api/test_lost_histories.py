@@ -8,6 +8,7 @@ from stickymoe.dialogues.history_index import History
 from stickymoe.dialogues.index_rebuild import IndexRebuilder, RebuildProgress
 from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.request_claims import build_claim_key
+from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
 from stickymoe.schema import Exchange
 from tests.dialogues.test_data_loss import DataLoss
 from tests.support.configs import create_nearest_home_topology
@@ -60,3 +61,23 @@ async def test_surviving_conversation_does_not_continue_a_later_equal_one(tmp_pa
             await asyncio.sleep(0.1)
         assert not await continues_new_dialogue(messages[1])
         assert await continues_new_dialogue(new_message)
+
+
+async def test_surviving_turn_of_the_dialogue_api_is_indexed_again(tmp_path):
+    def build_log_key(message):
+        digests = compute_prompt_digests((), (), message)
+        return build_record_key("alice", StreamSuffixIndex.TRIE_NAME, *digests)
+
+    async with run_dialogue_cluster(tmp_path, create_nearest_home_topology(5)) as cluster:
+        loss, sender = DataLoss(cluster), TurnSender("chat", False)
+        message = next(filter(lambda text: loss.is_lost(build_log_key(text)), map(str, range(999))))
+        await loss.lagging.stop()
+        cluster.configure_engines(forced_reply=b"yes")
+        await loss.home.put_turn(loss.find_dialogue_id(is_lost=False), 0, message)
+        await loss.recover_shards()
+        while await RebuildProgress(loss.home.log).read_pending_shards():
+            await asyncio.sleep(0.1)
+        cluster.configure_engines(forced_reply=b"yes")
+        other = await sender.send(loss.home, build_messages(message), max_retries=8)
+        reply = await sender.send(loss.home, build_messages(message, "yes", "next"), max_retries=8)
+        assert reply.dialogue_id != other.dialogue_id

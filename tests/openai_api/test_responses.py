@@ -65,6 +65,15 @@ async def test_empty_system_message_outlasts_the_instructions(cluster):
         ].system == expected_system
 
 
+async def test_key_saves_one_turn_for_instructions_and_an_equal_system_message(cluster):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    headers = {"Idempotency-Key": "key"}
+    first = await sender.send(node, "hello", headers=headers, instructions="system")
+    second = await sender.send(node, build_messages("hello", system="system"), headers=headers)
+    assert (second.dialogue_id, second.index, second.text) == (first.dialogue_id, 0, first.text)
+    assert cluster.count_generations() == 1
+
+
 async def test_unknown_deleted_and_other_tenants_responses_are_not_found(cluster, sender):
     node = cluster.nodes[0]
     first, deleted = [await sender.send(node, message) for message in "ab"]
