@@ -12,14 +12,18 @@ Without the recovery, the same restore kept every dialogue.
 **Fix.** The node withholds such a copy, and erases it only when a source reports a later
 `caught_up_epoch`. If no source does, and the map records the merge, all copies are backups. The shard then asks for the
 confirmation, whose new recovery epoch merges them. A withheld copy keeps its own epoch through that recovery, so that a
-source with later data still erases it. Only a fenced process, which gets no reports, still erases by the map alone.
+source with later data still erases it.
+
+A model that attacked this fix found two remaining erasures by the map alone: at a fenced process, which gets no reports, and
+beside a peer of 21ed652, which reports no epoch. Restored nodes lost 12 and 19 of 80 dialogues. Both now erase a backup only
+if the map records the merge and a peer serves keys of that shard.
 
 **Rejected.** Merging the backups without the operator: the directories with the later turns may still exist, and the backups'
 tombstones would erase those. Counting a source's earlier epoch without the map's record: a copy from an abandoned
 recovery would erase the survivors of a running one.
 
 **Cost.** Such shards answer 503 until the confirmation. An obsolete copy stays on disk until one source answers.
-A peer of 21ed652 reports no epoch, and counts as later, as before.
+A node of 21ed652 still erases its own backup. Beside two such peers in new directories, a shard without keys needs the confirmation.
 
 **Test.** The races from `recover_again_while_backup_is_withheld` to `restore_abandoned_recovery_during_recovery`, in
 `tests/turn_log/test_simulation.py`. Of 120 random sequences of recoveries, moves and restores, 32 failed before; of 600, none does now.

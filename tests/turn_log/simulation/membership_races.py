@@ -4,11 +4,12 @@ Nodes a, b and c are the replicas, d replaces c, and e runs the clients and the 
 """
 
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from itertools import count
 from unittest.mock import patch
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core import catch_up, directory_trust, messages, shard_planner
@@ -28,11 +29,12 @@ from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard_map
 from stickymoe.turn_log.core.records import PURGED_HEAD
 from stickymoe.turn_log.core.shard_map import get_shard
-from stickymoe.turn_log.core.shard_state import ShardState
+from stickymoe.turn_log.core.shard_state import ShardReport, ShardState
 from tests.turn_log.simulation.checker import KeyChecker, get_payloads
 from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
 from tests.turn_log.simulation.memory_store import DiskState, MemoryStore
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS
+from tests.turn_log.simulation.scheduler import Future
 
 KEYS = ("key", "other key")
 REQUEST_TIME_MS = 8
@@ -663,15 +665,21 @@ async def move_cluster_with_backup_from_before_data_loss(cluster):
     _move_directories(cluster, "ade")
 
 
+def _omit_caught_up_epochs():
+    create_report = ShardState.create_report
+    return patch.object(
+        ShardState, "create_report", lambda self: ShardReport(*astuple(create_report(self))[:-1])
+    )
+
+
 @register_race("keep_copy_from_before_recovery", violation="saved turn|stale read")
 async def move_cluster_of_earlier_release_with_backup(cluster):
-    """21ed652 reports no `caught_up_epoch`, so only the map shows that the survivors merged."""
-    create_report = ShardState.create_report
-    with patch.object(
-        ShardState, "create_report", lambda self: replace(create_report(self), caught_up_epoch=None)
-    ):
+    """21ed652 reports no `caught_up_epoch`, so a shard without keys needs a confirmation."""
+    with _omit_caught_up_epochs():
         await move_cluster_with_backup_from_before_data_loss(cluster)
-        await cluster.wait_until_caught_up()
+        await cluster.scheduler.sleep(10 * CALL_TIMEOUT_MS)
+        await cluster.assert_available()
+        await cluster.rebalance_shards(cluster.create_goal(lost="bc", accept_data_loss=True))
 
 
 async def _restore_deletion_and_move_cluster(cluster, recover):
@@ -749,6 +757,55 @@ async def confirm_backups_of_all_replicas_from_before_recovery(cluster):
     await cluster.rebalance_shards(RebalanceGoal(create_locations("abc"), accept_data_loss=True))
 
 
+@register_race()
+async def confirm_backups_beside_earlier_release(cluster):
+    with _omit_caught_up_epochs():
+        await confirm_backups_of_all_replicas_from_before_recovery(cluster)
+
+
+@register_race("erase_backups_when_fenced", violation="saved turn")
+async def fence_nodes_with_backups_of_all_replicas(cluster):
+    await _restore_all_replicas_from_before_recovery(cluster)
+    for node in "abc":
+        cluster.processes[node].replica.mark_fenced()
+        await cluster.sync_node(node, "abc".replace(node, ""))
+    for node in "abc":
+        cluster.restart_node(node)
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(RebalanceGoal(create_locations("abc"), accept_data_loss=True))
+
+
+@register_race("read_clock_after_reports", violation="stale plan")
+async def resume_coordinator_after_another_recovery(cluster):
+    """The map's log has no quorum. d pauses while it collects reports, and e then recovers."""
+    _move_directories(cluster, "ab")
+    goal = RebalanceGoal(create_locations("abc"), accept_data_loss=True, recover_all_shards=True)
+
+    def create_timed_ballot(factory, minimum_round):
+        return factory.create_ballot(max(minimum_round, int(cluster.scheduler.now_ms * 1000)))
+
+    for process in (cluster.processes["d"], cluster.processes["e"]):
+        process.create_ballot = partial(create_timed_ballot, process.ballots)
+    paused_process, is_resumed = cluster.processes["d"], Future()
+    broadcast = paused_process.broadcast
+
+    async def pause_after_reports(requests, is_sufficient):
+        responses = await broadcast(requests, is_sufficient)
+        if GetReport() in requests.values():
+            await is_resumed
+        return responses
+
+    paused_process.broadcast = pause_after_reports
+    task = paused_process.spawn_task(advance_shard_map(paused_process, goal))
+    await cluster.scheduler.sleep(100 * CALL_TIMEOUT_MS)
+    status = await advance_shard_map(cluster.processes["e"], goal)
+    assert status.recovered_shards
+    is_resumed.resolve()
+    await task.ended
+    version = cluster.processes["a"].shard_map.version
+    assert version == status.map_version, "a stale plan has replaced the later map"
+
+
 @register_race("merge_backups_without_confirmation", violation="no wait")
 async def return_directories_after_backups_of_all_replicas(cluster):
     images = await _restore_all_replicas_from_before_recovery(cluster)
@@ -757,7 +814,7 @@ async def return_directories_after_backups_of_all_replicas(cluster):
         cluster.disk_images[node].append(images[node])
 
 
-@register_race("keep_withheld_copy_when_fenced", violation="sync is refused")
+@register_race("keep_backup_beside_later_copy", violation="sync is refused")
 async def sync_fenced_process_that_missed_recovery(cluster):
     """The old process of a has turns that the recovery loses. A refused sync erases no text."""
     for _ in range(2):

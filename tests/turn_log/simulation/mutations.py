@@ -300,7 +300,9 @@ def date_withheld_copy_by_map(original, self):
 
 @register_mutation(ShardState, "is_copy_obsolete")
 def erase_copy_without_later_source(original, self, node, source):
-    return original(self, node, replace(source, caught_up_epoch=None))
+    return original(
+        self, node, replace(source, caught_up_epoch=self.replicas.merged_recovery_epoch)
+    )
 
 
 @register_mutation(ShardState, "is_copy_obsolete")
@@ -308,9 +310,17 @@ def trust_unconfirmed_caught_up_epoch(original, self, node, source):
     return original(self, node, source) or source.caught_up_epoch > self.trust.copy_epoch
 
 
-@register_mutation(Replica, "_erase_copies_before_merged_recovery")
-def keep_withheld_copy_when_fenced(original, self):
+@register_mutation(Replica, "erase_backups")
+def keep_backup_beside_later_copy(original, self, session, shards):
     pass
+
+
+@register_mutation(Replica, "begin_sync")
+def erase_backups_when_fenced(original, self, *arguments):
+    session = original(self, *arguments)
+    if self.is_fenced:
+        self.erase_backups(session, session.backup_shards)
+    return session
 
 
 @register_mutation(DirectoryTrust, "record_source")
@@ -348,6 +358,11 @@ def recover_only_blocked_shards(original, current, targets, lost, reports, *_):
 @register_mutation(reconfiguration, "plan_recovery_map")
 def recover_without_clock(original, *arguments):
     return original(*arguments[:-1], time_us=0)
+
+
+@register_mutation(reconfiguration, "_recover_shards")
+def read_clock_after_reports(original, environment, *arguments):
+    return original(environment, *arguments[:-1], environment.create_ballot(0).round)
 
 
 @register_mutation(reconfiguration, "_read_shard_map")

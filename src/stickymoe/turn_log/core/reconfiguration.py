@@ -67,6 +67,9 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
             )
         goal, proposer = goal._replace(recover_all_shards=True), None
     nodes = {*current.locations, *goal.retiring}
+    # Rounds follow the clock. Read after the reports, it could let a paused coordinator's plan
+    # exceed the maps that another one has installed meanwhile.
+    time_us = environment.create_ballot(0).round if goal.accept_data_loss else 0
     responses = await _collect_reports(environment, current, nodes)
     # A lost node that turns out to work is copied before it is replaced, like any other.
     working_nodes = [report.node for report in responses if report.write_error is None]
@@ -87,7 +90,7 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     if goal.recover_all_shards:  # A failed disk would block the shards that are now available.
         silent_nodes |= nodes.difference(working_nodes, goal.lost)
     if goal.accept_data_loss and not silent_nodes:
-        recovered = await _recover_shards(environment, current, proposer, goal, reports)
+        recovered = await _recover_shards(environment, current, proposer, goal, reports, time_us)
         if recovered is not None:
             count = sum(
                 shard.recovery_epoch > current.version for shard in recovered.shards.values()
@@ -186,9 +189,9 @@ async def _recover_shards(
     proposer: Proposer | None,
     goal: RebalanceGoal,
     reports: Mapping[str, ReplicaReport],
+    time_us: int,
 ) -> ShardMap | None:
     """Install and return a map in which no shard needs a lost node, unless `current` is one."""
-    time_us = environment.create_ballot(0).round  # Rounds follow the clock.
     plan = partial(
         plan_recovery_map,
         current,
@@ -204,7 +207,7 @@ async def _recover_shards(
         return await _decide_shard_map(environment, proposer, current, planned)
     if planned.version == current.version + 1:  # Only the log may decide that version.
         return None
-    # The map's own shard is lost. Equal commands ask the same node, which keeps its first map.
+    # The map's own shard is lost. Equal commands ask the same node, which keeps the later map.
     decided = await environment.call(min(goal.targets), ExchangeMaps(planned))
     await environment.run_on_replica(Replica.install_shard_map, decided)
     return decided

@@ -30,6 +30,7 @@ class SyncSession(Record, frozen=True):
     damaged_keys: list[str]
     peer_fence_token: int
     withheld_shards: set[int]
+    backup_shards: set[int]
 
 
 class Replica:
@@ -153,12 +154,17 @@ class Replica:
         for shard in shards:
             self.shards[shard].record_trust(peer, reports[shard])
 
-    def _erase_copies_before_merged_recovery(self) -> None:
-        """A fenced process gets no reports, and a diverged copy would block later deletions."""
-        states = {shard: self.shards[shard] for shard in self._find_withheld_shards(self.shards)}
-        self._erase_withheld_shards(
-            {shard for shard, state in states.items() if state.predates_merged_recovery}
-        )
+    def _find_backup_shards(self, shards: Iterable[int]) -> set[int]:
+        withheld_shards = self._find_withheld_shards(shards)
+        return {shard for shard in withheld_shards if self.shards[shard].is_recovery_merged}
+
+    def erase_backups(self, session: SyncSession, shards: set[int]) -> None:
+        """The peer serves `shards`, which no replica does with a backup after a merged recovery.
+
+        This needs no report, so it also covers a fenced process and a peer of 21ed652.
+        """
+        self._check_session(session, shards)
+        self._erase_withheld_shards(self._find_backup_shards(shards))
 
     def _erase_withheld_shards(self, obsolete_shards: set[int]) -> None:
         if obsolete_shards:
@@ -182,8 +188,6 @@ class Replica:
     def begin_sync(self, peer: str, has_other_fences: bool) -> SyncSession:
         """Register only where that can change something, so that a repair pass stays small."""
         self._promote_partial_voters()
-        if self.is_fenced:
-            self._erase_copies_before_merged_recovery()
         shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, [])
         generations = {}
         if not self.is_fenced and (peer in self._awaited_peers or has_other_fences):
@@ -204,6 +208,7 @@ class Replica:
             sorted(key for key in self.store.damaged_keys if get_shard(key) in shared_shards),
             self._compute_fence_token(peer),
             set() if self.is_fenced else self._find_withheld_shards(shared_shards),
+            self._find_backup_shards(shared_shards),
         )
 
     def mark_fenced(self) -> None:

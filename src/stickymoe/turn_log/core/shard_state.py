@@ -47,8 +47,8 @@ class ShardReport(Record, frozen=True):
     fences: Fences
     trust: Trust = Trust.ESTABLISHED
     needs_confirmation: bool = False
-    caught_up_epoch: int | None = None
-    """The last recovery epoch in which the disk had a voter. None in a report of 21ed652."""
+    caught_up_epoch: int = 0
+    """The last recovery epoch in which the disk had a voter. 0 in a report of 21ed652."""
 
 
 class ShardState:
@@ -79,8 +79,8 @@ class ShardState:
         return self.fences.get(self._name, NO_GENERATION) > self.generation
 
     @property
-    def predates_merged_recovery(self) -> bool:
-        return self.replicas.merged_recovery_epoch > self.get_copy_epoch()
+    def is_recovery_merged(self) -> bool:
+        return self.replicas.merged_recovery_epoch == self.replicas.recovery_epoch
 
     def create_report(self) -> ShardReport:
         trust = self.trust.level, self.trust.needs_confirmation, self.trust.caught_up_epoch
@@ -129,17 +129,14 @@ class ShardState:
         if source.trust is Trust.ESTABLISHED or epoch == self.replicas.recovery_epoch:
             return True
         # An earlier `epoch` may be of an abandoned history, so the map must confirm a merge.
-        return self.predates_merged_recovery and (epoch is None or epoch > self.trust.copy_epoch)
+        return min(epoch, self.replicas.merged_recovery_epoch) > self.trust.copy_epoch
 
     def record_trust(self, node: str, source: ShardReport) -> bool:
         """Return whether `source` is the current report of an awaited source."""
         if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
             return False
-        replicas = self.replicas
-        is_merged = replicas.merged_recovery_epoch == replicas.recovery_epoch
-        self.trust.record_source(
-            node, source.trust, set(replicas.sources) - {self._name}, is_merged
-        )
+        other_sources = set(self.replicas.sources) - {self._name}
+        self.trust.record_source(node, source.trust, other_sources, self.is_recovery_merged)
         return True
 
     def record_sync(self, node: str, source: ShardReport, missing: MissingKeys) -> None:
