@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError
 from stickymoe.transport.membership import Membership
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.core.messages import GetProgress
+from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.service import TurnLog
 from tests.support.disks import read_file_bytes
 from tests.support.transports import FINGERPRINT
@@ -110,3 +112,18 @@ class LogCluster:
         async with asyncio.timeout(timeout_s):
             while any(node.log and node.log.catching_up_shards for node in self.nodes):
                 await asyncio.sleep(0.01)
+
+    def retry_progress_requests(self, monkeypatch):
+        """A start skips its waits after a failed `GetProgress`, as on a busy event loop."""
+        call = NodeEnvironment.call
+
+        async def call_with_retries(environment, name, request):
+            while isinstance(request, GetProgress) and any(
+                node.name == name and node.log for node in self.nodes
+            ):
+                with suppress(UnavailableError):
+                    return await call(environment, name, request)
+                await asyncio.sleep(0.01)
+            return await call(environment, name, request)
+
+        monkeypatch.setattr(NodeEnvironment, "call", call_with_retries)

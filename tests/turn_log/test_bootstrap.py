@@ -26,6 +26,7 @@ async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_
     monkeypatch.setattr(bootstrap, "create_shard_map", record_creation)
     monkeypatch.setattr(bootstrap, "POLL_INTERVAL_S", 0.05)
     cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)))
+    cluster.retry_progress_requests(monkeypatch)
     first, second, last = cluster.nodes
     try:
         await asyncio.gather(first.start(is_joining=True), second.start(is_joining=True))
@@ -45,6 +46,7 @@ async def test_only_the_last_node_of_a_new_cluster_waits_for_the_catch_up(tmp_pa
     """START_TIMEOUT_S must end neither wait."""
     monkeypatch.setattr(synchronizer, "START_TIMEOUT_S", 3600)
     cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)))
+    cluster.retry_progress_requests(monkeypatch)
     first, second, last = cluster.nodes
     try:
         for node in (first, second):
