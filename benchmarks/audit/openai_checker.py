@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from benchmarks.audit.checker import POSSIBLY_APPLIED_OUTCOMES, check_status, is_saved_request
 from benchmarks.audit.clients import RETRYABLE_OUTCOMES
 from benchmarks.audit.record import FRESH_SEED, Finding, Operation
+from stickymoe.dialogues.chat import REFUSALS
 from stickymoe.dialogues.request_claims import Claim, build_claim_key
 from stickymoe.schema import Turn, TurnRequest
 
@@ -21,6 +22,8 @@ from stickymoe.schema import Turn, TurnRequest
 UNNAMED_SITES = ["unnamed site 1", "unnamed site 2"]
 OPENAI_METHODS = ("POST", "GET_RESPONSE")
 UNANSWERED_OUTCOMES = ("no_response", "disconnected")
+# From aiohttp's ClientConnectorError. No node has received such an attempt.
+UNSENT_REQUEST_MESSAGE = "Cannot connect to host"
 
 Histories = Mapping[str, Sequence[Turn]]
 """The longest history that a GET returned, by dialogue key."""
@@ -85,20 +88,23 @@ def _list_other_refusals(
 ) -> list[Operation]:
     """Return the attempts of other requests with the key of `saved` that may have released it.
 
-    An attempt without a response counts only if `claims` has more releases by other requests than
-    their `busy` responses explain. A key that a crash unbinds has no such entry.
+    A release names no attempt that a client knows. So attempts without a response count only if
+    `claims` has a release for each of them and for each refusal. A crash leaves no release.
     """
     others = [
         item
         for item in posts
         if replace(item.request, stream=saved.request.stream) != saved.request
+        and UNSENT_REQUEST_MESSAGE not in item.error_message
     ]
     refusals = [item for item in others if item.outcome == "busy"]
     release_count = sum(
         claim.is_released and claim.request_digest != claims[-1].request_digest for claim in claims
     )
-    if release_count > len(refusals):
-        refusals += (item for item in others if item.outcome in UNANSWERED_OUTCOMES)
+    releasing_outcomes = {*UNANSWERED_OUTCOMES, *(error_type.code for error_type in REFUSALS)}
+    earlier = [item for item in others if item.start_s < saved.end_s]
+    if release_count >= sum(item.outcome in releasing_outcomes for item in earlier):
+        refusals += (item for item in earlier if item.outcome in UNANSWERED_OUTCOMES)
     return refusals
 
 

@@ -16,6 +16,7 @@ from tests.support.dialogue_cluster import MODEL, run_dialogue_cluster
 from tests.support.openai_clients import TurnSender
 
 CLAIM_KEY = build_claim_key("default", b"key")
+CONNECT_ERROR = "http://node:1: Cannot connect to host node:1 ssl:default"
 OTHER_CLAIM, SAVED_CLAIM = Claim("other digest", "other"), Claim("saved digest", "saved")
 RELEASED_LOG = [OTHER_CLAIM, replace(OTHER_CLAIM, is_released=True), SAVED_CLAIM]
 
@@ -28,6 +29,9 @@ def check_attempts(names, claims, other_end_s=1.7):
         "conflict": remove_response(saved, "turn_conflict"),
         "lost": replace(remove_response(other, "no_response"), end_s=other_end_s),
         "unavailable": replace(remove_response(other, "unavailable"), end_s=other_end_s),
+        "earlier_lost": remove_response(other, "no_response"),
+        "unsent": replace(remove_response(other, "no_response"), error_message=CONNECT_ERROR),
+        "too_long": remove_response(other, "context_length_exceeded"),
         "busy": remove_response(other, "busy"),
     }
     record = [attempts[name] for name in names.split()]
@@ -35,8 +39,9 @@ def check_attempts(names, claims, other_end_s=1.7):
     return check_sequence(*record, create_read("d", FIRST), claim_logs={CLAIM_KEY: claims})
 
 
-def test_lost_refusal_excuses_a_key_conflict():
-    assert not check_attempts("lost conflict saved", RELEASED_LOG)
+@pytest.mark.parametrize("names", ["lost conflict saved", "lost conflict unsent saved"])
+def test_lost_refusal_excuses_a_key_conflict(names):
+    assert not check_attempts(names, RELEASED_LOG)
 
 
 @pytest.mark.parametrize(
@@ -59,6 +64,8 @@ def test_lost_response_excuses_no_key_conflict_without_a_release(claims):
         pytest.param("conflict lost saved", 1.7, id="started_after_the_conflict"),
         pytest.param("lost saved conflict", 2.7, id="conflict_after_the_turn_is_saved"),
         pytest.param("busy lost conflict saved", 2.7, id="release_of_an_earlier_refusal"),
+        pytest.param("too_long lost conflict saved", 2.7, id="release_of_a_400"),
+        pytest.param("earlier_lost lost conflict saved", 2.7, id="release_of_another_lost_attempt"),
         pytest.param("unavailable conflict saved", 1.7, id="answered_without_a_refusal"),
     ],
 )
