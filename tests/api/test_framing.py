@@ -190,6 +190,20 @@ async def test_idle_connections_leave_half_of_the_file_descriptors(tmp_path, mon
         assert connection_count <= 12
 
 
+async def test_body_after_an_early_error_leaves_its_connection_idle(tmp_path, monkeypatch):
+    monkeypatch.setattr("resource.getrlimit", lambda _: (20, 20))
+    head = (
+        b"PUT /v1/unknown HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer alice\r\n"
+        b"Content-Length: 2\r\n\r\n"
+    )
+    async with run_dialogue_cluster(tmp_path) as cluster, contextlib.AsyncExitStack() as stack:
+        for _ in range(30):
+            _, writer = connection = await stack.enter_async_context(open_connection(cluster))
+            assert (await send_parts(connection, [head]))[0] == 404
+            writer.write(b"{}")
+        assert len(cluster.nodes[0].server._runner.server.connections) <= 12
+
+
 async def test_health_probes_never_fill_the_budget(cluster, monkeypatch):
     monkeypatch.setattr("stickymoe.api.http_connection.MAX_UNAUTHENTICATED_BYTES", 200_000)
     for _ in range(100):

@@ -167,6 +167,23 @@ async def test_back_navigation_does_not_undo_a_sign_out(cluster, page):
             await asyncio.sleep(0.1)
 
 
+async def test_page_that_entered_the_back_forward_cache_keeps_a_newer_draft(cluster, page):
+    routes = asyncio.Queue()
+    await sign_in(page, "API key", cluster.api_key)
+    await page.route("**/turns/*", routes.put)
+    await send_message(page, "older")
+    route = await asyncio.wait_for(routes.get(), TIMEOUT_MS / 1000)
+    await page.evaluate("""() => {
+        dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true }));
+        sessionStorage.setItem("draft", "newer");
+    }""")
+    async with page.expect_request_finished(timeout=TIMEOUT_MS):
+        await route.fulfill(status=400, json={"error": {"code": "invalid_request", "message": ""}})
+    await page.evaluate("new Promise((resolve) => requestIdleCallback(resolve))")
+
+    assert await page.evaluate("sessionStorage.getItem('draft')") == "newer"
+
+
 async def is_first_page_signed_out(page):
     """Playwright's locators do not follow a document from the back/forward cache."""
     script = """!location.search && document.getElementById("key-form")?.hidden === false

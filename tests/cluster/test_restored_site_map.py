@@ -3,8 +3,14 @@
 import asyncio
 import contextlib
 import shutil
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
 
 from stickymoe.cli.status import _is_healthy
+from stickymoe.cluster import site_changes
+from stickymoe.schema import RebalanceRequest
 from tests.cluster.test_replica_faults import create_request
 from tests.faults.test_site_changes import Deployment, assert_replies_are_saved
 from tests.support.commands import assert_usage_error
@@ -41,7 +47,14 @@ async def test_backups_from_before_the_removal_of_a_site_can_be_recovered(tmp_pa
         await assert_replies_are_saved(cluster, replies)
 
 
-async def test_lost_site_is_replaced_during_the_removal_of_another(tmp_path):
+@pytest.mark.parametrize("misses_first_query", [False, True])
+async def test_lost_site_is_replaced_during_the_removal_of_another(
+    tmp_path, monkeypatch, misses_first_query
+):
+    async def fetch_statuses(cluster_file):
+        monkeypatch.undo()
+        return [{}, *(await site_changes._fetch_statuses(cluster_file))[1:]]
+
     with contextlib.ExitStack() as cleanup:
         deployment = Deployment(tmp_path, cleanup)
         old_cluster = await deployment.configure_sites([1, 2, 3, 4, 5])
@@ -52,15 +65,34 @@ async def test_lost_site_is_replaced_during_the_removal_of_another(tmp_path):
         cluster = await deployment.configure_sites([1, 2, 3, 4], "--change-sites")
         old_cluster.kill("edge-4")  # No node has restarted with its new files.
 
-        task = asyncio.create_task(deployment.rebalance_shards("--lost=edge-4"))
+        if misses_first_query:
+            monkeypatch.setattr(site_changes, "_fetch_statuses", fetch_statuses)
+        request = RebalanceRequest(lost_sites=("edge-4",))
+        task = asyncio.create_task(
+            site_changes.rebalance_shards(cluster.local.description, request, print)
+        )
         try:
             while not task.done():
                 assert "edge-5-0" not in (await cluster.get_status("edge-1"))["shard_holders"]
                 await asyncio.wait([task], timeout=0.2)
         finally:
+            task.cancel()
             old_cluster.kill(*old_cluster.sites)
 
-        assert task.result().returncode == 0, task.result().stderr
+        assert task.result().is_complete
+
+
+async def test_added_site_that_has_not_started_gets_no_shard_of_a_lost_one(monkeypatch):
+    names = [f"{site}-0" for site in "abcde"]
+    nodes = [SimpleNamespace(name=name, site=name[0], url=name) for name in names]
+    status = {"configured_nodes": names, "shard_holders": names[:4]}
+    monkeypatch.setattr(
+        site_changes, "_fetch_statuses", AsyncMock(return_value=[status] * 3 + [{}] * 2)
+    )
+
+    sites = await site_changes._find_unsettled_sites(SimpleNamespace(nodes=nodes), {"d"})
+
+    assert sites == {name: {"e"} for name in names[:3]}
 
 
 def test_status_fails_while_a_shard_map_names_an_unconfigured_node():

@@ -122,10 +122,11 @@ class HttpConnection(web.RequestHandler):
             elif self._is_receiving_body():
                 # aiohttp queues a parser error behind the request whose body it interrupts.
                 self._last_body.set_exception(web.RequestPayloadError(_get_reason(message.message)))
-        if self._is_authenticated:
+        if not self._is_authenticated:
+            if data:
+                self._budget.add_bytes(self, len(data))
+        elif len(self._messages) > queued_count:  # A body can also follow its error response.
             self._budget.release_bytes(self)
-        elif data:
-            self._budget.add_bytes(self, len(data))
 
     def _try_send_refusal(self) -> bool:
         """A TLS connection stays open, because a new handshake costs more than a middleware."""

@@ -78,25 +78,24 @@ async def _fetch_statuses(cluster: ClusterFile) -> list[dict[str, Any]]:
 async def _find_unsettled_sites(
     cluster: ClusterFile, excluded_sites: set[str]
 ) -> dict[str, set[str]]:
-    """Return, by node URL, the sites that it configures but that are being added or removed.
+    """Return, by the URL of each node that answers, its sites that are being added or removed.
 
-    Such a site holds no shard, and is missing from cluster.json or from some node's configuration.
+    Such a site holds no shard, and does not answer or is missing from some node's configuration.
     """
 
     def get_sites(node_names: Iterable[str]) -> set[str]:
         return {name.rpartition("-")[0] for name in node_names}
 
     statuses = await _fetch_statuses(cluster)
+    answers = [(node, item) for node, item in zip(cluster.nodes, statuses, strict=True) if item]
     configured_sites = {
-        node.url: get_sites(status["configured_nodes"])
-        for node, status in zip(cluster.nodes, statuses, strict=True)
-        if "configured_nodes" in status
+        node.url: get_sites(status.get("configured_nodes", ())) for node, status in answers
     }
-    settled_sites = {node.site for node in cluster.nodes}.intersection(*configured_sites.values())
+    settled_sites = {node.site for node, _ in answers}.intersection(*configured_sites.values())
     for status in statuses:
         settled_sites |= get_sites(status.get("shard_holders", ()))
     if len(settled_sites - excluded_sites) < MIN_SITE_COUNT:
-        return {}
+        return {url: set() for url in configured_sites}
     return {url: sites - settled_sites for url, sites in configured_sites.items()}
 
 
@@ -128,11 +127,14 @@ async def rebalance_shards(
     if not urls:
         raise UsageError("--retire and --lost name every site")
     lost_nodes = {node.name for node in cluster.nodes if node.site in request.lost_sites}
-    # Without a lost site, `check_rebalance_targets` refuses a site change in progress.
-    unsettled_sites = await _find_unsettled_sites(cluster, excluded_sites) if lost_nodes else {}
+    unsettled_sites: dict[str, set[str]] = {}
     previous_status = None
     async with create_session() as session:
         while True:
+            # Without a lost site, `check_rebalance_targets` refuses a site change in progress.
+            if lost_nodes and urls[0] not in unsettled_sites:
+                unsettled_sites = await _find_unsettled_sites(cluster, excluded_sites)
+                urls = deque(sorted(urls, key=lambda url: url not in unsettled_sites))
             client = NodeClient(session, urls[0], cluster.admin_key, STEP_TIMEOUT_S)
             lost_sites = (*request.lost_sites, *sorted(unsettled_sites.get(urls[0], ())))
             try:

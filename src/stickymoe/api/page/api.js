@@ -15,13 +15,18 @@ export function isRetryable(error) {
   return !(error instanceof ApiError) || ["busy", "unavailable"].includes(error.code);
 }
 
+/** Never resolve in a document that `main.js` has emptied: its key and its state are outdated. */
+const stopIfEmptied = (value) => (document.body.hasChildNodes() ? value : new Promise(() => {}));
+
 export async function sendRequest(method, path, key, signal, body) {
+  await stopIfEmptied();
   const headers = { Authorization: `Bearer ${key}`, "Content-Type": "application/json" };
   // A history navigation would accept a stale response that an earlier release left in the cache.
   const options = { method, headers, signal, body: JSON.stringify(body), cache: "no-store" };
-  const response = await fetch(path, options);
+  const response = await fetch(path, options).then(stopIfEmptied);
   if (response.ok) return response;
-  throw new ApiError(await readErrorDetail(response), response.headers.get("Retry-After"));
+  const detail = await readErrorDetail(response).then(stopIfEmptied);
+  throw new ApiError(detail, response.headers.get("Retry-After"));
 }
 
 /** Run `operation(signal, onData)`, and abort it after `SILENCE_TIMEOUT_S` without `onData()`. */
@@ -45,7 +50,8 @@ export async function runWithSilenceTimeout(signal, operation) {
 
 async function* readTextChunks(response, onData) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+  const readChunk = () => reader.read().then(stopIfEmptied);
+  for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
     onData();
     yield chunk.value;
   }

@@ -48,11 +48,8 @@ getElement("sign-out").addEventListener("click", () => {
   sessionStorage.clear();
   location.reload();
 });
-window.addEventListener("pageshow", (event) => {
-  if (!event.persisted) return;
-  // A document from the back/forward cache has its old key and text, even after a sign-out.
-  document.body.replaceChildren();
-  location.reload();
-});
+// A document from the back/forward cache would have its old key and text, even after a sign-out.
+window.addEventListener("pagehide", (event) => event.persisted && document.body.replaceChildren());
+window.addEventListener("pageshow", (event) => event.persisted && location.reload());
 window.addEventListener("hashchange", () => showView());
 showView();
