@@ -9,8 +9,8 @@ was saved with her whole history: in 8 of 12 trials with 60 ms between sites, an
 
 **Fix.** Before the first token, the home writes the index and then reads the copied dialogue again. If that is deleted, it
 writes a tombstone for the branch, and the request gets 404. So either the branch sees the deletion, or the erasure's next
-pass sees the branch. A branch of that branch could escape the second pass in the same way. So turn 0 stores the id of its
-source, and passes repeat while they find a copy of what the first one erased. No trial leaks now.
+pass sees the branch. A branch of that branch could escape the second pass in the same way. So its id
+[identifies its source](bug-erasure-misses-branch-of-deleted-branch.md), and passes repeat while they find a copy of what the first one erased. No trial leaks now.
 
 **Rejected.**
 - Indexing before the copy: each refused request would add an id.

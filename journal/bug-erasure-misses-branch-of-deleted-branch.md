@@ -9,13 +9,13 @@ erased her. After the 204, her last branch still held her first message: in 3 of
 another request had deleted has no `source_id` left, and so counted as an unrelated conversation. A bucket that a concurrent
 erasure had marked hid its branches in the same way.
 
-**Fix.** A new OpenAI dialogue that is already deleted counts as a copy. 0 of 4 trials leak.
+**Fix.** The id of such a branch contains a hash of its source's id. The index keeps ids after a deletion, so the erasure follows
+copies by their ids alone. 0 of 4 trials leak.
 
-The erasure also writes tombstones for unsaved turns. Counting those as copies would deny 204 to an end user with steady traffic.
-But such a turn can be saved, copied and deleted between the erasure's read and its tombstone. So it counts as unrelated only if
-the proposer saw the tombstone decided in slot 0.
+**What failed.** The first fix counted every new dialogue that was already deleted as a copy. A tester's client deleted each of its
+unrelated completions, and its erasure had no answer after 45 s.
 
-**Cost.** One more pass whenever another request deletes a dialogue that began during the erasure. The erasure above lasts until
-a pass overtakes the client.
+**Cost.** Such an id has 56 random bits instead of 88. The erasure above lasts until a pass overtakes the client. A branch
+that enters at a node of an earlier release has no such hash, and causes no further pass.
 
 **Tests.** The `test_erasure_*` tests in `tests/openai_api/test_delayed_branches.py`.

@@ -126,6 +126,24 @@ async def test_erasure_ends_although_each_pass_finds_a_new_conversation(cluster,
     assert len(dialogue_ids) < 10
 
 
+async def test_erasure_ends_although_each_pass_finds_deleted_conversations(cluster, monkeypatch):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    run_pass, branches = EndUserService._run_erasure_pass, []
+
+    async def run_after_deletions(*arguments):
+        if len(branches) < 5:
+            first = await sender.send(node, "hello", user="ann")
+            fields = {"previous_response_id": first.id, "instructions": "new"}
+            branches.append(await sender.send(node, "next", **fields))
+            for reply in (first, branches[-1]):
+                await node.client.delete_dialogue(reply.dialogue_id)
+        return await run_pass(*arguments)
+
+    monkeypatch.setattr(EndUserService, "_run_erasure_pass", run_after_deletions)
+    await node.client.erase_dialogues("ann")
+    assert len(branches) == 2
+
+
 def find_streaming_turns(cluster):
     homes = (node.dialogues.home for node in cluster.nodes)
     return [turn for home in homes for turn in home._running.values() if turn.is_streaming]

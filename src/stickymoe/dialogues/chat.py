@@ -155,6 +155,7 @@ class ChatService:
 
     async def continue_turn(self, call: ChatCall, previous: PreviousTurn) -> CompleteEvent:
         """Run a turn whose `history`, if any, follows `previous`. Raises NotFoundError."""
+        call.attempt_id = create_request_id(call.user_keys, previous.position.dialogue_id)
         return await self._run_within_limits(call, previous)
 
     async def reindex_dialogue(self, key: str) -> None:

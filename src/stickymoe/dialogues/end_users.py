@@ -16,8 +16,12 @@ from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.deletion import DialogueDeleter
 from stickymoe.dialogues.home import Home
 from stickymoe.dialogues.record_keys import build_dialogue_key
-from stickymoe.dialogues.records import collect_user_keys, decode_record
-from stickymoe.dialogues.request_claims import REQUEST_ID_PATTERN
+from stickymoe.dialogues.records import collect_user_keys
+from stickymoe.dialogues.request_claims import (
+    REQUEST_ID_PATTERN,
+    compute_source_tag,
+    get_source_tag,
+)
 from stickymoe.dialogues.user_index import PATH_DIGITS, Bucket, build_user_keys, get_bucket_order
 from stickymoe.errors import InvalidRequestError
 from stickymoe.schema import DialoguePage, DialogueSummary
@@ -25,8 +29,6 @@ from stickymoe.tasks import run_pipelined
 
 CURSOR_PATTERN = re.compile(rf"b([{PATH_DIGITS}]{{0,43}})-([0-9]{{1,2}})")
 MAX_CONCURRENT_DIALOGUES = 32
-# Stands for the source of a dialogue that another request deleted. No dialogue id contains `#`.
-UNKNOWN_SOURCE_ID = "#"
 
 
 class EndUserService:
@@ -52,27 +54,25 @@ class EndUserService:
     async def erase_dialogues(self, tenant: Tenant, user: str) -> None:
         """After a failure, a repeated call skips the buckets that this one has finished."""
         (user_key,) = build_user_keys(tenant.name, [user])
-        source_ids = await self._run_erasure_pass(tenant, user_key)
-        erased_ids = {UNKNOWN_SOURCE_ID, *source_ids}
-        # Each further pass finds the branches that copied `erased_ids` during the previous one.
+        erased_tags = set(map(compute_source_tag, await self._run_erasure_pass(tenant, user_key)))
+        # Each further pass finds the branches that copied erased text during the previous one.
         has_new_copies = True
         while has_new_copies:
-            source_ids = await self._run_erasure_pass(tenant, user_key) | source_ids
-            has_new_copies = False
-            while copy_ids := {
-                dialogue_id
-                for dialogue_id, source_id in source_ids.items()
-                if source_id in erased_ids and dialogue_id not in erased_ids
-            }:
-                erased_ids |= copy_ids
+            deleted_ids, has_new_copies = await self._run_erasure_pass(tenant, user_key), False
+            while new_tags := {
+                compute_source_tag(dialogue_id)
+                for dialogue_id in deleted_ids
+                if get_source_tag(dialogue_id) in erased_tags
+            }.difference(erased_tags):
+                erased_tags |= new_tags
                 has_new_copies = True
 
-    async def _run_erasure_pass(self, tenant: Tenant, user_key: str) -> dict[str, str]:
-        """Return the `TurnOrigin.source_id` of each deleted dialogue, by its id."""
-        source_ids: dict[str, str] = {}
+    async def _run_erasure_pass(self, tenant: Tenant, user_key: str) -> set[str]:
+        """Return the ids of the deleted dialogues, whichever request deleted them."""
+        deleted_ids: set[str] = set()
         async for buckets in self._home.user_index.read_buckets(user_key):
-            source_ids |= await self._erase_buckets(tenant, user_key, buckets)
-        return source_ids
+            deleted_ids |= await self._erase_buckets(tenant, user_key, buckets)
+        return deleted_ids
 
     async def _iterate_dialogues(
         self, tenant: Tenant, user: str, after: str | None
@@ -104,20 +104,16 @@ class EndUserService:
 
     async def _erase_buckets(
         self, tenant: Tenant, user_key: str, buckets: list[Bucket]
-    ) -> dict[str, str]:
-        source_ids = {
-            dialogue_id: _get_unknown_source_id(dialogue_id)
-            for bucket in buckets
-            for dialogue_id in bucket.list_erased_ids()
-        }
+    ) -> set[str]:
+        deleted_ids = set[str]().union(*(bucket.list_erased_ids() for bucket in buckets))
 
-        def record_deletion(dialogue_id: str, source_id: str | None) -> None:
-            if source_id is not None:
-                source_ids[dialogue_id] = source_id
+        def record_deletion(dialogue_id: str, is_deleted: bool) -> None:
+            if is_deleted:
+                deleted_ids.add(dialogue_id)
 
         async def mark_erased(bucket: Bucket) -> None:
             entries = bucket.list_unerased_entries()
-            if entries and all(dialogue_id in source_ids for _, dialogue_id in entries):
+            if entries and all(dialogue_id in deleted_ids for _, dialogue_id in entries):
                 await bucket.mark_erased()
 
         await run_pipelined(
@@ -131,13 +127,10 @@ class EndUserService:
             MAX_CONCURRENT_DIALOGUES,
         )
         await asyncio.gather(*map(mark_erased, buckets))
-        return source_ids
+        return deleted_ids
 
-    async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> str | None:
-        """Return the `TurnOrigin.source_id` of the deleted dialogue, which may be empty.
-
-        Returns None if the user's turn is not saved, and others may use the id.
-        """
+    async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
+        """Returns False if the user's turn is not saved, and others may use the id."""
         key = build_dialogue_key(tenant.name, dialogue_id)
         view = self._home.open_view(key)
         await view.read()
@@ -145,17 +138,9 @@ class EndUserService:
             # A running branch may hold a copy of erased turns. Its id belongs to its request alone.
             await view.delete_if_length(0)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
-            return None
-        source_id = "" if view.was_deleted_empty else _get_unknown_source_id(dialogue_id)
-        if view.payloads:
-            source_id = decode_record(view.payloads[0]).origin.source_id
+            return False
         await self._deleter.delete(key)
-        return source_id
-
-
-def _get_unknown_source_id(dialogue_id: str) -> str:
-    """Only the OpenAI endpoints create branches."""
-    return UNKNOWN_SOURCE_ID if REQUEST_ID_PATTERN.fullmatch(dialogue_id) else ""
+        return True
 
 
 def _parse_cursor(cursor: str | None) -> tuple[str, int]:

@@ -29,6 +29,7 @@ TAGGED_REQUEST_ID_PREFIX = "ot"
 REQUEST_ID_PATTERN = re.compile("o[0-9a-ft][0-9a-f]{30}")
 REQUEST_TAG_LENGTH = 12
 USER_TAG_LENGTH = 8
+SOURCE_TAG_LENGTH = 8
 # Bounds the log of a key whose request is refused repeatedly. The key then stays bound.
 MAX_RELEASABLE_ENTRY_COUNT = 128
 # A JSON parser that reads numbers as doubles keeps 52 bits exactly.
@@ -72,9 +73,23 @@ def build_claim_key(tenant_name: str, idempotency_key: bytes) -> str:
     return build_record_key(tenant_name, "idempotency-v1", idempotency_key)
 
 
-def create_request_id(user_keys: tuple[str, ...]) -> str:
-    """Return a random dialogue id of 32 characters, which ends with a hash of `user_keys`."""
-    return _append_user_tag(TAGGED_REQUEST_ID_PREFIX + secrets.token_hex(11), user_keys)
+def create_request_id(user_keys: tuple[str, ...], source_id: str = "") -> str:
+    """Return a random dialogue id of 32 characters, which ends with a hash of `user_keys`.
+
+    A hash of `source_id` precedes that, so an erasure knows a branch's source after its deletion.
+    """
+    source_tag = compute_source_tag(source_id or secrets.token_hex())
+    prefix = TAGGED_REQUEST_ID_PREFIX + secrets.token_hex(7) + source_tag
+    return _append_user_tag(prefix, user_keys)
+
+
+def compute_source_tag(source_id: str) -> str:
+    return compute_digest(source_id)[:SOURCE_TAG_LENGTH]
+
+
+def get_source_tag(dialogue_id: str) -> str:
+    """The result is arbitrary unless a request with a `previous_response_id` created the id."""
+    return dialogue_id[:-USER_TAG_LENGTH][-SOURCE_TAG_LENGTH:]
 
 
 def get_request_tag(request_id: str) -> str:

@@ -103,11 +103,6 @@ class DialogueLog:
         return self._get_snapshot().is_deleted
 
     @property
-    def was_deleted_empty(self) -> bool:
-        """Whether this node saw the tombstone decided in slot 0. A purge keeps no slot index."""
-        return self._proposer.was_deleted_empty
-
-    @property
     def saved_on(self) -> list[str]:
         """Two sites that have confirmed having all of `payloads` on disk."""
         return self._get_snapshot().saved_on

@@ -35,7 +35,7 @@ class Proposer:
 
     def __init__(self, environment: Environment, key: str, needs_space: bool = True) -> None:
         self.entries: list[Entry] = []
-        self.is_deleted = self.was_deleted_empty = False
+        self.is_deleted = False
         self.home: str | None = None
         self.saved_on: list[str] = []
         self.full_replicas: list[str] = []
@@ -79,7 +79,7 @@ class Proposer:
     def reset_history(self) -> None:
         """Forget the entries and the ballot: the replicas that held them may be lost."""
         self.entries, self.is_deleted, self.home, self.saved_on = [], False, None, []
-        self._ballot, self.was_deleted_empty = None, False
+        self._ballot = None
         self.recovery_epoch = self.get_current_recovery_epoch()
         self.reader = EntryReader(self._environment, self._key, self.recovery_epoch)
         self.reset_count += 1
@@ -214,7 +214,6 @@ class Proposer:
     async def _try_adopt(self, entries: list[Entry]) -> bool:
         """Record `entries`, which the latest quorum proved to be decided."""
         if entries[-1].payload == TOMBSTONE:
-            self.was_deleted_empty = len(entries) == 1
             return await self._try_purge()
         self.entries, self.saved_on = entries, self._quorum_sites
         return True
