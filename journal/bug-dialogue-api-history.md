@@ -35,6 +35,9 @@ trusted an old read, so a first token now waits for that read if the last one is
 | Was saved by an earlier release | A turn stores whether it and its predecessors are indexed. Each node's start-up scan indexes the others, as does the rebuild after a data loss. | 0 of 12 after an upgrade from 21ed652 |
 | Ran while its record's shard had no quorum | If the tenant has an OpenAI turn, the turn gets 503 and no text, as an OpenAI stream does. | 7 of 22 with two of five sites down, now 0 of 17. The other 5 get 503 after 15 s. |
 
+The scan first had a completion record, which hid the turns that were saved without an index later: a tester's downgrade
+and second upgrade shared 12 of 12. Every start now scans its replica, and reads the records of each unflagged dialogue again.
+
 **Rejected.** One record per dialogue: every later turn would read the dialogues with its opening, and a trimmed history has
 another opening. Branching every history of a tenant that has used the dialogue API: one PUT would end the promise
 that a conversation keeps its dialogue, for ever.
@@ -54,8 +57,8 @@ that uses both APIs it fails instead, and its first token always waits for the w
 
 | The sender's turn | Why it stays open |
 | --- | --- |
-| Ran before its home knew of the tenant's first OpenAI turn, and its record is still queued, or was lost with that home | A lookup has only the text, so it reads the same logs as if the turn had never run. The only remedy is to send no text without the record. For a tenant without OpenAI turns, that doubles the time to the first token, against the 300 ms budget, and stops dialogues whose own shard has a quorum. |
-| Was saved by an earlier release, and is deleted, unfinished or not yet scanned | Of the first two nothing remains, so the request is indistinguishable from the owner's. Branching every history during the scan would take hours on a large log, and a node that never returns would never end it. A turn that an old node saves after the scans of all three replicas is missed too. |
+| Ran before its home knew of the tenant's first OpenAI turn, and its record is still queued, or was lost with that home. If the turn was saved, a replica's next start indexes it. | A lookup has only the text, so it reads the same logs as if the turn had never run. The only remedy is to send no text without the record. For a tenant without OpenAI turns, that doubles the time to the first token, against the 300 ms budget, and stops dialogues whose own shard has a quorum. |
+| Was saved by an earlier release, and is deleted, unfinished or not yet scanned | Of the first two nothing remains, so the request is indistinguishable from the owner's. Branching every history during the scan would take hours on a large log, and a node that never returns would never end it. A turn that an old node saves after the scans of all three replicas waits for the next start of one. |
 
 **Tests.** `tests/openai_api/test_record_writer.py`, and `test_dialogue_api_histories.py`, which has one expected failure.
 

@@ -185,6 +185,19 @@ async def test_scan_indexes_turns_that_were_saved_without_a_record(
     assert await get_transcript(node, other.dialogue_id) == texts
 
 
+async def test_each_start_indexes_turns_that_were_saved_without_a_record(cluster, monkeypatch):
+    node = cluster.nodes[0]
+    cluster.configure_engines(forced_reply=b"yes")
+    monkeypatch.setattr(TurnIndexer, "_write_records", AsyncMock(return_value=False))
+    for message in ("first", "second"):
+        await node.put_turn(message, 0, message)
+        for item in cluster.nodes:
+            await item.dialogues.legacy_index.index_local_dialogues()
+    other = await SENDER.send(node, build_messages("second"))
+    await SENDER.send(node, build_messages("second", "yes", "secret"))
+    assert await get_transcript(node, other.dialogue_id) == ["second", "yes"]
+
+
 async def test_scan_skips_indexed_dialogues(cluster, monkeypatch):
     monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
     monkeypatch.setattr(LegacyIndex, "index_prompts", index_prompts := AsyncMock())

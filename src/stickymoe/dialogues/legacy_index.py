@@ -1,6 +1,6 @@
 """Writes the index records that earlier releases did not save with their turns.
 
-Each node indexes the dialogues of its own replica once, in the background.
+Each node indexes the dialogues of its own replica in the background, when it starts.
 """
 
 import asyncio
@@ -51,11 +51,8 @@ class LegacyIndex:
         self._tenants = tenants
 
     async def index_local_dialogues(self) -> None:
-        for scan in (
-            ("legacy-index-v1", _may_have_legacy_turns, self._index_dialogue),
-            ("prompt-index-v1", _may_have_unindexed_prompts, self.index_prompts),
-        ):
-            await _retry_until_available(partial(self._scan_replica, *scan))
+        await _retry_until_available(self._scan_replica)
+        await _retry_until_available(self._scan_unindexed_prompts)
 
     async def index_prompts(self, key: str) -> None:
         """Write the records of `TurnIndexer` for a dialogue's saved turns. Idempotent."""
@@ -94,27 +91,29 @@ class LegacyIndex:
                         return dialogue_id
         return None
 
-    async def _scan_replica(
-        self,
-        scan_name: str,
-        needs_indexing: Callable[[str, bytes], bool],
-        index_dialogue: Callable[[str], Awaitable[None]],
-    ) -> None:
+    async def _scan_unindexed_prompts(self) -> None:
+        """Has no completion record, because any later turn may be saved without its record too."""
+        async for key, last_payload in self._turn_log.scan_last_payloads():
+            async with contain_failure("index legacy turns"):
+                if _may_have_unindexed_prompts(key, last_payload):
+                    await _retry_until_available(partial(self.index_prompts, key))
+
+    async def _scan_replica(self) -> None:
         version = self._turn_log.get_recovery_version()
-        completion_key = build_record_key("", scan_name, self._node_name, version)
+        completion_key = build_record_key("", "legacy-index-v1", self._node_name, version)
         key_count, needs_record = 0, False
         async for key, last_payload in self._turn_log.scan_last_payloads():
             key_count += 1
             await self._record_tenant(key)
             is_legacy = False
             async with contain_failure("index legacy turns"):
-                is_legacy = needs_indexing(key, last_payload)
+                is_legacy = _may_have_legacy_turns(key, last_payload)
             if not needs_record and (is_legacy or key_count >= MIN_RECORDED_KEY_COUNT):
                 if await self._read_payloads(completion_key):
                     return
                 needs_record = True
             if is_legacy:
-                await _retry_until_available(partial(index_dialogue, key))
+                await _retry_until_available(partial(self._index_dialogue, key))
         if needs_record:
             view = self._turn_log.open_dialogue(completion_key)
             await _retry_until_available(partial(propose_entry, view, 0, key_count))
