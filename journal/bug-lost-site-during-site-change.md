@@ -12,8 +12,9 @@ refuse differing configurations, since the site must be replaced before any rest
 That covers a site that is being added. If fewer than three sites would remain, it waits for that site as before. `status` exits with 1.
 
 **First attempt.** It read the configurations once. A tester paused the coordinator during that query, and the hang returned. The
-command now prefers a coordinator that has answered, and asks again before it uses another.
+command now prefers a coordinator that has answered, and asks again after a failed step: a coordinator that had restarted
+with new files refused the removed site as unknown.
 
 **Cost.** With `--lost`, the command first waits up to 5 s for the nodes' statuses.
 
-**Test.** The last three tests of `tests/cluster/test_restored_site_map.py`.
+**Test.** The last four tests of `tests/cluster/test_restored_site_map.py`.

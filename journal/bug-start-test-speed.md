@@ -21,6 +21,12 @@ waited for a confirmation. It was undone, and the pass remains a cost of that fi
 **Fix.** The first test now runs five real processes, with the same order of starts, crashes, 50 writes and 10 s limit.
 The second creates dialogues until the entry node keeps one, as the test of slow nodes already did.
 
+A second model found the first replacement less strict, and added `tests/turn_log/test_start_order.py`, which has the former
+assertion without a limit on speed.
+
+Two more in-process tests then timed out on busy CPUs. A probe showed full garbage collections of up to 3.2 s in pytest's
+workers, beyond the transport's 2.7 s of silence. A node freezes its heap against that, and each test module now does too.
+
 The first replacement also found [a bug](bug-first-start-crash.md) that the former test could not reach.
 
 **Test.** `tests/cluster/test_first_start.py`, `tests/test_node.py`.

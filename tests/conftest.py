@@ -1,5 +1,6 @@
 """Settings shared by all tests."""
 
+import gc
 import os
 
 import pytest
@@ -16,6 +17,16 @@ limit_blas_threads()
 def port_scope():
     with open_port_scope():
         yield
+
+
+@pytest.fixture(autouse=True, scope="module")
+def frozen_heap():
+    """Collect as a node does. A pass over a worker's whole heap outlasts the nodes' timeouts."""
+    from stickymoe.node import GC_ALLOCATION_THRESHOLD  # Imports NumPy, after `limit_blas_threads`.
+
+    gc.collect()
+    gc.freeze()
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
 
 
 def pytest_xdist_auto_num_workers():

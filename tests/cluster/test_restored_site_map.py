@@ -9,8 +9,11 @@ from unittest.mock import AsyncMock
 import pytest
 
 from stickymoe.cli.status import _is_healthy
+from stickymoe.client import NodeClient
 from stickymoe.cluster import site_changes
+from stickymoe.errors import UnavailableError
 from stickymoe.schema import RebalanceRequest
+from stickymoe.turn_log.core.reconfiguration import RebalanceStatus
 from tests.cluster.test_replica_faults import create_request
 from tests.faults.test_site_changes import Deployment, assert_replies_are_saved
 from tests.support.commands import assert_usage_error
@@ -80,6 +83,24 @@ async def test_lost_site_is_replaced_during_the_removal_of_another(
             old_cluster.kill(*old_cluster.sites)
 
         assert task.result().is_complete
+
+
+async def test_lost_sites_are_determined_again_after_a_coordinator_restarts(monkeypatch):
+    nodes = [SimpleNamespace(name=f"{site}-0", site=site, url=site) for site in "ad"]
+    find_sites = AsyncMock(side_effect=[{"a": {"e"}}, {"a": set()}])
+    send_request = AsyncMock(
+        side_effect=[UnavailableError("down"), RebalanceStatus(True, 1, 0, [])]
+    )
+    monkeypatch.setattr(site_changes, "_find_unsettled_sites", find_sites)
+    monkeypatch.setattr(NodeClient, "request_json", send_request)
+    cluster_file = SimpleNamespace(nodes=nodes, admin_key="key")
+
+    await site_changes.rebalance_shards(cluster_file, RebalanceRequest(lost_sites=("d",)), print)
+
+    assert [call.args[-1].lost_sites for call in send_request.call_args_list] == [
+        ("d", "e"),
+        ("d",),
+    ]
 
 
 async def test_added_site_that_has_not_started_gets_no_shard_of_a_lost_one(monkeypatch):

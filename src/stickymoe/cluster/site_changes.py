@@ -153,6 +153,7 @@ async def rebalance_shards(
                 _check_cluster_can_start(*await _fetch_assignments(cluster))
             if status is None or not status.has_quorum:
                 urls.rotate(-1)
+                unsettled_sites = {}  # A node may be restarting with new files.
             elif status.is_complete:
                 return status
             elif status.recovered_shards == SHARD_COUNT:
