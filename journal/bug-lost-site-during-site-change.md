@@ -17,4 +17,4 @@ with new files refused the removed site as unknown.
 
 **Cost.** With `--lost`, the command first waits up to 5 s for the nodes' statuses.
 
-**Test.** The last four tests of `tests/cluster/test_restored_site_map.py`.
+**Test.** The last three tests of `tests/cluster/test_restored_site_map.py`, and `test_exit_code_of_status`.

@@ -45,6 +45,7 @@ READY_STATUS = RELEASED_STATUS | {
     "turn_log": {"is_fenced": False, "write_error": None, "is_full": False},
     "shard_map_version": 0,
     "shard_holders": ["a", "b"],
+    "configured_nodes": ["a", "b"],
 }
 DOWN_STATUS = {"state": "down", "error": "refused"}
 
@@ -81,6 +82,7 @@ def test_status_names_a_node_of_an_earlier_release(tmp_path, monkeypatch, capsys
         ({}, {"b": DOWN_STATUS}, 1),
         ({"unconnected_expert_nodes": ["b"]}, {}, 1),
         ({"forecast": None}, {}, 1),
+        ({"configured_nodes": ["a"]}, {}, 1),
     ],
 )
 def test_exit_code_of_status(tmp_path, monkeypatch, fields, other_statuses, expected_exit_code):

@@ -8,7 +8,6 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from stickymoe.cli.status import _is_healthy
 from stickymoe.client import NodeClient
 from stickymoe.cluster import site_changes
 from stickymoe.errors import UnavailableError
@@ -114,10 +113,3 @@ async def test_added_site_that_has_not_started_gets_no_shard_of_a_lost_one(monke
     sites = await site_changes._find_unsettled_sites(SimpleNamespace(nodes=nodes), {"d"})
 
     assert sites == {name: {"e"} for name in names[:3]}
-
-
-def test_status_fails_while_a_shard_map_names_an_unconfigured_node():
-    status = {"state": "ready", "unreachable_nodes": [], "forecast": {}, "shard_holders": ["a-0"]}
-
-    assert _is_healthy(status | {"configured_nodes": ["a-0", "b-0"]}, {"b-0"})
-    assert not _is_healthy(status | {"configured_nodes": ["b-0"]}, {"b-0"})
