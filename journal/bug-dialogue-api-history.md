@@ -38,11 +38,14 @@ trusted an old read, so a first token now waits for that read if the last one is
 The scan first had a completion record, which hid the turns that were saved without an index later: a tester's downgrade
 and second upgrade shared 12 of 12. Every start now scans its replica, and reads the records of each unflagged dialogue again.
 
+The scan doubled a tester's log, filled every disk and retook the space that deletions freed. It now pauses while its node's free
+space is under half of the log's size. It does not know its peers' free space, so nodes with larger disks can still fill a smaller one.
+
 **Rejected.** One record per dialogue: every later turn would read the dialogues with its opening, and a trimmed history has
 another opening. Branching every history of a tenant that has used the dialogue API: one PUT would end the promise
 that a conversation keeps its dialogue, for ever.
 
-**Cost.** Every turn of the dialogue API adds a log key, which neither deletion nor retention removes. Five sites, 30 ms apart, on
+**Cost.** Every turn of the dialogue API adds a log key of about 1.4 KB per replica, which neither deletion nor retention removes. Five sites, 30 ms apart, on
 three shared CPUs; 60 turns of 16 tokens by a tenant without OpenAI turns; three alternating runs:
 
 | | First token, s | `complete`, s | CPU time per turn, ms |

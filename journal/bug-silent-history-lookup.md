@@ -32,4 +32,7 @@ clients to take it as final, and did not try it.
 **Cost.** In a stream, an error after 12 s is an event. An unstreamed client with a short timeout loses one attempt per node
 that it tries, and a late error of its retry breaks the connection, as its own timeout did.
 
-**Test.** `tests/openai_api/test_slow_lookups.py`.
+**Still open.** A tester's client with a 15 s timeout and three attempts, each at another node, timed out every time.
+Padding its first attempt would again cost every other client its late status, and the nodes do not share disconnects.
+
+**Test.** `tests/openai_api/test_slow_lookups.py`. `test_retry_at_another_node_is_kept_alive` is expected to fail if unstreamed.

@@ -5,8 +5,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 from msgspec import UNSET
+from msgspec.structs import replace
 
-from stickymoe.dialogues import openai_tenants, turn_indexer
+from stickymoe.dialogues import legacy_index, openai_tenants, turn_indexer
 from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.record_keys import build_record_key
@@ -198,6 +199,35 @@ async def test_each_start_indexes_turns_that_were_saved_without_a_record(cluster
     assert await get_transcript(node, other.dialogue_id) == ["second", "yes"]
 
 
+async def test_scan_pauses_while_disk_space_is_low(cluster, monkeypatch):
+    node, check_count = cluster.nodes[0], 0
+    monkeypatch.setattr(TurnIndexer, "_write_records", AsyncMock(return_value=False))
+    await node.put_turn("own", 0)
+
+    async def has_local_turn():
+        return "alice/own" in [key async for key, _ in node.log.scan_last_payloads()]
+
+    while not await has_local_turn():
+        await asyncio.sleep(0.05)
+    statistics = node.log.get_statistics()
+
+    def get_statistics():
+        nonlocal check_count
+        check_count += 1
+        return statistics
+
+    statistics = replace(statistics, file_bytes=1000, disk_free_bytes=250)
+    monkeypatch.setattr(node.log, "get_statistics", get_statistics)
+    monkeypatch.setattr(legacy_index, "RETRY_INTERVAL_S", 0.01)
+    monkeypatch.setattr(node.dialogues.legacy_index, "index_prompts", index_prompts := AsyncMock())
+    scan = asyncio.create_task(node.dialogues.legacy_index.index_local_dialogues())
+    await wait_until(lambda: scan.done() or check_count > 100)
+    index_prompts.assert_not_called()
+    statistics = replace(statistics, disk_free_bytes=1000)
+    await scan
+    index_prompts.assert_called_with("alice/own")
+
+
 async def test_scan_skips_indexed_dialogues(cluster, monkeypatch):
     monkeypatch.setattr(turn_indexer, "WRITE_WAIT_TIMEOUT_S", 600)
     monkeypatch.setattr(LegacyIndex, "index_prompts", index_prompts := AsyncMock())
@@ -210,11 +240,16 @@ async def test_scan_skips_indexed_dialogues(cluster, monkeypatch):
 
 
 @IS_UNINDEXED
-async def test_history_whose_record_outlasts_the_wait_continues_no_other(cluster, monkeypatch):
+@pytest.mark.parametrize(
+    "add_turn", [refuse_record, lambda *_: asyncio.Event().wait()], ids=["refused", "silent"]
+)
+async def test_history_whose_record_outlasts_the_wait_continues_no_other(
+    cluster, monkeypatch, add_turn
+):
     """The turn precedes its tenant's first OpenAI turn."""
     node = cluster.nodes[0]
     cluster.configure_engines(forced_reply=b"yes")
-    monkeypatch.setattr(StreamSuffixIndex, "add_turn", refuse_record)
+    monkeypatch.setattr(StreamSuffixIndex, "add_turn", add_turn)
     await node.put_turn("own", 0)
     other = await SENDER.send(node, build_messages("hello"))
     await SENDER.send(node, build_messages("hello", "yes", "secret"))

@@ -54,10 +54,10 @@ def expire_silence_timeout(monkeypatch, assume_earlier_disconnect):
     return MethodBarrier(monkeypatch, ChatCall, "commit_position").may_continue.set
 
 
-def start_request(cluster, is_streamed, *texts):
+def start_request(cluster, is_streamed, *texts, node_index=0):
     return asyncio.ensure_future(
         cluster.session.post(
-            f"{cluster.nodes[0].url}/v1/chat/completions",
+            f"{cluster.nodes[node_index].url}/v1/chat/completions",
             json={"messages": build_messages(*texts), "stream": is_streamed, "max_tokens": 12},
             headers={"Authorization": "Bearer alice"},
         )
@@ -209,3 +209,24 @@ async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, is_s
     async with asyncio.timeout(HEADER_TIMEOUT_S):
         async with await start_request(cluster, is_streamed, "a") as response:
             assert response.status == 200 and await response.content.readany()
+
+
+async def test_retry_at_another_node_is_kept_alive(request, cluster, monkeypatch, is_streamed):
+    async def refuse_turn(*_):
+        await asyncio.sleep(LATE_REFUSAL_DELAY_S)
+        if not is_silent.is_set():
+            is_silent.set()
+            await asyncio.Event().wait()
+        raise BusyError("refused")
+
+    if not is_streamed:
+        reason = "journal/bug-silent-history-lookup.md"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    is_silent = asyncio.Event()
+    monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
+    monkeypatch.setattr(DialogueService, "route_turn", refuse_turn)
+    attempt = start_request(cluster, False, "a")
+    await is_silent.wait()
+    attempt.cancel()
+    async with await start_request(cluster, is_streamed, "a", node_index=1) as response:
+        assert response.status == 200  # Only a keep-alive sends it before the refusal.

@@ -23,7 +23,7 @@ from stickymoe.dialogues.suffix_index import (
     compute_suffix_digests,
 )
 from stickymoe.dialogues.user_index import UserIndex
-from stickymoe.errors import RetryableError
+from stickymoe.errors import RetryableError, UnavailableError
 from stickymoe.schema import TurnInput
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.service import TurnLog
@@ -32,6 +32,8 @@ UNTAGGED_ID_PATTERN = re.compile("[o0-9a-f][0-9a-f]{31}")
 RETRY_INTERVAL_S = 2.0
 # A smaller log without such dialogues is scanned at each start, and gets no completion record.
 MIN_RECORDED_KEY_COUNT = 10_000
+# Records of old prompts can double the log, and must leave this much free space for new turns.
+MIN_FREE_FRACTION_OF_LOG = 0.5
 
 
 class LegacyIndex:
@@ -96,7 +98,13 @@ class LegacyIndex:
         async for key, last_payload in self._turn_log.scan_last_payloads():
             async with contain_failure("index legacy turns"):
                 if _may_have_unindexed_prompts(key, last_payload):
-                    await _retry_until_available(partial(self.index_prompts, key))
+                    await _retry_until_available(partial(self._index_prompts_within_margin, key))
+
+    async def _index_prompts_within_margin(self, key: str) -> None:
+        statistics = self._turn_log.get_statistics()
+        if statistics.disk_free_bytes < MIN_FREE_FRACTION_OF_LOG * statistics.file_bytes:
+            raise UnavailableError(f"only disk_free_bytes={statistics.disk_free_bytes} remain")
+        await self.index_prompts(key)
 
     async def _scan_replica(self) -> None:
         version = self._turn_log.get_recovery_version()
