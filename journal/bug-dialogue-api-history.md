@@ -63,6 +63,6 @@ that uses both APIs it fails instead, and its first token always waits for the w
 | Ran before its home knew of the tenant's first OpenAI turn, and its record is still queued, or was lost with that home. If the turn was saved, a replica's next start indexes it. | A lookup has only the text, so it reads the same logs as if the turn had never run. The only remedy is to send no text without the record. For a tenant without OpenAI turns, that doubles the time to the first token, against the 300 ms budget, and stops dialogues whose own shard has a quorum. |
 | Was saved by an earlier release, and is deleted, unfinished or not yet scanned | Of the first two nothing remains, so the request is indistinguishable from the owner's. Branching every history during the scan would take hours on a large log, and a node that never returns would never end it. A turn that an old node saves after the scans of all three replicas waits for the next start of one. |
 
-**Tests.** `tests/openai_api/test_record_writer.py`, and `test_dialogue_api_histories.py`, which has one expected failure.
+**Tests.** `tests/openai_api/test_record_writer.py`, and `test_dialogue_api_histories.py`, with expected failures for a pending record and for a peer's small disk.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.

@@ -199,7 +199,9 @@ async def test_each_start_indexes_turns_that_were_saved_without_a_record(cluster
     assert await get_transcript(node, other.dialogue_id) == ["second", "yes"]
 
 
-async def test_scan_pauses_while_disk_space_is_low(cluster, monkeypatch):
+@pytest.mark.parametrize("low_node_index", [0, pytest.param(1, marks=IS_UNINDEXED)])
+async def test_scan_pauses_while_disk_space_is_low(cluster, monkeypatch, low_node_index):
+    """Node 0 scans, and each of the three nodes stores every record."""
     node, check_count = cluster.nodes[0], 0
     monkeypatch.setattr(TurnIndexer, "_write_records", AsyncMock(return_value=False))
     await node.put_turn("own", 0)
@@ -217,7 +219,7 @@ async def test_scan_pauses_while_disk_space_is_low(cluster, monkeypatch):
         return statistics
 
     statistics = replace(statistics, file_bytes=1000, disk_free_bytes=250)
-    monkeypatch.setattr(node.log, "get_statistics", get_statistics)
+    monkeypatch.setattr(cluster.nodes[low_node_index].log, "get_statistics", get_statistics)
     monkeypatch.setattr(legacy_index, "RETRY_INTERVAL_S", 0.01)
     monkeypatch.setattr(node.dialogues.legacy_index, "index_prompts", index_prompts := AsyncMock())
     scan = asyncio.create_task(node.dialogues.legacy_index.index_local_dialogues())
