@@ -33,7 +33,7 @@ trusted an old read, so a first token now waits for that read if the last one is
 | Precedes its tenant's first OpenAI turn | Every tenant's turns are indexed. The save waits up to 5 s for the write. | 12 of 12, now 0 |
 | Ran at a home that could not read the tenant's record, as a tester showed in a partial partition | The write no longer depends on that record. | 16 of 16, now 0 of 8 |
 | Was saved by an earlier release | A turn stores whether it and its predecessors are indexed. Each node's start-up scan indexes the others, as does the rebuild after a data loss. | 0 of 12 after an upgrade from 21ed652 |
-| Ran while its record's shard had no quorum | If the tenant has an OpenAI turn, the turn gets 503 and no text, as an OpenAI stream does. | 7 of 22 with two of five sites down, now 0 of 17. The other 5 get 503 after 15 s. |
+| Ran while its record's shard had no quorum | If the tenant has an OpenAI turn, the turn gets `unavailable` and no text, as an OpenAI stream does. | 7 of 22 with two of five sites down, now 0 of 17. The other 5 fail after 15 s. |
 
 The scan first had a completion record, which hid the turns that were saved without an index later: a tester's downgrade
 and second upgrade shared 12 of 12. Every start now scans its replica, and reads the records of each unflagged dialogue again.

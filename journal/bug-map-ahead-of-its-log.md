@@ -12,4 +12,4 @@ which continues the map in a new log.
 
 **Cost.** None.
 
-**Test.** The race `restore_log_of_the_map_to_an_earlier_version`.
+**Test.** The race `restore_log_of_the_map_to_an_earlier_version`, in `tests/turn_log/test_simulation.py`.

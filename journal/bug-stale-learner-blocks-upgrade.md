@@ -12,4 +12,4 @@ stored map was stale. The other three were new, and the shard starts by itself o
 
 **Cost.** None. A shard that 21ed652 has already blocked still needs `rebalance --accept-data-loss`, which loses nothing there.
 
-**Test.** The race `upgrade_cluster_whose_learner_missed_its_promotion`.
+**Test.** The race `upgrade_cluster_whose_learner_missed_its_promotion`, in `tests/turn_log/test_simulation.py`.

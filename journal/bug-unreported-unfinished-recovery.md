@@ -9,6 +9,6 @@ that, and 5 of 5 later turns were replaced. `status` had exited with 0 throughou
 so an earlier release's recovery, or an interrupted one, leaves it out.
 
 **Fix.** One `rebalance` is an upgrade step. Until it has run, `status` names it and exits with 1. A restored node
-now also [asks its peers](bug-backup-predates-recovery.md), unless none of them is in its established directory.
+now also [asks its peers](bug-backup-predates-recovery.md) whether they have caught up in the recovery.
 
 **Test.** `tests/upgrade/test_unfinished_recovery.py`.
