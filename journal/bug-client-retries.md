@@ -14,7 +14,8 @@ failures now come first (`test_every_url_is_tried_before_any_is_repeated`).
 
 Another showed the same for a long unstreamed turn. Its first attempt times out after 30 s, before the server's padding begins, and
 started the deadline. The duration of a padded attempt now counts as its progress
-(`test_the_retry_timeout_restarts_when_a_padded_attempt_lasts_longer`). That first attempt is still wasted: a longer first timeout
+(`test_the_retry_timeout_restarts_when_a_padded_attempt_lasts_longer`). A tester then paused
+the node instead, which that change had excluded; now only the final silence does not count. That first attempt is still wasted: a longer first timeout
 would delay the move from a paused node.
 
 **Cost.** A failing call can take its first attempt's duration longer.

@@ -12,7 +12,9 @@ fences omit its name. For a file of 4ef07f7, which has no fences, shard map 0 gi
 
 **Rejected.** A stored node name would protect a file only after its first start under this release.
 
-**Limits.** A file of 4ef07f7 with a later map is not recognized: its extra shards may really have moved. With three
+**Still open.** A file of 4ef07f7 with a later map is not recognized. That release erased moved shards in the background, so a
+node's own file can have the same map and dialogues as the new holder's. Refusing both would keep a release's own data from opening.
+With three
 nodes, each holds every shard, so nothing is erased or refused.
 
 **Cost.** A node that is renamed needs an empty directory; it erased the old one before.

@@ -222,9 +222,9 @@ class ClusterClient:
                     error.retry_after_s if isinstance(error, RetryableError) else RECONNECT_DELAY_S
                 )
                 is_silent = isinstance(error, SilenceTimeoutError)
-                duration_s = time.monotonic() - start_time_s
+                duration_s = time.monotonic() - start_time_s - is_silent * silence_timeout_s
                 # Only padding lets an unstreamed attempt outlast `silence_timeout_s`.
-                was_padded = not (has_keep_alives or is_silent) and duration_s > silence_timeout_s
+                was_padded = not has_keep_alives and duration_s > silence_timeout_s
                 if (progress := duration_s if was_padded else get_token_count()) > max_progress:
                     max_progress = progress
                     deadline = time.monotonic() + self._retry_timeout_s

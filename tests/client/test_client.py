@@ -209,6 +209,23 @@ async def test_the_retry_timeout_restarts_when_a_padded_attempt_lasts_longer(
     assert 4 - len(durations_s) == expected_attempt_count
 
 
+async def test_the_retry_timeout_restarts_after_a_padded_attempt_that_ends_in_silence(
+    session, monkeypatch
+):
+    clock, durations_s = SimpleNamespace(time_s=0), [30, 130 + 60, 120]
+
+    async def put_turn(*_):
+        clock.time_s += durations_s.pop(0)
+        raise SilenceTimeoutError
+
+    monkeypatch.setattr(NodeClient, "put_turn", put_turn)
+    monkeypatch.setattr("stickymoe.client.time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    request = TurnRequest(message="hello", stream=False)
+    with pytest.raises(SilenceTimeoutError):
+        await ClusterClient(session, ["a", "b"], "k").put_turn("d", 0, request)
+    assert not durations_s
+
+
 async def test_final_error_is_not_retried(start_server, session):
     url = await start_server(create_error_handler(409, "turn_conflict"))
     with pytest.raises(TurnConflictError):

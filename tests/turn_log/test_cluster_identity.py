@@ -143,9 +143,15 @@ def test_authority_id_survives_another_init_and_other_line_endings(tmp_path):
     assert read_authority_id(ca_file) == expected
 
 
-def test_log_without_fences_is_refused_by_a_node_that_holds_none_of_it(tmp_path):
+REBALANCED_LOG = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="its shards may also have just moved"
+)
+
+
+@pytest.mark.parametrize("map_version", [0, pytest.param(1, marks=REBALANCED_LOG)])
+def test_log_without_fences_is_refused_by_a_node_that_holds_none_of_it(tmp_path, map_version):
     owner = "owner-node"
-    shard_map = ShardMap(1, 0, {}, {get_shard("key"): ReplicaSet((owner,))})
+    shard_map = ShardMap(1, map_version, {}, {get_shard("key"): ReplicaSet((owner,))})
     with closing(save_turn(tmp_path, authority_id=None).open_store()) as store:
         store.commit_shard_map(shard_map)
 
