@@ -757,6 +757,21 @@ async def confirm_backups_of_all_replicas_from_before_recovery(cluster):
     await cluster.rebalance_shards(RebalanceGoal(create_locations("abc"), accept_data_loss=True))
 
 
+@register_race("take_any_key_for_later_copy", violation="saved turn")
+async def confirm_backups_beside_empty_replica_with_purge(cluster):
+    """c has not caught up, but stores the purge of another key of the shard."""
+    await _restore_all_replicas_from_before_recovery(cluster)
+    cluster.restart_node("c", image_index=0)
+    await catch_up.exchange_maps(cluster.processes["c"], "e")
+    keys = (f"deleted-{index}" for index in count())
+    key = next(key for key in keys if get_shard(key) == get_shard(KEYS[0]))
+    await cluster.processes["e"].call("c", Purge(key))
+    for node in "ab":
+        await cluster.sync_node(node, "c")
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(RebalanceGoal(create_locations("abc"), accept_data_loss=True))
+
+
 @register_race()
 async def confirm_backups_beside_earlier_release(cluster):
     with _omit_caught_up_epochs():

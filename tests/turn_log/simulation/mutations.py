@@ -315,6 +315,11 @@ def keep_backup_beside_later_copy(original, self, session, shards):
     pass
 
 
+@register_mutation(Replica, "_find_unrecovered_shards")
+def take_any_key_for_later_copy(original, self, peer):
+    return frozenset()
+
+
 @register_mutation(Replica, "begin_sync")
 def erase_backups_when_fenced(original, self, *arguments):
     session = original(self, *arguments)

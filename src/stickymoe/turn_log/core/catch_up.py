@@ -88,7 +88,8 @@ class _SyncPass:
 
     async def merge_shards(self) -> None:
         session, peer_digests = self._session, self._registration.shard_digests
-        if obsolete_shards := session.backup_shards.intersection(peer_digests):
+        backup_shards = session.backup_shards - self._registration.unrecovered_shards
+        if obsolete_shards := backup_shards.intersection(peer_digests):
             await self._environment.run_on_replica(Replica.erase_backups, session, obsolete_shards)
         with suppress(UnavailableError):  # Damage in the peer's copy must not block catch-up.
             await self._copy_suffixes([(key, 0) for key in session.damaged_keys])

@@ -100,6 +100,8 @@ class Registration(Record, frozen=True):
     is_replaced: bool = False
     """A process that started later has answered at the caller's address."""
     process: ProcessAge = ProcessAge()
+    unrecovered_shards: frozenset[int] = frozenset()
+    """Those in whose recovery epoch this disk has not voted. Their keys may be only purges."""
 
 
 class Register(Request[Registration], frozen=True):

@@ -159,7 +159,7 @@ class Replica:
         return {shard for shard in withheld_shards if self.shards[shard].is_recovery_merged}
 
     def erase_backups(self, session: SyncSession, shards: set[int]) -> None:
-        """The peer serves `shards`, which no replica does with a backup after a merged recovery.
+        """The peer has keys of `shards`, and has voted on them since their merged recovery.
 
         This needs no report, so it also covers a fenced process and a peer of 21ed652.
         """
@@ -391,6 +391,14 @@ class Replica:
             self._get_shared_digests(request.node),
             self._find_damaged_shards(),
             required_token,
+            unrecovered_shards=self._find_unrecovered_shards(request.node),
+        )
+
+    def _find_unrecovered_shards(self, peer: str) -> frozenset[int]:
+        return frozenset(
+            shard
+            for shard in self._shared_shards.get(peer, ())
+            if (state := self.shards[shard]).trust.caught_up_epoch != state.replicas.recovery_epoch
         )
 
     def _cast_vote(self, request: messages.VoteRequest) -> Vote:
