@@ -642,3 +642,8 @@ second then bound it. The first one's entry node was killed before its refusal r
 beside a `busy` that it had seen, so this was a false alarm. It now [reads the claims from the disks](bug-audit-false-key-conflict.md).
 
 A fourth run, at 818c800, followed further changes to the OpenAI path. It had no violation in 67,503 turns, and four waits of over 90 s.
+
+Two later runs shared the machine with other tests, at a load average of 50 to 105. One, at 824176f, ended without a verdict: the audit's
+own process paused for 6 s, which expired its connect timeout. The other, at 3ac111e, failed with two stalls in 77,333 turns. Both were
+chat completions with 8,400 tokens of history, which mostly got `busy` for KV memory, also after their 45 s; that was not traced.
+It had 55 waits of over 90 s.
