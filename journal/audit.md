@@ -647,3 +647,12 @@ Two later runs shared the machine with other tests, at a load average of 50 to 1
 own process paused for 6 s, which expired its connect timeout. The other, at 3ac111e, failed with two stalls in 77,333 turns. Both were
 chat completions with 8,400 tokens of history, which mostly got `busy` for KV memory, also after their 45 s; that was not traced.
 It had 55 waits of over 90 s.
+
+Three runs side by side, on a quieter machine, then separated the source from the load. Long waits did not increase, but a stall remains possible.
+648b8a1 raises the silent attempts of unstreamed OpenAI requests without a key from 24 to 235.
+
+| Source | Turns | Violations | Waits over 90 s | Attempts silent for 15 s |
+| --- | --- | --- | --- | --- |
+| 0e587cf | 69,339 | 0 | 15 | 446 |
+| 064bf70 | 67,656 | 0 | 14 | 700 |
+| 064bf70 without 648b8a1 | 66,853 | 1 stall | 7 | 540 |

@@ -27,6 +27,9 @@ assertion without a limit on speed.
 Two more in-process tests then timed out on busy CPUs. A probe showed full garbage collections of up to 3.2 s in pytest's
 workers, beyond the transport's 2.7 s of silence. A node freezes its heap against that, and each test module now does too.
 
+`test_turns_stops_branches_and_failover_equal_the_reference` failed once because a second branch had no cached tokens. That too fits
+a home whose utilization was high so soon after its start. The test now uses the `nearest` policy, with the same assertions.
+
 The first replacement also found [a bug](bug-first-start-crash.md) that the former test could not reach.
 
 **Test.** `tests/cluster/test_first_start.py`, `tests/test_node.py`.

@@ -8,13 +8,14 @@ import msgspec
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_equal_to_reference
-from tests.support.configs import create_nearest_home_topology, create_topology
+from tests.support.configs import create_nearest_home_topology
 from tests.support.openai_clients import TurnSender, build_messages
 from tests.support.waiting import wait_until
 
 
 async def test_turns_stops_branches_and_failover_equal_the_reference(tmp_path):
-    with run_cluster(tmp_path, create_topology(4)) as cluster:
+    """Under the default policy, measured utilization would decide a second branch's home."""
+    with run_cluster(tmp_path, create_nearest_home_topology(4)) as cluster:
         modes = itertools.cycle(itertools.product(["chat", "responses"], [True, False]))
         replies = []
 
