@@ -26,3 +26,14 @@ async def test_only_the_first_branch_stays_at_a_home_above_average_load(
         await sender.send(entry_node, build_messages("hello", first.text, message))
     parent_keys = [request.parent_cache_key for request in home.engine.requests[2:]]
     assert parent_keys == ([f"alice/{first.dialogue_id}"] if state == "ready" else [])
+
+
+async def test_later_branch_stays_at_a_home_that_would_keep_a_new_dialogue(cluster, monkeypatch):
+    (home, entry_node, _), sender = cluster.nodes, TurnSender("chat", is_streamed=True)
+    first = await sender.send(home, build_messages("hello"))
+    await sender.send(home, build_messages("hello", first.text, "next"))
+    monkeypatch.setattr(home.dialogues.balancer, "select_home", lambda *_: home.config.name)
+    for message in ("branch", "another branch"):
+        await sender.send(entry_node, build_messages("hello", first.text, message))
+    parent_keys = [request.parent_cache_key for request in home.engine.requests[2:]]
+    assert parent_keys == [f"alice/{first.dialogue_id}"] * 2
