@@ -21,14 +21,14 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
-from stickymoe.bench.schedule import PlannedTurn, Schedule
+from stickymoe.bench.load.schedule import PlannedTurn, Schedule
 from stickymoe.bench.workload import load_workload
-from stickymoe.dialogues import selection
-from stickymoe.engine.costs import TurnCosts
-from stickymoe.engine.decode_limiter import DecodeLimiter
+from stickymoe.dialogues.balancing import selection
 from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
-from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S
-from stickymoe.engine.overload import OverloadGate
+from stickymoe.engine.load_control.costs import TurnCosts
+from stickymoe.engine.load_control.decode_limiter import DecodeLimiter
+from stickymoe.engine.load_control.load_monitor import SAMPLE_INTERVAL_S
+from stickymoe.engine.load_control.overload import OverloadGate
 from stickymoe.model.registry import load_model
 
 COHORT_FLOORS_S = (0.156, 0.068, 0.117, 0.087, 0.118, 0.08, 0.096, 0.098, 0.064, 0.11, 0.096)

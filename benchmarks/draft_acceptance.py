@@ -9,7 +9,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from stickymoe.bench.topics import Topic
+from stickymoe.bench.load.topics import Topic
 from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.backend import FastBackend
 from stickymoe.kernels.experts import add_expert_sums, run_experts

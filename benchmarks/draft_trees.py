@@ -9,9 +9,9 @@ from collections import Counter
 import numpy as np
 
 from benchmarks.draft_acceptance import view_array
-from stickymoe.bench.topics import Topic, compute_zipf_weights
-from stickymoe.engine.draft_pool import DraftPool
-from stickymoe.engine.drafting import (
+from stickymoe.bench.load.topics import Topic, compute_zipf_weights
+from stickymoe.engine.speculation.draft_pool import DraftPool
+from stickymoe.engine.speculation.drafting import (
     MAX_DRAFT_TOKENS,
     create_drafter,
     draft_from_table,

@@ -11,9 +11,9 @@ import uvloop
 
 from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.options import BenchOptions
-from stickymoe.bench.report import build_report
+from stickymoe.bench.report.json_report import build_report
+from stickymoe.bench.report.summary import format_percentiles
 from stickymoe.bench.runner import run_benchmark
-from stickymoe.bench.summary import format_percentiles
 from tests.support.mock_cluster import run_mock_cluster
 from tests.support.workloads import load_standard_workload
 

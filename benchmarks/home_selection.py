@@ -14,9 +14,9 @@ from pathlib import Path
 from statistics import fmean
 
 from stickymoe.config.topology import load_topology
-from stickymoe.dialogues import selection
-from stickymoe.dialogues.committed_load import DIALOGUE_BASE_TOKENS
-from stickymoe.dialogues.selection import LoadReport
+from stickymoe.dialogues.balancing import selection
+from stickymoe.dialogues.balancing.committed_load import DIALOGUE_BASE_TOKENS
+from stickymoe.dialogues.balancing.selection import LoadReport
 
 MEAN_CONTEXT_TOKENS = 5600
 MEAN_LIFETIME_S = 1400

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from stickymoe.bench.topics import Topic
+from stickymoe.bench.load.topics import Topic
 from stickymoe.cli.options import DEFAULT_CLUSTER_FILE
 from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.process import build_command

@@ -18,8 +18,8 @@ import numpy as np
 import uvloop
 
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.transport.link_emulator import LinkState, schedule_frame
-from stickymoe.transport.membership import Membership, Topic
+from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
+from stickymoe.transport.membership.service import Membership, Topic
 from stickymoe.transport.transport import Transport
 from tests.support.configs import create_node_configs
 from tests.support.gossip_simulation import create_metro_topology

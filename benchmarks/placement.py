@@ -12,10 +12,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from stickymoe.placement.forecast import compute_forecast, compute_shares
-from stickymoe.placement.groups import partition_sites, sort_groups
-from stickymoe.placement.network import Network
-from stickymoe.placement.planner import (
+from stickymoe.placement.planning.forecast import compute_forecast, compute_shares
+from stickymoe.placement.planning.groups import partition_sites, sort_groups
+from stickymoe.placement.planning.network import Network
+from stickymoe.placement.planning.planner import (
     QUICK_MOVE_COUNT,
     THOROUGH_MOVE_COUNT,
     create_prior_popularity,
@@ -23,7 +23,7 @@ from stickymoe.placement.planner import (
     plan_placement,
     replan_placement,
 )
-from stickymoe.placement.transition import plan_step
+from stickymoe.placement.planning.transition import plan_step
 from tests.support.placement import (
     MODEL_CONFIG,
     create_skewed_popularity,

@@ -14,9 +14,9 @@ import numpy as np
 from scipy.optimize import LinearConstraint, milp
 from scipy.sparse import block_diag, hstack
 
-from stickymoe.placement.groups import partition_sites
-from stickymoe.placement.network import Network
-from stickymoe.placement.planner import plan_placement
+from stickymoe.placement.planning.groups import partition_sites
+from stickymoe.placement.planning.network import Network
+from stickymoe.placement.planning.planner import plan_placement
 from tests.support.placement import MODEL_CONFIG, create_skewed_popularity, load_scenario
 
 SOLVER_TIMEOUT_S = 10

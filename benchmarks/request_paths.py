@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-from stickymoe.bench.topics import Topic
+from stickymoe.bench.load.topics import Topic
 from stickymoe.client import NodeClient, create_session
 from stickymoe.cluster.local import open_temporary_cluster
 from stickymoe.cluster.preflight import find_free_base_port

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from stickymoe.bench.topics import Topic
+from stickymoe.bench.load.topics import Topic
 from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
 from stickymoe.cluster.local import open_temporary_cluster

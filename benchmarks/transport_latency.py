@@ -20,7 +20,7 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.transfer import CacheTransfer
 from stickymoe.model.registry import load_model
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from tests.support.configs import create_node_configs, create_topology
 

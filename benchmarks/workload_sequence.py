@@ -24,13 +24,13 @@ import msgspec
 import uvloop
 
 from benchmarks.policies.placement_monitor import PlacementMonitor
-from stickymoe.bench.faults import revert_faults_on_stop_signals
+from stickymoe.bench.load.faults import revert_faults_on_stop_signals
 from stickymoe.bench.options import BenchOptions
-from stickymoe.bench.output import write_report
-from stickymoe.bench.report import Report, build_report
+from stickymoe.bench.report.json_report import Report, build_report
+from stickymoe.bench.report.output import write_report
+from stickymoe.bench.report.summary import format_conclusion, format_step, list_details
 from stickymoe.bench.results import RunResult
 from stickymoe.bench.runner import Population, open_population
-from stickymoe.bench.summary import format_conclusion, format_step, list_details
 from stickymoe.bench.workload import Workload, load_workload
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.config.cluster_file import load_cluster_file

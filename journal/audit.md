@@ -639,7 +639,7 @@ The second run's longest wait was 124 s of `busy`. One of its nodes was briefly 
 A third run, at 61b2c7e, had no stall in 70,874 turns, but failed with two findings about one 409. Two requests raced for one
 `Idempotency-Key`. The claim's log, equal on three disks, shows that the first bound the key, was refused and freed it, and that the
 second then bound it. The first one's entry node was killed before its refusal reached the client. The checker excused such a 409 only
-beside a `busy` that it had seen, so this was a false alarm. It now [reads the claims from the disks](bug-audit-false-key-conflict.md).
+beside a `busy` that it had seen, so this was a false alarm. It now [reads the claims from the disks](bugs/audit-false-key-conflict.md).
 
 A fourth run, at 818c800, followed further changes to the OpenAI path. It had no violation in 67,503 turns, and four waits of over 90 s.
 

@@ -7,7 +7,7 @@ stationary from the first second, and stay so across bursts and the steps of a c
 dialogues and long think times by their length (0.4 ms per slot). Simulating 10,000 slots for 1,000 s
 and scaling to 200,000 gives 1,726 turns/s and 599,000 reply tokens/s; the design assumed 1,730 and
 600,000. The mean context is 5,850 tokens (assumed: 5,600), 8.5% of turns are over 16,000, and the
-mean loaded history is 6,270. `tests/bench/test_schedule.py` compares the first 100 s with the long run.
+mean loaded history is 6,270. `tests/bench/load/test_schedule.py` compares the first 100 s with the long run.
 
 **Bursts** run the schedule's clock faster at their sites. Wrong first guess: each replacement
 dialogue drew a new entry site. A burst then ends its sites' dialogues early and gives their slots to

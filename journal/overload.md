@@ -25,7 +25,7 @@ All rows but the last use the timeout. Rates are good turns per second, by the t
 | **Default**, clients retry for ever | shared, 1,680 | 12.1 | 8.5 | 5.1 | 8.7% | 31/80/120 ms | 5.2% |
 
 Every reply of the first two default runs was verified. The naive row sets both bounds of the limit
-in `engine/decode_limiter.py` to 9 s.
+in `engine/load_control/decode_limiter.py` to 9 s.
 
 ## The first design
 

@@ -40,4 +40,4 @@ for, and early deletion cannot. A sample is an interval of one round trip, and t
 clamped to it, so correct clocks give exactly the local time.
 
 A virtual machine whose wall and monotonic clocks both stopped during a pause still stamped turns
-early until its next sample. Each turn now takes new samples: bug-paused-clocks.md.
+early until its next sample. Each turn now takes new samples: bugs/paused-clocks.md.

@@ -1,7 +1,7 @@
 # Home-site loss
 
 A lost site's dialogues need a rebuild each, and its neighbours lose experts. Rebuilds are scattered
-by [home selection](home-selection.md), start on demand, and are rationed by `engine/admission.py`.
+by [home selection](home-selection.md), start on demand, and are rationed by `engine/load_control/admission.py`.
 
 ## At 80% of the capacity
 

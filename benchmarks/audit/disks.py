@@ -15,8 +15,8 @@ import msgspec
 from benchmarks.audit.openai_checker import OPENAI_METHODS, ClaimLogs
 from benchmarks.audit.record import Finding, Operation
 from stickymoe.bench.history import MIN_SAVED_SITES
-from stickymoe.dialogues.records import decode_record
 from stickymoe.dialogues.request_claims import Claim
+from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME

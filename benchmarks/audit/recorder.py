@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from benchmarks.audit.openai_api import AuditClient
 from benchmarks.audit.record import Finding, Operation
-from stickymoe.bench.server_usage import fetch_counters
+from stickymoe.bench.load.server_usage import fetch_counters
 from stickymoe.client import ConnectionFailedError, TokenCallback
 from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.config.cluster_file import ClusterFile

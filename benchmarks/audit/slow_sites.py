@@ -16,7 +16,7 @@ from benchmarks.audit.recorder import Recorder
 from benchmarks.audit.throttling import throttle_sites
 from stickymoe.config.topology import Topology
 from stickymoe.model.registry import load_model
-from stickymoe.placement.groups import partition_sites
+from stickymoe.placement.planning.groups import partition_sites
 
 # Each round's slowdown, and the fault during the exclusion, as (action, role).
 SCENARIOS = (

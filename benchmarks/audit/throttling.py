@@ -9,7 +9,7 @@ from multiprocessing.connection import Connection
 
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.record import Fault
-from stickymoe.bench.throttle import throttle_processes
+from stickymoe.bench.load.throttle import throttle_processes
 
 # The seconds for which a site runs and is stopped, in turn. `slow` only delays its expert calls,
 # whereas `starve` is below the speed at which its nodes declare themselves slow.

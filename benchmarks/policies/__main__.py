@@ -21,11 +21,11 @@ from benchmarks.policies.summary import format_costs, format_fault, format_turn_
 from benchmarks.policies.variants import VARIANTS, apply_variants
 from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.options import BenchOptions
-from stickymoe.bench.output import prepare_output_path, write_report
-from stickymoe.bench.report import StepReport, build_report
+from stickymoe.bench.report.json_report import StepReport, build_report
+from stickymoe.bench.report.output import prepare_output_path, write_report
+from stickymoe.bench.report.summary import format_conclusion, format_step
 from stickymoe.bench.results import RunResult
 from stickymoe.bench.runner import run_benchmark
-from stickymoe.bench.summary import format_conclusion, format_step
 from stickymoe.bench.workload import load_workload
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
 from stickymoe.cluster.local import open_temporary_cluster

@@ -2,10 +2,10 @@
 
 from collections import Counter
 
-from stickymoe.bench.report import StepReport
+from stickymoe.bench.report.json_report import StepReport
+from stickymoe.bench.report.statistics import summarize_durations, summarize_turns
+from stickymoe.bench.report.summary import format_number, format_percent, format_percentiles
 from stickymoe.bench.results import FaultEvent, StepResult
-from stickymoe.bench.statistics import summarize_durations, summarize_turns
-from stickymoe.bench.summary import format_number, format_percent, format_percentiles
 
 
 def format_costs(step: StepReport) -> str:

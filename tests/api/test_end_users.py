@@ -8,9 +8,9 @@ import openai
 import pytest
 from yarl import URL
 
-from stickymoe.dialogues import user_index
-from stickymoe.dialogues.deletion import DialogueDeleter
-from stickymoe.dialogues.user_index import UserIndex, build_user_keys
+from stickymoe.dialogues.erasure.deletion import DialogueDeleter
+from stickymoe.dialogues.storage import user_index
+from stickymoe.dialogues.storage.user_index import UserIndex, build_user_keys
 from stickymoe.errors import (
     InvalidRequestError,
     NotFoundError,

@@ -5,7 +5,7 @@ import pytest
 from tests.support.openai_clients import TurnSender
 
 KEEPS_COPY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-erasure-misses-branch.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/erasure-misses-branch.md"
 )
 
 

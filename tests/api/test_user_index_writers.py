@@ -1,9 +1,9 @@
 """Homes do not compete for the log of an end user's bucket."""
 
-from stickymoe.dialogues import user_index
-from stickymoe.dialogues.user_index import build_user_keys
+from stickymoe.dialogues.storage import user_index
+from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import UnavailableError
-from stickymoe.transport.membership import Membership
+from stickymoe.transport.membership.service import Membership
 
 USER_KEYS = build_user_keys("alice", ["ann"])
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.options import BenchOptions
-from stickymoe.bench.report import build_report
+from stickymoe.bench.report.json_report import build_report
 from stickymoe.bench.results import merge_shards
 from stickymoe.bench.runner import run_benchmark
 from stickymoe.bench.workload import Fault, TraceDialogue, TraceWorkload, TurnShape
@@ -178,7 +178,7 @@ async def test_a_turn_past_its_busy_timeout_is_offered_again_and_saved_once(clus
 
 
 async def test_turns_that_never_end_are_still_offered(cluster, monkeypatch):
-    monkeypatch.setattr("stickymoe.bench.coordinator.DRAIN_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("stickymoe.bench.load.coordinator.DRAIN_TIMEOUT_S", 0.5)
     cluster.before_turn = lambda request: asyncio.Event().wait()
     report = await replay_dialogue(cluster, [TurnShape(5, 2)] * 3)
     assert (report.offered_turns, report.good_fraction, report.violations) == (3, 0, 0)
@@ -188,7 +188,7 @@ async def test_turns_that_never_end_are_still_offered(cluster, monkeypatch):
 async def test_explicit_drain_waits_for_a_turn_that_cannot_be_good(
     cluster, monkeypatch, drain_s, is_finished
 ):
-    monkeypatch.setattr("stickymoe.bench.coordinator.FAILING_DRAIN_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("stickymoe.bench.load.coordinator.FAILING_DRAIN_TIMEOUT_S", 0.0)
 
     async def refuse_first_request(request):
         if request is cluster.requests[0]:

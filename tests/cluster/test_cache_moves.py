@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 
-from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
+from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.schema import TurnRequest

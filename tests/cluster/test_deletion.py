@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from stickymoe.config.policies import Policies
-from stickymoe.dialogues.standby import MAX_REBUILD_TOKENS
+from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
 from stickymoe.errors import NotFoundError
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster

@@ -8,7 +8,7 @@ from tests.support.configs import count_ports, create_topology
 from tests.support.ports import reserve_ports
 
 SITE_CUSTOMIZATION = """
-from stickymoe.transport import connection
+from stickymoe.transport.rpc import connection
 
 del connection._TCP_NOTSENT_LOWAT
 """

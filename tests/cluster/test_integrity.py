@@ -16,8 +16,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.engine import control, worker
 from stickymoe.engine.integrity import known_answers
+from stickymoe.engine.step_loop import control, worker
 from stickymoe.errors import UsageError
 from stickymoe.kernels.packed_model import open_packed_model
 from stickymoe.kernels.packing import write_packed_model

@@ -183,7 +183,7 @@ def test_drain_times_out_on_a_node_that_never_answers(tmp_path):
 def test_bench_turns_hangups_into_one_interrupt_unless_under_nohup(handler, expected_output):
     script = f"""
 import signal
-from stickymoe.bench.faults import revert_faults_on_stop_signals
+from stickymoe.bench.load.faults import revert_faults_on_stop_signals
 signal.signal(signal.SIGHUP, signal.{handler})
 revert_faults_on_stop_signals()
 interrupt_count = 0

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from stickymoe.bench.throttle import throttle_processes
+from stickymoe.bench.load.throttle import throttle_processes
 from stickymoe.client import NodeClient, create_session
 from stickymoe.errors import UnavailableError
 from stickymoe.schema import TurnRequest

@@ -6,7 +6,7 @@ from tests.support.waiting import wait_until
 
 
 async def test_sequences_that_start_at_different_times_share_one_cohort(tmp_path, monkeypatch):
-    monkeypatch.setattr("stickymoe.engine.batching_policy.LARGE_EXPERT_BYTES", 0)
+    monkeypatch.setattr("stickymoe.engine.load_control.batching_policy.LARGE_EXPERT_BYTES", 0)
     requests = [
         create_request(f"key-{index}", 5 + 60 * index, seed=index, max_tokens=60)
         for index in range(6)

@@ -13,13 +13,13 @@ from stickymoe.client import NodeClient, create_session
 from stickymoe.config.api_keys import ApiKeys, KeyStore, Tenant, hash_key
 from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
 from stickymoe.config.files import write_json_file
-from stickymoe.dialogues.balancer import LOAD_TOPIC
+from stickymoe.dialogues.balancing.balancer import LOAD_TOPIC
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.kv_cache.incoming_copies import IncomingCopies
 from stickymoe.model.registry import load_model
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import TurnRequest
-from stickymoe.transport.membership import Membership
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 from tests.support.configs import create_node_configs, create_topology

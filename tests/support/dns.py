@@ -7,7 +7,7 @@ from collections import Counter
 
 import pytest
 
-from stickymoe.transport import resolver
+from stickymoe.transport.rpc import resolver
 
 TIMEOUT = "timeout"
 

@@ -9,10 +9,10 @@ import msgspec
 
 from stickymoe.config.node_config import NodeAddress
 from stickymoe.config.topology import LinkRule, Site, Topology
-from stickymoe.transport.gossip import GossipCore
-from stickymoe.transport.membership import FLUSH_DELAY_S
-from stickymoe.transport.neighbor import HEARTBEAT_INTERVAL_S, Heartbeat
-from stickymoe.transport.overlay import select_neighbors
+from stickymoe.transport.membership.gossip import GossipCore
+from stickymoe.transport.membership.neighbor import HEARTBEAT_INTERVAL_S, Heartbeat
+from stickymoe.transport.membership.overlay import select_neighbors
+from stickymoe.transport.membership.service import FLUSH_DELAY_S
 
 _decode_heartbeat = msgspec.msgpack.Decoder(Heartbeat).decode
 

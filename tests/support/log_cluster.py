@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
-from stickymoe.transport.membership import Membership
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import GetProgress
 from stickymoe.turn_log.node_environment import NodeEnvironment

@@ -5,7 +5,7 @@ from unittest import mock
 
 import numpy as np
 
-from stickymoe.bench.topics import Topic, compute_zipf_weights
+from stickymoe.bench.load.topics import Topic, compute_zipf_weights
 from stickymoe.kernels.backend import FastBackend
 from stickymoe.model.attention import HeadCache
 from stickymoe.model.moe import select_experts, sum_experts

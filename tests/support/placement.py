@@ -10,12 +10,12 @@ import numpy as np
 from stickymoe.config.policies import Policies
 from stickymoe.config.topology import LinkRule, Topology, load_topology
 from stickymoe.model.registry import load_model
-from stickymoe.placement.dispatcher import MAX_PEER_COUNT
-from stickymoe.placement.groups import get_layer_limit
-from stickymoe.placement.planner import create_prior_popularity
-from stickymoe.placement.problem import PlacementProblem
-from stickymoe.placement.service import PlacementService
-from stickymoe.transport.membership import Membership
+from stickymoe.placement.interface import MAX_PEER_COUNT
+from stickymoe.placement.planning.groups import get_layer_limit
+from stickymoe.placement.planning.planner import create_prior_popularity
+from stickymoe.placement.planning.problem import PlacementProblem
+from stickymoe.placement.runtime.service import PlacementService
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from tests.support.configs import create_node_configs
 from tests.support.transports import FINGERPRINT

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from stickymoe.transport.membership import Membership
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from tests.support.configs import create_node_configs
 from tests.support.waiting import wait_until

@@ -5,9 +5,9 @@ import time
 import pytest
 
 from stickymoe.errors import BusyError, NotFoundError, UsageError
-from stickymoe.transport import frames, incoming, outgoing
-from stickymoe.transport.connection import SILENCE_TIMEOUT_S, TICK_INTERVAL_S
-from stickymoe.transport.rpc import Method, PeerUnavailableError
+from stickymoe.transport.rpc import frames, incoming, outgoing
+from stickymoe.transport.rpc.connection import SILENCE_TIMEOUT_S, TICK_INTERVAL_S
+from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport
 from tests.support.configs import create_topology
 from tests.support.transports import FINGERPRINT, start_services, start_transports

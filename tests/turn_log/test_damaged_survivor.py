@@ -35,7 +35,7 @@ async def test_recovery_gets_past_a_damaged_and_lagging_survivor(cluster):
     assert await read_when_available(damaged, KEY) == [b"first", b"second"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-damaged-survivor.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/damaged-survivor.md")
 async def test_lost_site_is_not_awaited_if_a_survivor_has_all_damaged_turns(cluster):
     lost, damaged, intact = await save_on_all_replicas(cluster, KEY, [b"first"])
     await lost.stop()

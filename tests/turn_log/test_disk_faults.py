@@ -163,7 +163,7 @@ def test_new_key_does_not_use_the_space_that_a_tombstone_freed(directory, limits
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-tombstones-exhaust-reserve.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/tombstones-exhaust-reserve.md"
 )
 def test_restart_stores_fences_after_an_earlier_release_emptied_the_reserve(
     directory, limits, monkeypatch

@@ -249,7 +249,7 @@ async def test_only_surviving_log_restores_an_empty_cluster(create_cluster):
     await assert_payloads(cluster, [OWN_TEXT])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-other-clusters-log.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/other-clusters-log.md")
 async def test_cluster_without_dialogues_adopts_no_foreign_log(create_cluster):
     cluster = await create_cluster(OWN_TEXT, [])
     foreign_cluster = await create_cluster(FOREIGN_TEXT)
@@ -260,7 +260,7 @@ async def test_cluster_without_dialogues_adopts_no_foreign_log(create_cluster):
     await assert_payloads(cluster, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-other-clusters-log.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/other-clusters-log.md")
 async def test_two_foreign_sites_do_not_outvote_a_log_of_format_1(create_cluster):
     cluster = await create_cluster(OWN_TEXT)
     await convert_to_format_1(cluster.nodes)
@@ -288,7 +288,7 @@ async def test_file_that_the_warning_names_ends_the_wait(create_cluster, caplog)
     assert not acceptance_path.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-replica-group.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-replica-group.md")
 async def test_late_group_of_replicas_opens_after_the_others_have_restarted(create_cluster, caplog):
     cluster = await create_cluster(OWN_TEXT, [], site_count=6)
     early_nodes = cluster.get_replicas(KEYS[0])

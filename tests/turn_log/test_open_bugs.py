@@ -18,7 +18,7 @@ from tests.turn_log.simulation.membership_races import (
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restart-during-outage.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/restart-during-outage.md"
 )
 def test_shard_is_available_after_a_restart_while_another_replica_is_down():
     async def restart_during_outage(cluster):
@@ -31,7 +31,7 @@ def test_shard_is_available_after_a_restart_while_another_replica_is_down():
     SteppedCluster().run_script(restart_during_outage)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-two-replaced-nodes.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-replaced-nodes.md")
 def test_old_processes_of_two_replaced_nodes_save_no_second_turn():
     """The successors run on block-level clones, which keep the directories' identities."""
 
@@ -52,7 +52,7 @@ def test_old_processes_of_two_replaced_nodes_save_no_second_turn():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-slow-successor-is-fenced.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/slow-successor-is-fenced.md"
 )
 def test_old_process_that_regains_its_address_beside_a_restarted_peer_fences_no_successor():
     async def route_restarted_peer_to_old_process(cluster):
@@ -69,7 +69,7 @@ def test_old_process_that_regains_its_address_beside_a_restarted_peer_fences_no_
     SteppedCluster().run_script(route_restarted_peer_to_old_process)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-in-place.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-in-place.md")
 def test_two_nodes_that_are_restored_into_their_directories_wait():
     async def restore_two_nodes_in_place(cluster):
         snapshots = {node: cluster.processes[node].store.durable_image for node in "ab"}
@@ -86,7 +86,7 @@ def test_two_nodes_that_are_restored_into_their_directories_wait():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-copy-from-abandoned-history.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/copy-from-abandoned-history.md"
 )
 def test_abandoned_site_change_loses_no_turn_saved_after_a_rollback():
     async def restore_copy_with_later_map(cluster):
@@ -112,7 +112,7 @@ def test_abandoned_site_change_loses_no_turn_saved_after_a_rollback():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-backup-predates-recovery.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/backup-predates-recovery.md"
 )
 def test_backup_in_an_upgraded_cluster_erases_no_turn_after_a_recovery_by_an_earlier_release():
     """Releases up to 29e2305 stored no `#` items among the fences, and recorded no merge."""
@@ -135,7 +135,7 @@ def test_backup_in_an_upgraded_cluster_erases_no_turn_after_a_recovery_by_an_ear
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-paused-peer-fences-node.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/paused-peer-fences-node.md"
 )
 def test_paused_peer_does_not_fence_a_node_that_restarts_with_a_lagging_wall_clock(monkeypatch):
     async def restart_with_lagging_wall_clock(cluster):

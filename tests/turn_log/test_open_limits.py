@@ -46,7 +46,7 @@ ERASURE_TIMEOUT_S = 2
 
 
 def expect_failure(topic):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{topic}.md")
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{topic}.md")
 
 
 @pytest.fixture

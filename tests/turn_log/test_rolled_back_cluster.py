@@ -23,7 +23,7 @@ REFUSAL = "different saved turns at one index"
 
 
 def expect_failure(topic):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{topic}.md")
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{topic}.md")
 
 
 @pytest.fixture

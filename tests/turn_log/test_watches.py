@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from stickymoe.transport.rpc import PeerUnavailableError
+from stickymoe.transport.rpc.methods import PeerUnavailableError
 from stickymoe.turn_log import watch_client, watch_server
 from stickymoe.turn_log.watch_client import WatchClient
 from stickymoe.turn_log.watch_server import UPDATE_WATCHES, WatchUpdate

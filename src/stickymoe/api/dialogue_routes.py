@@ -8,21 +8,21 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from stickymoe.api.event_stream import EventStream, encode_event
-from stickymoe.api.protocol import (
+from stickymoe.api.http.event_stream import EventStream, encode_event
+from stickymoe.api.http.protocol import (
     authenticate_tenant,
     create_json_response,
     read_body,
     to_error_event,
     to_service_error,
 )
-from stickymoe.api.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
-from stickymoe.api.unstreamed_reply import send_unstreamed_reply
+from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
+from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
 from stickymoe.config.api_keys import KeyStore
+from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.messages import TurnCall, TurnOrigin
-from stickymoe.dialogues.record_keys import build_dialogue_key
-from stickymoe.dialogues.service import DialogueService
-from stickymoe.dialogues.user_index import build_user_keys
+from stickymoe.dialogues.storage.record_keys import build_dialogue_key
+from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import (
     Dialogue,

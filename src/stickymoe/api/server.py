@@ -10,21 +10,21 @@ from typing import Protocol
 from aiohttp import web
 from aiohttp.typedefs import Middleware
 
-from stickymoe.api.admin_routes import AdminRoutes
+from stickymoe.api.admin.node_routes import AdminRoutes
 from stickymoe.api.dialogue_routes import DialogueRoutes
-from stickymoe.api.http_connection import HttpConnection, UnauthenticatedBudget
+from stickymoe.api.http.connection import HttpConnection, UnauthenticatedBudget
+from stickymoe.api.http.protocol import check_expectation, convert_errors, create_json_response
+from stickymoe.api.http.request_limiter import create_request_limiter
+from stickymoe.api.http.slow_node_limiter import SlowNodeLimiter
+from stickymoe.api.http.tls_handshake import attach_connection
 from stickymoe.api.openai.routes import OpenAiRoutes
-from stickymoe.api.protocol import check_expectation, convert_errors, create_json_response
-from stickymoe.api.request_limiter import create_request_limiter
-from stickymoe.api.slow_node_limiter import SlowNodeLimiter
-from stickymoe.api.tls_handshake import attach_connection
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.tasks import TaskSet
-from stickymoe.transport.acceptor import Acceptor
-from stickymoe.transport.resolver import create_listeners
+from stickymoe.transport.rpc.acceptor import Acceptor
+from stickymoe.transport.rpc.resolver import create_listeners
 from stickymoe.transport.transport import Transport
 
 SHUTDOWN_TIMEOUT_S = 20.0

@@ -3,7 +3,7 @@
 import aiohttp
 from msgspec import Struct
 
-from stickymoe.bench.server_usage import STATUS_TIMEOUT_S, fetch_counters
+from stickymoe.bench.load.server_usage import STATUS_TIMEOUT_S, fetch_counters
 from stickymoe.client import ConnectionFailedError, NodeClient
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import RetryableError

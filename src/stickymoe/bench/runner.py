@@ -13,18 +13,18 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from stickymoe.bench.barrier import open_barrier
 from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.cluster_checks import list_cluster_deviations
-from stickymoe.bench.coordinator import Coordinator
-from stickymoe.bench.faults import FaultInjector, plan_faults
-from stickymoe.bench.generator import GeneratorConfig
+from stickymoe.bench.load.barrier import open_barrier
+from stickymoe.bench.load.coordinator import Coordinator
+from stickymoe.bench.load.faults import FaultInjector, plan_faults
+from stickymoe.bench.load.generator import GeneratorConfig
+from stickymoe.bench.load.server_usage import fetch_counters
+from stickymoe.bench.load.worker import start_workers
 from stickymoe.bench.options import BenchOptions, find_spare_cpu_ids
-from stickymoe.bench.report import StepReport, build_step_report
+from stickymoe.bench.report.json_report import StepReport, build_step_report
 from stickymoe.bench.results import Audit, RunDescription, RunResult
-from stickymoe.bench.server_usage import fetch_counters
 from stickymoe.bench.verification import read_dialogues, verify_dialogues
-from stickymoe.bench.worker import start_workers
 from stickymoe.bench.workload import TraceWorkload, Workload, check_same_population
 from stickymoe.client import create_session
 from stickymoe.config.cluster_file import ClusterFile, load_cluster_file

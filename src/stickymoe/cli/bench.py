@@ -229,7 +229,7 @@ def merge_shard_files(
     output_path: OutputOption = DEFAULT_OUTPUT,
 ) -> None:
     """Combine the outputs of `bench --shard` into one report."""
-    from stickymoe.bench.output import prepare_output_path
+    from stickymoe.bench.report.output import prepare_output_path
     from stickymoe.bench.results import RunResult, merge_shards
     from stickymoe.config.files import load_file
 
@@ -268,11 +268,11 @@ def _execute_run(
     import msgspec
     import uvloop
 
-    from stickymoe.bench.faults import revert_faults_on_stop_signals
-    from stickymoe.bench.output import prepare_output_path, write_report
-    from stickymoe.bench.report import StepReport, build_report
+    from stickymoe.bench.load.faults import revert_faults_on_stop_signals
+    from stickymoe.bench.report.json_report import StepReport, build_report
+    from stickymoe.bench.report.output import prepare_output_path, write_report
+    from stickymoe.bench.report.summary import format_step
     from stickymoe.bench.runner import run_benchmark
-    from stickymoe.bench.summary import format_step
 
     def publish_step(run: "RunResult", step: StepReport) -> None:
         """Write a provisional report, so that an interrupted run keeps its measurements."""
@@ -293,9 +293,9 @@ def _execute_run(
 
 
 def _publish_report(run: "RunResult", output_path: Path) -> None:
-    from stickymoe.bench.output import write_report
-    from stickymoe.bench.report import build_report
-    from stickymoe.bench.summary import format_conclusion
+    from stickymoe.bench.report.json_report import build_report
+    from stickymoe.bench.report.output import write_report
+    from stickymoe.bench.report.summary import format_conclusion
 
     report = build_report(run)
     typer.echo(f"Wrote {output_path} and {write_report(report, output_path)}")

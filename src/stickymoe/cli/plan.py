@@ -12,7 +12,7 @@ from stickymoe.config.topology import DEFAULT_TOPOLOGY_PATH, load_topology
 from stickymoe.errors import UsageError
 
 if TYPE_CHECKING:
-    from stickymoe.placement.forecast import Forecast
+    from stickymoe.placement.planning.forecast import Forecast
     from stickymoe.placement.report import SiteReport
 
 _MAX_ZIPF_EXPONENT = 4
@@ -35,8 +35,8 @@ def print_plan(
 ) -> None:
     """Print a topology's placement, each site's predicted latency, and the cost of losing it."""
     from stickymoe.model.registry import load_model
-    from stickymoe.placement.forecast import is_preferred_home
-    from stickymoe.placement.planner import create_prior_popularity
+    from stickymoe.placement.planning.forecast import is_preferred_home
+    from stickymoe.placement.planning.planner import create_prior_popularity
     from stickymoe.placement.report import TopologyAnalysis
 
     if not 0 <= zipf_exponent <= _MAX_ZIPF_EXPONENT:

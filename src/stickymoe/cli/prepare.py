@@ -23,7 +23,7 @@ def prepare_model(
     from stickymoe.engine.warmup import prepare_engine
     from stickymoe.kernels.packed_model import open_packed_model
     from stickymoe.model.registry import load_model
-    from stickymoe.placement.planner import prepare_planner
+    from stickymoe.placement.planning.planner import prepare_planner
 
     model = load_model(model_name)
     typer.echo(f"Packing {model_name} and compiling kernels (cached for later runs)", err=True)

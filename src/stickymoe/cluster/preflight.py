@@ -12,8 +12,8 @@ from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.model.config import ModelConfig
-from stickymoe.placement.groups import partition_sites
-from stickymoe.transport.resolver import create_listeners
+from stickymoe.placement.planning.groups import partition_sites
+from stickymoe.transport.rpc.resolver import create_listeners
 
 MIB = 1 << 20
 BASE_PORT_CANDIDATES = range(9_000, 12_000, 50)

@@ -9,10 +9,10 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord, SavedPrefix
-from stickymoe.dialogues.records import decode_record, resolve_user_keys
 from stickymoe.dialogues.request_claims import Position, get_request_tag, is_legacy_id
-from stickymoe.dialogues.service import DialogueService
+from stickymoe.dialogues.storage.records import decode_record, resolve_user_keys
 from stickymoe.errors import NotFoundError, RetryableError
 from stickymoe.schema import Exchange, Turn, TurnInput
 

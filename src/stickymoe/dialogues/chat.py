@@ -24,10 +24,9 @@ from stickymoe.dialogues.branches import (
     TurnPlan,
     remove_context,
 )
-from stickymoe.dialogues.busy_errors import report_busy_as_unavailable
+from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryRecord
-from stickymoe.dialogues.home import DELETED_BEFORE_TURN
-from stickymoe.dialogues.index_rebuild import RebuildProgress
+from stickymoe.dialogues.home.lifecycle import DELETED_BEFORE_TURN
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.messages import (
     DELETED_DURING_TURN,
@@ -36,8 +35,6 @@ from stickymoe.dialogues.messages import (
     TurnCall,
     TurnOrigin,
 )
-from stickymoe.dialogues.record_keys import build_dialogue_key, compute_digest
-from stickymoe.dialogues.records import decode_context, decode_record, resolve_user_keys
 from stickymoe.dialogues.request_claims import (
     REQUEST_ID_PATTERN,
     Claim,
@@ -49,7 +46,10 @@ from stickymoe.dialogues.request_claims import (
     has_user_tag,
     may_extend_dialogue,
 )
-from stickymoe.dialogues.service import DialogueService
+from stickymoe.dialogues.storage.busy_errors import report_busy_as_unavailable
+from stickymoe.dialogues.storage.index_rebuild import RebuildProgress
+from stickymoe.dialogues.storage.record_keys import build_dialogue_key, compute_digest
+from stickymoe.dialogues.storage.records import decode_context, decode_record, resolve_user_keys
 from stickymoe.errors import (
     BusyError,
     ContextLengthExceededError,

@@ -18,7 +18,6 @@ from msgspec import UNSET
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.prompt_log import PromptLog, PromptLogs, build_prompt_key
-from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key
 from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.request_claims import (
     Claim,
@@ -27,6 +26,7 @@ from stickymoe.dialogues.request_claims import (
     build_claim_key,
     get_request_tag,
 )
+from stickymoe.dialogues.storage.record_keys import build_dialogue_key, build_record_key
 from stickymoe.dialogues.suffix_index import (
     SuffixIndex,
     compute_prompt_digests,

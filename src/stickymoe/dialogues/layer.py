@@ -4,33 +4,33 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterable
 
-from stickymoe.dialogues.balancer import HomeBalancer
-from stickymoe.dialogues.cache_copies import CacheCopier, CopyCosts, LocalCaches
-from stickymoe.dialogues.cache_recovery import CacheRecovery
+from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.chat import ChatService
-from stickymoe.dialogues.cluster_clock import ClusterClock
-from stickymoe.dialogues.deletion import CachePurger, DialogueDeleter
-from stickymoe.dialogues.drain import Drainer
-from stickymoe.dialogues.handover import HandoverService
-from stickymoe.dialogues.health import describe_outage
+from stickymoe.dialogues.entry.health import describe_outage
+from stickymoe.dialogues.entry.router import TurnRouter
+from stickymoe.dialogues.entry.service import DialogueService
+from stickymoe.dialogues.entry.shedding import TurnShedder
+from stickymoe.dialogues.erasure.deletion import CachePurger, DialogueDeleter
+from stickymoe.dialogues.erasure.retention import RetentionSweeper
 from stickymoe.dialogues.history_index import HistoryIndex
-from stickymoe.dialogues.home import Home
-from stickymoe.dialogues.index_rebuild import IndexRebuilder
+from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
+from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.legacy_index import LegacyIndex
-from stickymoe.dialogues.moved_dialogues import MovedDialogueMonitor
+from stickymoe.dialogues.migration.cache_recovery import CacheRecovery
+from stickymoe.dialogues.migration.drain import Drainer
+from stickymoe.dialogues.migration.handover import HandoverService
+from stickymoe.dialogues.migration.moved_dialogues import MovedDialogueMonitor
 from stickymoe.dialogues.record_writer import RecordWriter
-from stickymoe.dialogues.records import HistoryCodec
-from stickymoe.dialogues.retention import RetentionSweeper
-from stickymoe.dialogues.router import TurnRouter
-from stickymoe.dialogues.service import DialogueService
-from stickymoe.dialogues.shedding import TurnShedder
-from stickymoe.dialogues.standby import StandbyCaches
+from stickymoe.dialogues.storage.cluster_clock import ClusterClock
+from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
+from stickymoe.dialogues.storage.records import HistoryCodec
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
 from stickymoe.model.registry import Model
-from stickymoe.placement.forecast import Forecast
+from stickymoe.placement.planning.forecast import Forecast
 from stickymoe.tasks import TaskSet
-from stickymoe.transport.membership import Membership
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 from stickymoe.turn_log.watch_client import WatchClient

@@ -9,20 +9,24 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from stickymoe.dialogues.branches import remove_context
-from stickymoe.dialogues.contended_append import propose_entry
 from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.openai_tenants import OpenAiTenants
-from stickymoe.dialogues.record_keys import build_dialogue_key, build_record_key, compute_digest
 from stickymoe.dialogues.record_writer import RecordWriter
-from stickymoe.dialogues.records import decode_context, decode_record, has_complete_index
 from stickymoe.dialogues.request_claims import REQUEST_ID_PATTERN, get_request_tag, is_legacy_id
+from stickymoe.dialogues.storage.contended_append import propose_entry
+from stickymoe.dialogues.storage.record_keys import (
+    build_dialogue_key,
+    build_record_key,
+    compute_digest,
+)
+from stickymoe.dialogues.storage.records import decode_context, decode_record, has_complete_index
+from stickymoe.dialogues.storage.user_index import UserIndex
 from stickymoe.dialogues.suffix_index import (
     StreamSuffixIndex,
     SuffixIndex,
     compute_prompt_digests,
     compute_suffix_digests,
 )
-from stickymoe.dialogues.user_index import UserIndex
 from stickymoe.errors import RetryableError, UnavailableError
 from stickymoe.schema import TurnInput
 from stickymoe.tasks import contain_failure

@@ -11,8 +11,8 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from stickymoe.dialogues.contended_append import propose_entry
-from stickymoe.dialogues.record_keys import build_record_key
+from stickymoe.dialogues.storage.contended_append import propose_entry
+from stickymoe.dialogues.storage.record_keys import build_record_key
 from stickymoe.errors import RetryableError
 from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.service import DialogueLog, TurnLog

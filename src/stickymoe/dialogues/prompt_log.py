@@ -10,10 +10,10 @@ from collections.abc import Sequence
 import msgspec
 
 from stickymoe.dialogues.messages import TurnCall
-from stickymoe.dialogues.record_keys import build_record_key
 from stickymoe.dialogues.record_writer import RecordWriter, insert_locally
-from stickymoe.dialogues.records import decode_context, resolve_user_keys
 from stickymoe.dialogues.request_claims import Position, get_request_tag, has_user_tag
+from stickymoe.dialogues.storage.record_keys import build_record_key
+from stickymoe.dialogues.storage.records import decode_context, resolve_user_keys
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange

@@ -8,11 +8,11 @@ import contextlib
 
 import msgspec
 
-from stickymoe.dialogues.contended_append import FORWARD_TIMEOUT_S, propose_entry
+from stickymoe.dialogues.storage.contended_append import FORWARD_TIMEOUT_S, propose_entry
 from stickymoe.errors import RetryableError
 from stickymoe.lru import LruCache
-from stickymoe.transport.membership import Membership
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.membership.service import Membership
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 

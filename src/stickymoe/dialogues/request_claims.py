@@ -18,8 +18,8 @@ import secrets
 import msgspec
 from msgspec.structs import replace
 
-from stickymoe.dialogues.contended_append import propose_entry
-from stickymoe.dialogues.record_keys import build_record_key, compute_digest
+from stickymoe.dialogues.storage.contended_append import propose_entry
+from stickymoe.dialogues.storage.record_keys import build_record_key, compute_digest
 from stickymoe.errors import TurnConflictError, UnavailableError
 from stickymoe.turn_log.service import DialogueLog
 

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from stickymoe.dialogues.record_keys import build_record_key, compute_digest
 from stickymoe.dialogues.record_writer import RecordWriter
+from stickymoe.dialogues.storage.record_keys import build_record_key, compute_digest
 from stickymoe.lru import LruCache
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog

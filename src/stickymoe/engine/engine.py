@@ -6,10 +6,6 @@ import functools
 from collections.abc import Callable
 
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.engine.admission import AdmissionController
-from stickymoe.engine.allocation import create_scheduler, create_workers
-from stickymoe.engine.batching_policy import choose_batching
-from stickymoe.engine.costs import estimate_costs
 from stickymoe.engine.executor import Executor
 from stickymoe.engine.generation import EngineGeneration
 from stickymoe.engine.interface import (
@@ -20,18 +16,22 @@ from stickymoe.engine.interface import (
     GenerationResult,
     TokenCallback,
 )
-from stickymoe.engine.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
-from stickymoe.engine.pacing import choose_buffer_ns
-from stickymoe.engine.prefill_planning import PrefillPlanner
-from stickymoe.engine.prefill_split import PrefillNode
-from stickymoe.engine.segment_client import SegmentClient
-from stickymoe.engine.segment_server import SegmentServer
-from stickymoe.engine.speculation_policy import choose_speculation
+from stickymoe.engine.load_control.admission import AdmissionController
+from stickymoe.engine.load_control.batching_policy import choose_batching
+from stickymoe.engine.load_control.costs import estimate_costs
+from stickymoe.engine.load_control.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
+from stickymoe.engine.load_control.prefill_planning import PrefillPlanner
+from stickymoe.engine.load_control.prefill_split import PrefillNode
+from stickymoe.engine.load_control.speculation_policy import choose_speculation
+from stickymoe.engine.parallel_prefill.client import SegmentClient
+from stickymoe.engine.parallel_prefill.server import SegmentServer
+from stickymoe.engine.step_loop.allocation import create_scheduler, create_workers
+from stickymoe.engine.step_loop.pacing import choose_buffer_ns
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.kernels.packed_model import PackedModel
 from stickymoe.kv_cache.manager import KvCacheManager
-from stickymoe.placement.forecast import Forecast
+from stickymoe.placement.planning.forecast import Forecast
 from stickymoe.tasks import TaskSet
 from stickymoe.ticks import get_aligned_delay_s, get_tick_phase_ns
 from stickymoe.transport.transport import Transport

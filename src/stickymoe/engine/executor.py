@@ -12,19 +12,19 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from stickymoe.engine.allocation import MAX_NUM_SEQS
-from stickymoe.engine.control import abort_sequence, add_sequence, set_kv_stream_open
-from stickymoe.engine.draft_pool import DraftPool
-from stickymoe.engine.gap_counters import GapCounters
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
-from stickymoe.engine.pacing import UPDATE_FIELD_COUNT, collect_updates
-from stickymoe.engine.prefill_planning import PrefillSchedule
-from stickymoe.engine.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
-from stickymoe.engine.thread_scheduling import WORKER_THREAD_NAME, configure_threads
-from stickymoe.engine.worker import run_worker
+from stickymoe.engine.load_control.prefill_planning import PrefillSchedule
+from stickymoe.engine.speculation.draft_pool import DraftPool
+from stickymoe.engine.step_loop.allocation import MAX_NUM_SEQS
+from stickymoe.engine.step_loop.control import abort_sequence, add_sequence, set_kv_stream_open
+from stickymoe.engine.step_loop.gap_counters import GapCounters
+from stickymoe.engine.step_loop.pacing import UPDATE_FIELD_COUNT, collect_updates
+from stickymoe.engine.step_loop.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
+from stickymoe.engine.step_loop.thread_scheduling import WORKER_THREAD_NAME, configure_threads
+from stickymoe.engine.step_loop.worker import run_worker
 from stickymoe.errors import BusyError
-from stickymoe.experts.allocation import KV_STREAM_COUNT
-from stickymoe.experts.state import NO_PEER, KvRange
+from stickymoe.experts.exchange.allocation import KV_STREAM_COUNT
+from stickymoe.experts.exchange.state import NO_PEER, KvRange
 from stickymoe.kernels.structs import Row
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.pointer import get_pointer

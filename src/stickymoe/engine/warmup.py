@@ -5,20 +5,20 @@ from typing import Any
 import numba
 import numpy as np
 
-from stickymoe.engine.control import (
+from stickymoe.engine.integrity.crash_record import delete_kernels_after_crash
+from stickymoe.engine.step_loop.control import (
     abort_sequence,
     add_sequence,
     mark_layers_loaded,
     set_kv_stream_open,
 )
-from stickymoe.engine.integrity.crash_record import delete_kernels_after_crash
-from stickymoe.engine.pacing import collect_updates
-from stickymoe.engine.state import Scheduler, Sequence, Worker
-from stickymoe.engine.worker import run_worker
+from stickymoe.engine.step_loop.pacing import collect_updates
+from stickymoe.engine.step_loop.state import Scheduler, Sequence, Worker
+from stickymoe.engine.step_loop.worker import run_worker
 from stickymoe.errors import UsageError
-from stickymoe.experts.channel import Channel
-from stickymoe.experts.sockets import attach_channel, detach_channel
-from stickymoe.experts.state import Exchange
+from stickymoe.experts.exchange.channel import Channel
+from stickymoe.experts.exchange.state import Exchange
+from stickymoe.experts.wire.sockets import attach_channel, detach_channel
 from stickymoe.kernels.packed_model import PackedModel, open_packed_model
 from stickymoe.model.registry import Model
 from stickymoe.native.pointer import get_pointer

@@ -16,7 +16,7 @@ from stickymoe.kv_cache.entry import Pool, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.peer_lookup import CacheLookup, find_entry
 from stickymoe.tasks import run_pipelined
-from stickymoe.transport.rpc import ItemCallback, Method
+from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 
 MAX_SNAPSHOT_BYTES = 32 << 20

@@ -18,7 +18,7 @@ from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.kv_cache.peer_lookup import CacheLookup, find_entry
 from stickymoe.kv_cache.snapshots import SnapshotExchange
 from stickymoe.tasks import run_pipelined
-from stickymoe.transport.rpc import ItemCallback, Method
+from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)

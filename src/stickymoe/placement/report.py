@@ -7,13 +7,18 @@ import numpy as np
 
 from stickymoe.config.topology import Site, Topology
 from stickymoe.model.config import ModelConfig
-from stickymoe.placement.dispatcher import ExpertMask
-from stickymoe.placement.forecast import Forecast, compute_forecast
-from stickymoe.placement.groups import Group, count_model_copies, partition_sites, sort_groups
-from stickymoe.placement.loader import compute_load_time_s
-from stickymoe.placement.network import Network
-from stickymoe.placement.planner import plan_group, replan_placement
-from stickymoe.placement.problem import FloatArray
+from stickymoe.placement.interface import ExpertMask
+from stickymoe.placement.planning.forecast import Forecast, compute_forecast
+from stickymoe.placement.planning.groups import (
+    Group,
+    count_model_copies,
+    partition_sites,
+    sort_groups,
+)
+from stickymoe.placement.planning.network import Network
+from stickymoe.placement.planning.planner import plan_group, replan_placement
+from stickymoe.placement.planning.problem import FloatArray
+from stickymoe.placement.runtime.loader import compute_load_time_s
 
 
 class OutageReport(msgspec.Struct, frozen=True):

@@ -11,15 +11,14 @@ from functools import partial
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import UsageError
 from stickymoe.ticks import get_aligned_delay_s
-from stickymoe.transport.acceptor import Acceptor
-from stickymoe.transport.connection import TICK_INTERVAL_S, ConnectionContext
-from stickymoe.transport.frames import MAX_ITEM_BYTES, encode_payload
-from stickymoe.transport.incoming import Handlers, IncomingConnection
-from stickymoe.transport.link_emulator import LinkState, schedule_frame
-from stickymoe.transport.outgoing import CLOCK_REFRESH_INTERVAL_NS, OutgoingConnection
-from stickymoe.transport.peer import Peer
-from stickymoe.transport.resolver import Resolver, create_listeners
-from stickymoe.transport.rpc import (
+from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
+from stickymoe.transport.emulation.site_link import SiteLink, create_link_state
+from stickymoe.transport.emulation.timer import PreciseTimer
+from stickymoe.transport.rpc.acceptor import Acceptor
+from stickymoe.transport.rpc.connection import TICK_INTERVAL_S, ConnectionContext
+from stickymoe.transport.rpc.frames import MAX_ITEM_BYTES, encode_payload
+from stickymoe.transport.rpc.incoming import Handlers, IncomingConnection
+from stickymoe.transport.rpc.methods import (
     ItemCallback,
     Method,
     PeerUnavailableError,
@@ -27,9 +26,10 @@ from stickymoe.transport.rpc import (
     RequestT,
     ResponseT,
 )
-from stickymoe.transport.site_link import SiteLink, create_link_state
-from stickymoe.transport.timer import PreciseTimer
-from stickymoe.transport.tls import create_tls_context
+from stickymoe.transport.rpc.outgoing import CLOCK_REFRESH_INTERVAL_NS, OutgoingConnection
+from stickymoe.transport.rpc.peer import Peer
+from stickymoe.transport.rpc.resolver import Resolver, create_listeners
+from stickymoe.transport.rpc.tls import create_tls_context
 
 _HANDSHAKE_TIMEOUT_S = 5.0
 _LISTEN_BACKLOG = 1024

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
-from stickymoe.transport.membership import Membership, Topic
+from stickymoe.transport.membership.service import Membership, Topic
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import SHARD_COUNT
 from stickymoe.turn_log.core.shard_state import Role

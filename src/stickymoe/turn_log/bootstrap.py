@@ -13,7 +13,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from stickymoe.errors import ServiceError, UsageError
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import ExchangeMaps
 from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, UNKNOWN_SHARD_MAP, ShardMap

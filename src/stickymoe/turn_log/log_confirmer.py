@@ -13,7 +13,7 @@ from collections.abc import Collection
 from contextlib import suppress
 
 from stickymoe.errors import ServiceError, UnavailableError
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.records import Record
 from stickymoe.turn_log.core.shard_map import QUORUM_SIZE

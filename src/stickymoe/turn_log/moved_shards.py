@@ -13,7 +13,7 @@ from itertools import islice
 
 from stickymoe.errors import RetryableError, UnavailableError
 from stickymoe.tasks import contain_failure
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Record

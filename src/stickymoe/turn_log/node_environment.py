@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stickymoe.errors import ServiceError, UnavailableError
 from stickymoe.tasks import TaskSet
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.environment import ArgumentsT, ResultT
 from stickymoe.turn_log.core.messages import (

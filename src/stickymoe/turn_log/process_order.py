@@ -7,7 +7,7 @@ wrong result here stops a process, as a crash would, so no saved turn depends on
 import time
 
 from stickymoe.errors import ServiceError, UnavailableError
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import ProcessAge
 from stickymoe.turn_log.core.process_starts import ProcessStarts

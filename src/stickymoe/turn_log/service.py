@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
-from stickymoe.transport.membership import Membership
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
 from stickymoe.turn_log.core.entry_reader import HistoryLostError

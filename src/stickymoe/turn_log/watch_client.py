@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from stickymoe.errors import ServiceError
 from stickymoe.tasks import contain_failure
 from stickymoe.ticks import get_aligned_delay_s
-from stickymoe.transport.membership import Membership
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
 from stickymoe.turn_log.watch_server import (

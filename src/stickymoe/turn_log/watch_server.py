@@ -15,8 +15,8 @@ import msgspec
 
 from stickymoe.errors import ServiceError
 from stickymoe.tasks import TaskSet, contain_failure
-from stickymoe.transport.membership import Membership, Topic
-from stickymoe.transport.rpc import ItemCallback, Method
+from stickymoe.transport.membership.service import Membership, Topic
+from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 
 MAX_KEYS_PER_MESSAGE = 1024

@@ -4,7 +4,7 @@ import time
 
 import msgspec
 
-from stickymoe.api.event_stream import encode_event
+from stickymoe.api.http.event_stream import encode_event
 from stickymoe.api.openai.messages import Messages, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.dialogues.request_claims import Position

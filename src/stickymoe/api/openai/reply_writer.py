@@ -8,13 +8,13 @@ from typing import Protocol
 
 from aiohttp import web
 
-from stickymoe.api.event_stream import EventStream
-from stickymoe.api.protocol import to_error_event, to_service_error
-from stickymoe.api.unstreamed_reply import send_unstreamed_reply
+from stickymoe.api.http.event_stream import EventStream
+from stickymoe.api.http.protocol import to_error_event, to_service_error
+from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.chat import ChatCall
-from stickymoe.dialogues.record_keys import compute_digest
+from stickymoe.dialogues.home.running_turn import KEEP_ALIVE_INTERVAL_S
 from stickymoe.dialogues.request_claims import Position
-from stickymoe.dialogues.running_turn import KEEP_ALIVE_INTERVAL_S
+from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent, ErrorDetail
 

@@ -7,12 +7,12 @@ from typing import NamedTuple
 
 import msgspec
 
-from stickymoe.api.event_stream import encode_event
+from stickymoe.api.http.event_stream import encode_event
 from stickymoe.api.openai.messages import Messages, Transcript, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.dialogues.branches import PARAGRAPH_SEPARATOR, PreviousTurn, join_paragraphs
-from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.dialogues.request_claims import Position
+from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, TurnInput, Usage
 

@@ -8,7 +8,14 @@ from functools import partial
 
 from aiohttp import web
 
-from stickymoe.api import event_stream
+from stickymoe.api.http import event_stream
+from stickymoe.api.http.protocol import (
+    authenticate_tenant,
+    create_json_response,
+    read_body,
+    send_chunked_headers,
+)
+from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY
 from stickymoe.api.openai.chat_completions import ChatEncoder, ChatRequest
 from stickymoe.api.openai.parameters import decode_parameters
 from stickymoe.api.openai.reply_writer import (
@@ -17,19 +24,12 @@ from stickymoe.api.openai.reply_writer import (
     build_position_headers,
 )
 from stickymoe.api.openai.responses import ResponseEncoder, ResponseRequest, parse_response_id
-from stickymoe.api.protocol import (
-    authenticate_tenant,
-    create_json_response,
-    read_body,
-    send_chunked_headers,
-)
-from stickymoe.api.request_limiter import BUSY_MESSAGE_KEY
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.chat import ChatCall
 from stickymoe.dialogues.layer import DialogueLayer
-from stickymoe.dialogues.record_keys import compute_digest
 from stickymoe.dialogues.request_claims import get_request_tag
-from stickymoe.dialogues.user_index import build_user_keys
+from stickymoe.dialogues.storage.record_keys import compute_digest
+from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent

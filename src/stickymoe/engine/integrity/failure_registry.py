@@ -19,8 +19,8 @@ from stickymoe.engine.engine import Engine
 from stickymoe.errors import UsageError
 from stickymoe.tasks import TaskSet, contain_failure
 from stickymoe.ticks import get_aligned_delay_s
-from stickymoe.transport.membership import Membership, Topic
-from stickymoe.transport.rpc import Method
+from stickymoe.transport.membership.service import Membership, Topic
+from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 
 FILE_NAME = "integrity-failures.json"

@@ -13,8 +13,6 @@ import numpy as np
 import xxhash
 
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.engine.allocation import create_scheduler, create_workers
-from stickymoe.engine.costs import estimate_costs
 from stickymoe.engine.executor import Executor, RunningSequence
 from stickymoe.engine.integrity.known_answers import (
     LONG_REQUEST,
@@ -25,12 +23,14 @@ from stickymoe.engine.integrity.known_answers import (
     load_known_answers,
 )
 from stickymoe.engine.interface import GenerationRequest
-from stickymoe.engine.prefill_planning import PrefillSchedule
-from stickymoe.engine.worker import run_worker
+from stickymoe.engine.load_control.costs import estimate_costs
+from stickymoe.engine.load_control.prefill_planning import PrefillSchedule
+from stickymoe.engine.step_loop.allocation import create_scheduler, create_workers
+from stickymoe.engine.step_loop.worker import run_worker
 from stickymoe.errors import IntegrityError
-from stickymoe.experts.allocation import PoolSizes
-from stickymoe.experts.loopback import PEER_INDICES, open_loopback_exchange
-from stickymoe.experts.state import PEER_SLOT_COUNT
+from stickymoe.experts.exchange.allocation import PoolSizes
+from stickymoe.experts.exchange.state import PEER_SLOT_COUNT
+from stickymoe.experts.wire.loopback import PEER_INDICES, open_loopback_exchange
 from stickymoe.kernels.kv_layout import get_block_bytes
 from stickymoe.kernels.packed_model import open_packed_model
 from stickymoe.kernels.structs import MAX_BATCH_ROWS

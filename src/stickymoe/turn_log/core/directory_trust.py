@@ -3,7 +3,7 @@
 The lock on the log file excludes that for the directory in which the replica last caught up, but
 not for an empty one, a copy or a former one. If two replicas in such directories caught up from
 each other, their old processes would learn of no fence, and remain a quorum.
-See journal/bug-two-replaced-nodes.md and journal/bug-former-directory.md.
+See journal/bugs/two-replaced-nodes.md and journal/bugs/former-directory.md.
 """
 
 import enum

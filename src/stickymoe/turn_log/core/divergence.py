@@ -2,7 +2,7 @@
 
 In one history, a shorter log differs from a longer one at most in its last entry. That entry was
 then accepted before the slot was decided, so its ballot is below that of any later slot.
-After a rollback of all nodes neither holds. See journal/bug-copy-from-abandoned-history.md.
+After a rollback of all nodes neither holds. See journal/bugs/copy-from-abandoned-history.md.
 """
 
 from contextlib import suppress

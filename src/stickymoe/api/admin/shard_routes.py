@@ -1,0 +1,70 @@
+"""`/admin/shards`: reads and changes the assignment of log shards to nodes."""
+
+import reprlib
+
+from aiohttp import web
+
+from stickymoe.api.http.protocol import authenticate_admin, create_json_response, read_body
+from stickymoe.config.api_keys import KeyStore
+from stickymoe.config.topology import MIN_SITE_COUNT, Topology
+from stickymoe.errors import InvalidRequestError, UsageError
+from stickymoe.model.config import ModelConfig
+from stickymoe.placement.planning.groups import count_model_copies, partition_sites
+from stickymoe.schema import RebalanceRequest, ShardAssignment, decode_request
+from stickymoe.turn_log.service import TurnLog
+
+
+class ShardRoutes:
+    def __init__(
+        self, key_store: KeyStore, topology: Topology, model_config: ModelConfig, turn_log: TurnLog
+    ) -> None:
+        self._key_store = key_store
+        self._site_names = {site.name for site in topology.sites}
+        self._topology = topology
+        self._model_config = model_config
+        self._turn_log = turn_log
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/admin/shards", self._get_assignment),
+            web.post("/admin/shards/rebalance", self._advance_rebalance),
+        ]
+
+    async def _get_assignment(self, request: web.Request) -> web.Response:
+        authenticate_admin(request, self._key_store)
+        shard_map = self._turn_log.shard_map
+        return create_json_response(ShardAssignment(shard_map.version, sorted(shard_map.locations)))
+
+    async def _advance_rebalance(self, request: web.Request) -> web.Response:
+        authenticate_admin(request, self._key_store)
+        body = decode_request(await read_body(request), RebalanceRequest)
+        # A restored map can name a removed site, which stays valid in the steps that drop it.
+        self._site_names |= {item.site for item in self._turn_log.shard_map.locations.values()}
+        if unknown_sites := {*body.retiring_sites, *body.lost_sites} - self._site_names:
+            raise InvalidRequestError(f"unknown site {reprlib.repr(min(unknown_sites))}")
+        self._check_remaining_slots(body)
+        try:
+            status = await self._turn_log.rebalance_shards(
+                body.retiring_sites, body.lost_sites, body.accept_data_loss, body.recover_all_shards
+            )
+        except UsageError as error:
+            raise InvalidRequestError(str(error)) from None
+        return create_json_response(status)
+
+    def _check_remaining_slots(self, body: RebalanceRequest) -> None:
+        """A lost site's experts are already gone, so only a retirement can be refused."""
+        retiring_names = sorted(set(body.retiring_sites).difference(body.lost_sites))
+        removed_names = {*body.retiring_sites, *body.lost_sites}
+        sites = [site for site in self._topology.sites if site.name not in removed_names]
+        if len(sites) < MIN_SITE_COUNT:  # `rebalance_shards` reports this.
+            return
+        copy_counts = (
+            count_model_copies((site for site in group if site in sites), self._model_config)
+            for group in partition_sites(self._topology, self._model_config)
+        )
+        if retiring_names and not any(copy_counts):
+            raise InvalidRequestError(
+                f"cannot retire {', '.join(retiring_names)}: every placement group would have too "
+                f"few expert_slots for model {self._model_config.name!r}; raise them, add a site, "
+                "or remove earlier retired sites from the topology"
+            )

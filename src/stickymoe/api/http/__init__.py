@@ -1,0 +1,1 @@
+"""HTTP connections, limits and response framing for all routes."""

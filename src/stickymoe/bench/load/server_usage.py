@@ -1,0 +1,93 @@
+"""Samples the nodes' cumulative counters from `/admin/status` during the measured window."""
+
+import asyncio
+import math
+from collections.abc import Sequence
+
+import aiohttp
+import msgspec
+import numpy as np
+from msgspec.structs import astuple
+from numpy.typing import NDArray
+
+from stickymoe.bench.load.recorder import WindowClock
+from stickymoe.bench.results import CachePeaks, NodeUsage, ServerUsage
+from stickymoe.client import ConnectionFailedError, NodeClient
+from stickymoe.config.cluster_file import ClusterFile, ClusterNode
+from stickymoe.errors import RetryableError
+
+SAMPLE_INTERVAL_S = 10.0
+STATUS_TIMEOUT_S = 5.0
+
+
+class NodeCounters(msgspec.Struct):
+    """The fields of `/admin/status` that the benchmark reads."""
+
+    max_context_tokens: int
+    cpu_seconds: float
+    statistics: dict[str, int]
+    routing_counts: list[list[int]]
+    resident_bytes: int = 0
+    cpu_ids: tuple[int, ...] = ()
+    kv_cache: CachePeaks = msgspec.field(default_factory=CachePeaks)
+
+
+async def fetch_counters(
+    session: aiohttp.ClientSession, cluster: ClusterFile
+) -> Sequence[NodeCounters | None]:
+    """Return the counters of each node, or None for a node that does not answer."""
+
+    async def fetch_node_counters(node: ClusterNode) -> NodeCounters | None:
+        client = NodeClient(session, node.url, cluster.admin_key, STATUS_TIMEOUT_S)
+        try:
+            return await client.request_json("GET", "/admin/status?routing_counts", NodeCounters)
+        except (ConnectionFailedError, RetryableError):
+            return None
+
+    return await asyncio.gather(*map(fetch_node_counters, cluster.nodes))
+
+
+class UsageAccumulator:
+    """Sums the growth of one node's counters, which restart from zero with its process."""
+
+    def __init__(self, node: ClusterNode) -> None:
+        self.usage = NodeUsage(node.name, node.site, node.core_count)
+        self.routing_counts: NDArray[np.int64] = np.zeros((1, 1), np.int64)
+        self._previous: NodeCounters | None = None
+
+    def add_sample(self, sample: NodeCounters | None) -> None:
+        if sample is None:
+            self.usage.has_failed = True
+            return
+        peaks = map(max, astuple(self.usage.kv_cache), astuple(sample.kv_cache))
+        self.usage.kv_cache = CachePeaks(*peaks)
+        self.usage.max_resident_bytes = max(self.usage.max_resident_bytes, sample.resident_bytes)
+        previous, self._previous = self._previous, sample
+        if previous is None:
+            return
+        if sample.cpu_seconds < previous.cpu_seconds or any(
+            value < previous.statistics.get(name, 0) for name, value in sample.statistics.items()
+        ):
+            previous = NodeCounters(0, 0.0, {}, [[0]])
+            self.usage.has_failed = True
+        self.usage.cpu_seconds += sample.cpu_seconds - previous.cpu_seconds
+        totals = self.usage.statistics
+        for name, value in sample.statistics.items():
+            totals[name] = totals.get(name, 0) + value - previous.statistics.get(name, 0)
+        growth = np.subtract(sample.routing_counts, previous.routing_counts)
+        self.routing_counts = self.routing_counts + growth
+
+
+async def measure_server_usage(
+    session: aiohttp.ClientSession, cluster: ClusterFile, clock: WindowClock
+) -> ServerUsage:
+    """Sample until the window ends. A killed node loses at most `SAMPLE_INTERVAL_S` of counts."""
+    accumulators = [UsageAccumulator(node) for node in cluster.nodes]
+    duration_s = clock.window.duration_s
+    for time_s in np.linspace(0, duration_s, math.ceil(duration_s / SAMPLE_INTERVAL_S) + 1):
+        await clock.sleep_until(time_s)
+        samples = await fetch_counters(session, cluster)
+        for accumulator, sample in zip(accumulators, samples, strict=True):
+            accumulator.add_sample(sample)
+    routing_counts = np.asarray(sum(accumulator.routing_counts for accumulator in accumulators))
+    return ServerUsage([accumulator.usage for accumulator in accumulators], routing_counts.tolist())

@@ -1,0 +1,66 @@
+"""Applies the good-turn rule to the attempts of a turn."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from stickymoe.bench.load.sender import Attempt, PlannedDisconnectError
+from stickymoe.bench.results import TurnRecord
+from stickymoe.client import SilenceTimeoutError
+from stickymoe.errors import BusyError, RetryableError
+from stickymoe.slo import SILENCE_TIMEOUT_S, Outcome, compute_slowest_tenth_gap, judge_stream
+
+
+def judge_turn(
+    attempts: Sequence[Attempt], start_s: float, is_held_up: bool, is_unfinished: bool
+) -> Outcome:
+    """Return the outcome of the first attempt. A refusal takes precedence, to be counted as one."""
+    attempt = attempts[0]
+    if isinstance(attempt.error, RetryableError):
+        return Outcome.BUSY if isinstance(attempt.error, BusyError) else Outcome.UNAVAILABLE
+    if is_held_up:
+        return Outcome.HELD_UP
+    if not isinstance(attempt.error, PlannedDisconnectError | None):
+        return Outcome.ERROR
+    outcome = judge_stream(start_s, attempt.token_times, attempt.end_s)
+    if outcome is Outcome.GOOD and is_unfinished and attempt.error is None:
+        return Outcome.UNFINISHED
+    return outcome
+
+
+def was_refused(attempts: Sequence[Attempt]) -> bool:
+    return any(isinstance(attempt.error, RetryableError) for attempt in attempts)
+
+
+def was_silent(attempts: Sequence[Attempt], start_s: float) -> bool:
+    """Return whether a turn that has ended went `SILENCE_TIMEOUT_S` without a token."""
+    if any(isinstance(attempt.error, SilenceTimeoutError) for attempt in attempts):
+        return True
+    token_times = (attempt.token_times for attempt in attempts)
+    times = np.concatenate([[start_s], *token_times, [attempts[-1].end_s]])
+    return bool(np.diff(times).max() >= SILENCE_TIMEOUT_S)
+
+
+def collect_first_deliveries(attempts: Sequence[Attempt]) -> list[float]:
+    """Return when each token first arrived: a retry streams the reply from its start."""
+    token_times: list[float] = []
+    for attempt in attempts:
+        token_times += attempt.token_times[len(token_times) :]
+    return token_times
+
+
+def set_latencies(record: TurnRecord, attempts: Sequence[Attempt], start_s: float) -> None:
+    if isinstance(error := attempts[0].error, RetryableError):
+        record.refusal_s, record.refusal_message = attempts[0].end_s - start_s, error.message
+    token_times = attempts[0].token_times
+    if token_times:
+        record.ttft_s = token_times[0] - start_s
+    if len(token_times) > 1:
+        record.mean_gap_s = (token_times[-1] - token_times[0]) / (len(token_times) - 1)
+        record.slowest_tenth_gap_s = compute_slowest_tenth_gap(token_times)
+    if attempts[-1].token_times:
+        # After a broken stream, the user's wait starts at the last token received.
+        wait_start_s = token_times[-1] if token_times and len(attempts) > 1 else start_s
+        record.recovery_s = attempts[-1].token_times[0] - wait_start_s
+    if record.end_s is not None:
+        record.duration_s = record.end_s - start_s

@@ -1,0 +1,1 @@
+"""A turn at its entry node: tenant limits, routing and failover."""

@@ -1,0 +1,152 @@
+"""The protocol-neutral dialogue operations of an entry node. HTTP APIs are thin layers on it."""
+
+import asyncio
+import itertools
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+
+from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.entry.router import TurnRouter
+from stickymoe.dialogues.entry.shedding import TurnShedder
+from stickymoe.dialogues.entry.turn_limiter import TurnLimiter
+from stickymoe.dialogues.entry.turn_statistics import TurnStatistics
+from stickymoe.dialogues.erasure.deletion import DialogueDeleter
+from stickymoe.dialogues.erasure.end_users import EndUserService
+from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.storage.record_keys import build_dialogue_key
+from stickymoe.dialogues.storage.records import decode_record
+from stickymoe.errors import BusyError, NotFoundError, RetryableError, ServiceError
+from stickymoe.schema import CompleteEvent, Turn
+
+
+class DialogueService:
+    """Tenant-scoped operations. Each raises ServiceError, and works at any node."""
+
+    def __init__(
+        self, home: Home, router: TurnRouter, deleter: DialogueDeleter, shedder: TurnShedder
+    ) -> None:
+        self._home = home
+        self._router = router
+        self._deleter = deleter
+        self._shedder = shedder
+        self._limiters = defaultdict[str, TurnLimiter](TurnLimiter)
+        self.statistics = TurnStatistics()
+        self.openai_tenants = home.openai_tenants
+        self.end_users = EndUserService(home, deleter)
+
+    async def run_turn(
+        self, tenant: Tenant, call: TurnCall, sink: TextSink | None, busy_message: str | None = None
+    ) -> CompleteEvent:
+        """Run, join or replay a turn, and pass its whole reply to `sink` exactly once.
+
+        Cancelling the call counts as the client's disconnect.
+        """
+        call.turn_input.check_index(call.index)
+        run, replay = partial(self.route_turn, call), partial(self.replay_turn, call)
+        return await self.run_within_limits(tenant, run, replay, sink, busy_message)
+
+    async def run_within_limits(
+        self,
+        tenant: Tenant,
+        run: Callable[[TextSink], Awaitable[CompleteEvent]],
+        replay: Callable[[TextSink], Awaitable[CompleteEvent | None]],
+        sink: TextSink | None,
+        busy_message: str | None,
+    ) -> CompleteEvent:
+        """Count and measure one request. If it is over a limit, only `replay` is tried.
+
+        `busy_message` names a limit that the caller has found to be exceeded.
+        """
+        limiter = self._limiters[tenant.name]
+        with self.statistics.measure_turn(sink) as timed_sink:
+            try:
+                if busy_message is not None:
+                    raise BusyError(busy_message)
+                self._shedder.raise_if_shedding()
+                limiter.acquire_turn(tenant, time.monotonic())
+            except RetryableError:
+                if (saved := await replay(timed_sink)) is None:
+                    raise
+                return saved
+            try:
+                return await run(timed_sink)
+            finally:
+                limiter.release_turn()
+
+    async def route_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
+        """Like `run_turn`, for a request that is already inside `run_within_limits`."""
+        return await self._router.run_turn(call, sink)
+
+    async def replay_turn(self, call: TurnCall, sink: TextSink | None) -> CompleteEvent | None:
+        """Like `run_turn`, but returns None unless the turn is saved."""
+        saved = await self._home.read_saved_turn(call)
+        if saved is not None and sink is not None:
+            sink(saved.reply, saved.usage.completion_tokens)
+        return saved
+
+    async def read_payloads(self, tenant: Tenant, dialogue_id: str) -> list[bytes]:
+        """Read linearizably. An unknown or deleted dialogue has no payloads."""
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        return view.payloads
+
+    async def is_deleted(self, tenant: Tenant, dialogue_id: str) -> bool:
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        return view.is_deleted
+
+    async def read_leading_payloads(
+        self, tenant: Tenant, dialogue_id: str, turn_count: int
+    ) -> list[bytes]:
+        """Needs no round trip at the home, and so may miss a deletion. Raises NotFoundError."""
+        payloads = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id)).payloads
+        if len(payloads) < turn_count:
+            payloads = await self.read_payloads(tenant, dialogue_id)
+        if len(payloads) < turn_count:
+            raise NotFoundError(f"turn {turn_count - 1} of dialogue {dialogue_id!r} does not exist")
+        return payloads[:turn_count]
+
+    async def decode_turns(self, payloads: Sequence[bytes]) -> list[Turn]:
+        # Decoding tokenizes every reply, which would stall the token streams on a long history.
+        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(payloads))
+        return await asyncio.to_thread(list, turns)
+
+    def count_history_tokens(self, payloads: Sequence[bytes]) -> int:
+        return len(self._home.codec.build_history(payloads))
+
+    async def get_complete_event(
+        self,
+        tenant: Tenant,
+        dialogue_id: str,
+        index: int,
+        is_expected_request: Callable[[str], bool],
+    ) -> CompleteEvent:
+        """Read the outcome of one saved turn linearizably.
+
+        Raises NotFoundError unless `is_expected_request` accepts the turn's request id.
+        """
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        record = decode_record(view.payloads[index]) if index < len(view.payloads) else None
+        if record is None or not is_expected_request(record.origin.request_id):
+            raise NotFoundError(
+                f"the response is not saved as turn {index} of dialogue {dialogue_id!r}"
+            )
+        return record.to_complete_event(index, view.saved_on)
+
+    async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
+        key = build_dialogue_key(tenant.name, dialogue_id)
+        # A client's disconnect must not separate the tombstone from the purge.
+        if (error := await asyncio.shield(self._try_delete(key))) is not None:
+            raise error
+
+    async def _try_delete(self, key: str) -> ServiceError | None:
+        """Return an expected error, since the caller may leave without retrieving it."""
+        try:
+            await self._deleter.delete(key)
+        except ServiceError as error:
+            return error
+        return None

@@ -1,0 +1,1 @@
+"""Deletion by id, by end user and by age."""

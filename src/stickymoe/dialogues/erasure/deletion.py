@@ -1,0 +1,49 @@
+"""Deletes dialogues from the log. Each node with a cache of one learns that from its watch."""
+
+import asyncio
+
+from stickymoe.dialogues.home.cache_copies import LocalCaches
+from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.turn_log.service import TurnLog
+from stickymoe.turn_log.watch_client import WatchClient
+
+FENCE_CHECK_INTERVAL_S = 1.0
+
+
+class DialogueDeleter:
+    def __init__(self, home: Home) -> None:
+        self._home = home
+
+    async def delete(self, key: str) -> None:
+        view = self._home.open_view(key)
+        if not view.is_deleted:
+            await view.delete()
+
+
+class CachePurger:
+    """Watches a dialogue for as long as it has a cache here, however the cache arrived."""
+
+    def __init__(
+        self, home: Home, caches: LocalCaches, watches: WatchClient, turn_log: TurnLog
+    ) -> None:
+        self._home = home
+        self._caches = caches
+        self._watches = watches
+        self._turn_log = turn_log
+        caches.subscribe_keys(self._add_watch, watches.remove_watch)
+
+    async def purge_deleted_caches(self) -> None:
+        """A fenced process keeps no cache, because its successor gets the notifications."""
+        async with asyncio.TaskGroup() as tasks:
+            updates = tasks.create_task(self._watches.update_replicas_periodically())
+            while not self._turn_log.is_fenced:
+                await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
+            updates.cancel()
+        while True:
+            for key in (*self._caches.list_primary_keys(), *self._caches.list_standby_keys()):
+                self._home.release(key)
+            await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
+
+    def _add_watch(self, key: str) -> None:
+        if "/" in key:  # The lease of a peer's prefill segment has no tenant, and is never spilled.
+            self._watches.add_watch(key)

@@ -1,0 +1,157 @@
+"""Lists and erases the dialogues of an end user.
+
+The index names a dialogue before its turn is saved, and after it is deleted. So each operation
+confirms a dialogue by reading it.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import re
+import reprlib
+from collections.abc import AsyncGenerator
+from functools import partial
+
+from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.erasure.deletion import DialogueDeleter
+from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.request_claims import (
+    REQUEST_ID_PATTERN,
+    compute_source_tag,
+    get_source_tag,
+)
+from stickymoe.dialogues.storage.record_keys import build_dialogue_key
+from stickymoe.dialogues.storage.records import collect_user_keys
+from stickymoe.dialogues.storage.user_index import (
+    PATH_DIGITS,
+    Bucket,
+    build_user_keys,
+    get_bucket_order,
+)
+from stickymoe.errors import InvalidRequestError
+from stickymoe.schema import DialoguePage, DialogueSummary
+from stickymoe.tasks import run_pipelined
+
+CURSOR_PATTERN = re.compile(rf"b([{PATH_DIGITS}]{{0,43}})-([0-9]{{1,2}})")
+MAX_CONCURRENT_DIALOGUES = 32
+
+
+class EndUserService:
+    """Each method raises ServiceError, and works at any node."""
+
+    def __init__(self, home: Home, deleter: DialogueDeleter) -> None:
+        self._home = home
+        self._deleter = deleter
+
+    async def list_dialogues(
+        self, tenant: Tenant, user: str, limit: int, after: str | None
+    ) -> DialoguePage:
+        """A dialogue keeps its rank in the order, so pages neither skip nor repeat it."""
+        page: list[DialogueSummary] = []
+        async with contextlib.aclosing(self._iterate_dialogues(tenant, user, after)) as dialogues:
+            async for dialogue_id, cursor in dialogues:
+                if len(page) == limit:
+                    return DialoguePage(page, has_more=True, next_cursor=after)
+                page.append(DialogueSummary(dialogue_id))
+                after = cursor
+        return DialoguePage(page, has_more=False, next_cursor=None)
+
+    async def erase_dialogues(self, tenant: Tenant, user: str) -> None:
+        """After a failure, a repeated call skips the buckets that this one has finished."""
+        (user_key,) = build_user_keys(tenant.name, [user])
+        erased_tags = set(map(compute_source_tag, await self._run_erasure_pass(tenant, user_key)))
+        # Each further pass finds the branches that copied erased text during the previous one.
+        has_new_copies = True
+        while has_new_copies:
+            deleted_ids, has_new_copies = await self._run_erasure_pass(tenant, user_key), False
+            while new_tags := {
+                compute_source_tag(dialogue_id)
+                for dialogue_id in deleted_ids
+                if get_source_tag(dialogue_id) in erased_tags
+            }.difference(erased_tags):
+                erased_tags |= new_tags
+                has_new_copies = True
+
+    async def _run_erasure_pass(self, tenant: Tenant, user_key: str) -> set[str]:
+        """Return the ids of the deleted dialogues, whichever request deleted them."""
+        deleted_ids: set[str] = set()
+        async for buckets in self._home.user_index.read_buckets(user_key):
+            deleted_ids |= await self._erase_buckets(tenant, user_key, buckets)
+        return deleted_ids
+
+    async def _iterate_dialogues(
+        self, tenant: Tenant, user: str, after: str | None
+    ) -> AsyncGenerator[tuple[str, str], None]:
+        """Yield the id and cursor of each saved dialogue that follows the cursor `after`."""
+        (user_key,) = build_user_keys(tenant.name, [user])
+        start_path, start_index = _parse_cursor(after)
+        start = get_bucket_order(start_path), start_index
+        # A bucket that was rebuilt after a data loss may repeat the ids of its descendants.
+        earlier_ids: set[str] = set()
+        async for buckets in self._home.user_index.read_buckets(user_key, start_path):
+            entries = [
+                (dialogue_id, f"b{bucket.path}-{index}")
+                for bucket in buckets
+                for index, dialogue_id in bucket.list_unerased_entries()
+                if (get_bucket_order(bucket.path), index) > start and dialogue_id not in earlier_ids
+            ]
+            earlier_ids.update(*(bucket.list_dialogue_ids() for bucket in buckets))
+            for offset in range(0, len(entries), MAX_CONCURRENT_DIALOGUES):
+                batch = entries[offset : offset + MAX_CONCURRENT_DIALOGUES]
+                checks = (self._has_user(tenant, user_key, dialogue_id) for dialogue_id, _ in batch)
+                for entry in itertools.compress(batch, await asyncio.gather(*checks)):
+                    yield entry
+
+    async def _has_user(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        return user_key in collect_user_keys(view.payloads)
+
+    async def _erase_buckets(
+        self, tenant: Tenant, user_key: str, buckets: list[Bucket]
+    ) -> set[str]:
+        deleted_ids = set[str]().union(*(bucket.list_erased_ids() for bucket in buckets))
+
+        def record_deletion(dialogue_id: str, is_deleted: bool) -> None:
+            if is_deleted:
+                deleted_ids.add(dialogue_id)
+
+        async def mark_erased(bucket: Bucket) -> None:
+            entries = bucket.list_unerased_entries()
+            if entries and all(dialogue_id in deleted_ids for _, dialogue_id in entries):
+                await bucket.mark_erased()
+
+        await run_pipelined(
+            partial(self._erase_dialogue, tenant, user_key),
+            record_deletion,
+            [
+                dialogue_id
+                for bucket in buckets
+                for _, dialogue_id in bucket.list_unerased_entries()
+            ],
+            MAX_CONCURRENT_DIALOGUES,
+        )
+        await asyncio.gather(*map(mark_erased, buckets))
+        return deleted_ids
+
+    async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
+        """Returns False if the user's turn is not saved, and others may use the id."""
+        key = build_dialogue_key(tenant.name, dialogue_id)
+        view = self._home.open_view(key)
+        await view.read()
+        if not view.payloads and REQUEST_ID_PATTERN.fullmatch(dialogue_id):
+            # A running branch may hold a copy of erased turns. Its id belongs to its request alone.
+            await view.delete_if_length(0)
+        if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
+            return False
+        await self._deleter.delete(key)
+        return True
+
+
+def _parse_cursor(cursor: str | None) -> tuple[str, int]:
+    """Return the bucket path and entry index of the last dialogue of the previous page."""
+    if cursor is None:
+        return "", -1
+    if (match := CURSOR_PATTERN.fullmatch(cursor)) is None:
+        raise InvalidRequestError(f"after={reprlib.repr(cursor)} is not a next_cursor")
+    return match[1], int(match[2])

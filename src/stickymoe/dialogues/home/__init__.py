@@ -1,0 +1,1 @@
+"""A turn at its home: history, generation and commit."""

@@ -1,0 +1,1 @@
+"""Moves dialogues and their KV caches between homes."""

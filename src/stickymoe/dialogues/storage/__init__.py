@@ -1,0 +1,1 @@
+"""Formats of the turns and index records in the turn log."""

@@ -1,0 +1,1 @@
+"""Admission, cost forecasts, and the policies that depend on load."""

@@ -1,0 +1,58 @@
+"""Chooses how much decode latency a node trades for less work (journal/batching.md).
+
+Each cohort sends its own frames and reads its experts' weights from memory. Both cost more than a
+row's arithmetic, so the number of cohorts must not grow with load.
+"""
+
+import math
+from typing import NamedTuple
+
+from stickymoe.engine.load_control.load_monitor import LoadMonitor
+from stickymoe.experts.exchange.allocation import HOME_BATCH_COUNT, LARGE_EXPERT_BYTES
+from stickymoe.kernels.structs import MAX_BATCH_ROWS
+from stickymoe.model.config import ModelConfig
+from stickymoe.placement.planning.forecast import Forecast
+
+_MAX_UNBATCHED_SEQUENCES = 8
+_COHORT_COUNT = 4
+_MOSTLY_LOCAL_COHORT_COUNT = 8
+_MAX_COHORT_WAIT_S = 0.19
+_SIZE_MARGIN = 1.15
+_MAX_MEAN_ROWS = 0.9 * MAX_BATCH_ROWS
+_INTERVAL_PER_SEQUENCE_NS = 100_000
+_MAX_INTERVAL_NS = 3_000_000
+
+
+class BatchingParameters(NamedTuple):
+    """Fields of the same names in `Scheduler`."""
+
+    max_cohort_size: int = 1
+    max_cohort_count: int = HOME_BATCH_COUNT
+    send_interval_ns: int = 0
+
+
+def choose_batching(
+    config: ModelConfig, running_count: int, monitor: LoadMonitor, forecast: Forecast | None
+) -> BatchingParameters:
+    """Return the parameters for `running_count` sequences.
+
+    A large model's time goes to reading its weights, so all sequences share one cohort. A small
+    model's travel in a fixed number of cohorts. Where most layers are local, each further row adds
+    waits, so cohorts are smaller. Where those waits are long, sequences travel alone and share
+    socket writes.
+    """
+    if config.expert_bytes >= LARGE_EXPERT_BYTES:
+        return BatchingParameters(MAX_BATCH_ROWS, 1)
+    if running_count <= _MAX_UNBATCHED_SEQUENCES:
+        return BatchingParameters()
+    cohort_count = _COHORT_COUNT
+    if forecast is not None and forecast.is_mostly_local:
+        if forecast.cohort_token_gap_s > _MAX_COHORT_WAIT_S:
+            interval_ns = min(running_count * _INTERVAL_PER_SEQUENCE_NS, _MAX_INTERVAL_NS)
+            return BatchingParameters(send_interval_ns=interval_ns)
+        cohort_count = _MOSTLY_LOCAL_COHORT_COUNT
+    slot_count = _SIZE_MARGIN * running_count
+    cohort_count = max(
+        cohort_count, math.ceil(slot_count * monitor.rows_per_sequence / _MAX_MEAN_ROWS)
+    )
+    return BatchingParameters(math.ceil(slot_count / cohort_count), cohort_count)

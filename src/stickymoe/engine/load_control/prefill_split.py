@@ -1,0 +1,99 @@
+"""Splits a prompt into segments that several nodes compute at once (journal/parallel-prefill.md).
+
+Each node takes its segment through all layers, and needs only the KV before the segment. So the
+nodes form a pipeline, and a hop between them delays the first token once, not at every layer.
+"""
+
+import bisect
+import functools
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+from stickymoe.engine.load_control.costs import TurnCosts
+
+MAX_CHUNK_S = 0.025
+"""The compute time of a chunk. A node computes one chunk while its others wait for experts."""
+_TARGET_LATENCY_S = 0.2
+_MAX_LATENCY_S = 0.27
+"""A prompt that misses the SLO anyway must not take the priority of several nodes."""
+_HOP_DELAY_S = 0.007
+
+
+class PrefillNode(NamedTuple):
+    """A node's prefill performance, and its link from the home."""
+
+    name: str
+    speed: float
+    """Core-seconds of `TurnCosts` per second."""
+    expert_wait_s: float
+    """The time that a chunk waits for experts, over all layers."""
+    rtt_s: float = 0.0
+    transfer_s_per_token: float = 0.0
+
+
+class Segment(NamedTuple):
+    node: str
+    start_position: int
+    end_position: int
+
+
+def split_prefill(
+    costs: TurnCosts,
+    start_position: int,
+    end_position: int,
+    home: PrefillNode,
+    peers: Sequence[PrefillNode],
+) -> tuple[Segment, ...]:
+    """Return the peers' consecutive segments. The home computes the rest, at least one token.
+
+    The fewest peers that reach the target latency are used, because each gets a copy of the KV.
+    """
+    work_s = costs.estimate_prefill_s(start_position, end_position)
+
+    def estimate_latency_s(nodes: list[PrefillNode]) -> float:
+        return _estimate_latency_s(nodes, work_s, end_position)
+
+    def rank_nodes(nodes: list[PrefillNode]) -> tuple[float, int]:
+        return max(estimate_latency_s(nodes), _TARGET_LATENCY_S), len(nodes)
+
+    # Where the wait for experts dominates, sending KV would add to the traffic that causes it.
+    wait_bound_s = min(home.expert_wait_s + MAX_CHUNK_S, _MAX_LATENCY_S)
+    if estimate_latency_s([home]) <= max(wait_bound_s, _TARGET_LATENCY_S):
+        return ()
+    # A home that is far from its experts does best to compute only the last token.
+    options = [
+        nodes
+        for last_nodes in ([home], [])
+        for nodes in _add_peers(last_nodes, peers, estimate_latency_s)
+        if estimate_latency_s(nodes) <= _MAX_LATENCY_S
+    ]
+    nodes = min([[home], *options], key=rank_nodes)
+    duration_s = work_s / sum(node.speed for node in nodes)
+    segments = []
+    for node in nodes:
+        estimate_s = functools.partial(costs.estimate_prefill_s, start_position)
+        positions = range(start_position, end_position - 1)
+        token_count = bisect.bisect_left(positions, duration_s * node.speed, key=estimate_s)
+        if node is not home and token_count:
+            segments.append(Segment(node.name, start_position, start_position + token_count))
+            start_position += token_count
+    return tuple(segments)
+
+
+def _add_peers(
+    nodes: list[PrefillNode],
+    peers: Sequence[PrefillNode],
+    estimate_latency_s: Callable[[list[PrefillNode]], float],
+) -> Iterator[list[PrefillNode]]:
+    """Prepend the peer that gains the most to `nodes`, repeatedly, and yield each result."""
+    while options := [[peer, *nodes] for peer in peers if peer not in nodes]:
+        nodes = min(options, key=estimate_latency_s)
+        yield nodes
+
+
+def _estimate_latency_s(nodes: list[PrefillNode], work_s: float, token_count: int) -> float:
+    compute_s = work_s / sum(node.speed for node in nodes)
+    chunk_s = max(node.expert_wait_s for node in nodes) + min(compute_s, MAX_CHUNK_S)
+    transfer_s = token_count * max(node.transfer_s_per_token for node in nodes)
+    hops_s = [node.rtt_s + _HOP_DELAY_S for node in nodes if node.rtt_s]
+    return max(compute_s, chunk_s, transfer_s) + max(hops_s, default=0) + sum(hops_s)

@@ -1,0 +1,1 @@
+"""Prompt segments that peers compute."""

@@ -1,0 +1,163 @@
+"""The home's side of parallel prefill: which peers are available, and running their segments."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import secrets
+import time
+
+from stickymoe.engine.executor import Executor, RunningSequence
+from stickymoe.engine.load_control.prefill_planning import PrefillPlan
+from stickymoe.engine.load_control.prefill_split import PrefillNode, Segment
+from stickymoe.engine.parallel_prefill.messages import (
+    COMPUTE_SEGMENT,
+    GET_OFFER,
+    NOTIFY_PREFILL,
+    SEGMENT_TIMEOUT_S,
+    STREAM_ID_BITS,
+    PrefillNotice,
+    SegmentProgress,
+    SegmentRequest,
+)
+from stickymoe.errors import ServiceError
+from stickymoe.experts.dispatcher import ExpertDispatcher
+from stickymoe.experts.exchange.state import NO_PEER
+from stickymoe.tasks import TaskSet
+from stickymoe.transport.transport import Transport
+
+logger = logging.getLogger(__name__)
+
+_REFRESH_INTERVAL_S = 4.0
+_MAX_PEER_COUNT = 6
+_LINK_EFFICIENCY = 0.8
+_MIN_NOTICE_S = 0.05
+_HALF_SPEED_BACKLOG_S = 0.06
+
+
+class SegmentClient:
+    def __init__(
+        self,
+        transport: Transport,
+        dispatcher: ExpertDispatcher,
+        executor: Executor,
+        kv_bytes_per_token: int,
+    ) -> None:
+        self._transport = transport
+        self._dispatcher = dispatcher
+        self._executor = executor
+        self._kv_bytes_per_token = kv_bytes_per_token
+        self._peers: dict[str, PrefillNode] = {}
+        self._refresh_s = -math.inf
+        self._busy_until_s: dict[str, float] = {}
+        self._tasks = TaskSet()
+        transport.register_notification(NOTIFY_PREFILL, self._record_notice)
+
+    async def close(self) -> None:
+        await self._tasks.cancel_tasks()
+
+    def list_peers(self) -> list[PrefillNode]:
+        """Return the peers' latest offers. Only this refreshes them, so an idle node is silent."""
+        if time.monotonic() >= self._refresh_s:
+            self._refresh_s = time.monotonic() + _REFRESH_INTERVAL_S
+            self._tasks.spawn_task(self.refresh_offers())
+        return [
+            self._discount_offer(peer)
+            for peer in self._peers.values()
+            if self._dispatcher.get_peer_index(peer.name) != NO_PEER  # It may be lost or slow.
+        ]
+
+    async def refresh_offers(self) -> None:
+        nodes = self._dispatcher.list_nearest_peers()[:_MAX_PEER_COUNT]
+        peers = await asyncio.gather(*(self._request_offer(*node) for node in nodes))
+        self._peers = {peer.name: peer for peer in peers if peer}
+
+    def notify_peers(self, duration_s: float) -> None:
+        """Tell the near nodes that this one is busy with a prefill for `duration_s`."""
+        if duration_s >= _MIN_NOTICE_S:
+            for node in self._peers:
+                self._transport.send_notification(node, NOTIFY_PREFILL, PrefillNotice(duration_s))
+
+    async def compute_segments(self, sequence: RunningSequence, plan: PrefillPlan) -> bool:
+        """Return whether `sequence` has received the KV of all segments, or has ended."""
+        reports = {segment: asyncio.Future[tuple[str, ...]]() for segment in plan.segments}
+        calls = [
+            self._tasks.spawn_task(self._call_peer(sequence, segment, plan.prompt_work_s, report))
+            for segment, report in reports.items()
+        ]
+        try:
+            await asyncio.wait(
+                [sequence.first_update, *calls],
+                timeout=SEGMENT_TIMEOUT_S,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if sequence.kv_lengths[-1] >= plan.segments[-1].end_position:
+                # Tokens are streamed meanwhile. The KV has another connection, and may be faster.
+                await asyncio.wait(reports.values(), timeout=SEGMENT_TIMEOUT_S)
+        finally:
+            for call in calls:
+                call.cancel()
+            await asyncio.wait(calls)
+        for segment, report in reports.items():
+            peer_site = self._transport.config.get_node(segment.node).site
+            sequence.segment_sites.update(report.result() if report.done() else [peer_site])
+        missing = [item for item in plan.segments if item.end_position > sequence.kv_lengths[-1]]
+        statistics = self._executor.scheduler.statistics
+        statistics.parallel_prefills += 1
+        if not missing or sequence.first_update.done():
+            return True
+        statistics.failed_parallel_prefills += 1
+        self._peers.pop(missing[0].node, None)
+        return False
+
+    def _record_notice(self, node: str, notice: PrefillNotice) -> None:
+        start_s = max(time.monotonic(), self._busy_until_s.get(node, 0.0))
+        self._busy_until_s[node] = start_s + notice.duration_s
+
+    def _discount_offer(self, peer: PrefillNode) -> PrefillNode:
+        busy_s = max(0.0, self._busy_until_s.get(peer.name, 0.0) - time.monotonic())
+        return peer._replace(speed=peer.speed / (1 + busy_s / _HALF_SPEED_BACKLOG_S))
+
+    async def _request_offer(self, node: str, rtt_s: float) -> PrefillNode | None:
+        try:
+            offer = await self._transport.call(node, GET_OFFER, None, SEGMENT_TIMEOUT_S)
+        except ServiceError:
+            return None
+        link = self._transport.get_link_state(self._transport.config.get_node(node).site)
+        byte_s = link.ns_per_byte * link.sender_count / _LINK_EFFICIENCY / 1e9
+        transfer_s_per_token = self._kv_bytes_per_token * byte_s
+        return PrefillNode(node, offer.speed, offer.expert_wait_s, rtt_s, transfer_s_per_token)
+
+    async def _call_peer(
+        self,
+        sequence: RunningSequence,
+        segment: Segment,
+        prompt_work_s: float,
+        report: asyncio.Future[tuple[str, ...]],
+    ) -> None:
+        """Keep the segment's stream open until cancelled, or until the peer fails."""
+        node, start_position, end_position = segment
+        stream_id = secrets.randbits(STREAM_ID_BITS)
+        token_ids = sequence.token_ids[start_position:end_position].tolist()
+        with contextlib.ExitStack() as stack:
+
+            def handle_progress(progress: SegmentProgress) -> None:
+                if progress.expert_sites is not None:
+                    report.set_result(progress.expert_sites)
+                    return
+                stack.enter_context(
+                    self._executor.open_kv_stream(
+                        sequence,
+                        stream_id,
+                        sent_positions=range(start_position),
+                        received_positions=range(start_position, end_position),
+                        peer_index=self._dispatcher.get_peer_index(node),
+                    )
+                )
+
+            request = SegmentRequest(stream_id, start_position, token_ids, prompt_work_s)
+            try:
+                await self._transport.call_stream(node, COMPUTE_SEGMENT, request, handle_progress)
+            except ServiceError as error:
+                self._peers.pop(node, None)
+                logger.info("prefill segment failed", extra={"peer": node, "error": str(error)})

@@ -1,0 +1,46 @@
+"""The peer methods of parallel prefill. The KV itself travels in `experts.kv_streams`."""
+
+from typing import Annotated
+
+import msgspec
+
+from stickymoe.transport.rpc.methods import Method
+
+SEGMENT_TIMEOUT_S = 0.8
+"""After this time a home computes the segments itself."""
+STREAM_ID_BITS = 62
+
+_Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+
+
+class PrefillOffer(msgspec.Struct, frozen=True):
+    """Fields of the same names in `PrefillNode`."""
+
+    speed: Annotated[float, msgspec.Meta(gt=0)]
+    expert_wait_s: float
+
+
+class SegmentRequest(msgspec.Struct, frozen=True):
+    stream_id: Annotated[int, msgspec.Meta(ge=0, lt=2**STREAM_ID_BITS)]
+    start_position: Annotated[int, msgspec.Meta(ge=0)]
+    token_ids: Annotated[list[int], msgspec.Meta(min_length=1)]
+    prompt_work_s: _Seconds = 0.0
+    """The core-seconds of the whole prompt, which set the segment's priority."""
+
+
+class SegmentProgress(msgspec.Struct, frozen=True):
+    """Sent when the peer's stream is open, and with `expert_sites` when its segment is computed."""
+
+    expert_sites: tuple[str, ...] | None = None
+
+
+class PrefillNotice(msgspec.Struct, frozen=True):
+    """The sender has started an interactive prefill, which its offer does not reflect."""
+
+    duration_s: _Seconds
+
+
+NOTIFY_PREFILL = Method("prefill.notice", PrefillNotice, type(None))
+GET_OFFER = Method("prefill.offer", type(None), PrefillOffer)
+COMPUTE_SEGMENT = Method("prefill.segment", SegmentRequest, type(None), SegmentProgress)
+"""The home cancels it once it has the KV and the second item."""

@@ -1,0 +1,113 @@
+"""A peer's side of parallel prefill: computes a segment in a temporary KV lease."""
+
+import asyncio
+import contextlib
+import uuid
+from collections.abc import Callable
+
+import numpy as np
+
+from stickymoe.engine.executor import Executor, RunningSequence
+from stickymoe.engine.interface import GenerationRequest, check_token_ids
+from stickymoe.engine.load_control.prefill_planning import PrefillClass, PrefillPlanner
+from stickymoe.engine.load_control.prefill_split import PrefillNode
+from stickymoe.engine.parallel_prefill.messages import (
+    COMPUTE_SEGMENT,
+    GET_OFFER,
+    SEGMENT_TIMEOUT_S,
+    PrefillOffer,
+    SegmentProgress,
+    SegmentRequest,
+)
+from stickymoe.engine.step_loop.control import abort_sequence
+from stickymoe.errors import BusyError, InvalidRequestError
+from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.model.config import MAX_CONTEXT_TOKENS
+from stickymoe.model.sampling import SamplingParams
+from stickymoe.transport.rpc.methods import ItemCallback
+from stickymoe.transport.transport import Transport
+
+
+class SegmentServer:
+    def __init__(
+        self,
+        transport: Transport,
+        executor: Executor,
+        planner: PrefillPlanner,
+        kv_cache: KvCacheManager,
+        get_local_node: Callable[[], PrefillNode],
+        is_available: Callable[[], bool],
+        list_sites: Callable[[int], tuple[str, ...]],
+    ) -> None:
+        self._executor = executor
+        self._planner = planner
+        self._kv_cache = kv_cache
+        self._get_local_node = get_local_node
+        self._is_available = is_available
+        self._list_sites = list_sites
+        transport.register(GET_OFFER, self._get_offer)
+        transport.register_stream(COMPUTE_SEGMENT, self._compute_segment)
+
+    def _check_availability(self) -> None:
+        if not self._is_available():
+            raise BusyError("the node is overloaded, or cannot reach every expert")
+
+    def _validate_request(self, request: SegmentRequest) -> None:
+        """Kernels index with these values unchecked."""
+        check_token_ids(np.array(request.token_ids), self._executor.scheduler.decoder.vocab_size)
+        if request.start_position + len(request.token_ids) > MAX_CONTEXT_TOKENS:
+            raise InvalidRequestError(f"the segment ends beyond position {MAX_CONTEXT_TOKENS}")
+
+    async def _get_offer(self, _peer: str, _request: None) -> PrefillOffer:
+        self._check_availability()
+        node = self._get_local_node()
+        return PrefillOffer(node.speed, node.expert_wait_s)
+
+    async def _compute_segment(
+        self, _peer: str, request: SegmentRequest, send_item: ItemCallback
+    ) -> None:
+        self._validate_request(request)
+        self._check_availability()
+        positions = range(request.start_position, request.start_position + len(request.token_ids))
+        plan = self._planner.plan_range(
+            positions.start,
+            positions.stop,
+            has_waiting_user=True,
+            min_prompt_work_s=request.prompt_work_s,
+        )
+        if plan.prefill_class is not PrefillClass.INTERACTIVE:
+            raise BusyError(f"the node cannot start {plan.duration_s:.2f} s of prefill at once")
+        # The KV before the segment comes from the home, so its token ids are never read.
+        token_ids = np.pad(np.array(request.token_ids, np.int32), (positions.start, 0))
+        key = uuid.uuid4().hex
+        lease = self._kv_cache.acquire(key, token_ids, positions.stop)
+        if lease is None:
+            raise BusyError(f"the node cannot reserve KV memory for {positions.stop} tokens")
+        self._kv_cache.zero_unused_positions(lease, positions.stop)  # Streams send whole blocks.
+        prompt = GenerationRequest(key, token_ids, len(positions), SamplingParams(max_tokens=0))
+        sequence = self._executor.start_sequence(
+            prompt, lease.block_table, plan.schedule, lambda _token_ids: None
+        )
+        self._planner.start_plan(plan)
+        sequence.status.add_done_callback(lambda _status: self._planner.finish_plan(plan))
+        try:
+            await self._stream_kv(sequence, request.stream_id, positions, send_item)
+        finally:
+            if not sequence.status.done():
+                abort_sequence(self._executor.scheduler, sequence.state)
+            sequence.status.add_done_callback(
+                lambda _status: self._kv_cache.release(lease, token_ids[:0])
+            )
+
+    async def _stream_kv(
+        self, sequence: RunningSequence, stream_id: int, positions: range, send_item: ItemCallback
+    ) -> None:
+        with self._executor.open_kv_stream(
+            sequence, stream_id, sent_positions=positions, received_positions=range(positions.start)
+        ):
+            send_item(SegmentProgress())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SEGMENT_TIMEOUT_S):
+                    await asyncio.shield(sequence.status)
+                    send_item(SegmentProgress(self._list_sites(sequence.used_peers)))
+                    await asyncio.Future()

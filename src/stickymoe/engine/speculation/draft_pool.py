@@ -1,0 +1,42 @@
+"""Reuses draft buffers, and retains each dialogue's residuals between its turns."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from stickymoe.engine.speculation.drafting import MAX_DRAFT_TOKENS, Draft, Drafter, DraftToken
+from stickymoe.engine.speculation.logit_table import Residuals, create_residuals, get_residual_bytes
+from stickymoe.kernels.structs import Decoder
+from stickymoe.lru import LruCache
+from stickymoe.native.struct import allocate_array
+
+RESIDUAL_BYTES_PER_CORE = 16 << 20
+
+
+class DraftPool:
+    def __init__(self, drafter: Drafter, decoder: Decoder, core_count: int) -> None:
+        self._table_size, self._decoder = drafter.table.size, decoder
+        self._residuals = LruCache[Residuals](core_count * RESIDUAL_BYTES_PER_CORE)
+        self._drafts: defaultdict[int, Draft] = defaultdict(self._create_draft)
+
+    def acquire_draft(self, sequence_index: int, cache_key: str, max_tokens: int) -> Draft:
+        """Return an empty draft, which is valid until the next call with `sequence_index`."""
+        draft = self._drafts[sequence_index]
+        draft.token_count = 0
+        if size := self._table_size:
+            draft.residuals = residuals = self._residuals.get(cache_key) or create_residuals(size)
+            if max_tokens:  # A prefill segment for another home must not evict a dialogue.
+                self._residuals.put(cache_key, residuals, get_residual_bytes(size))
+        return draft
+
+    def drop_residuals(self, cache_key: str) -> None:
+        self._residuals.discard(cache_key)
+
+    def _create_draft(self) -> Draft:
+        shape = (MAX_DRAFT_TOKENS, self._decoder.num_layers, self._decoder.kv_row_bytes)
+        return Draft(
+            tokens=allocate_array(DraftToken, MAX_DRAFT_TOKENS),
+            scores=np.empty(self._table_size, np.float32),
+            # Prompt lookup never branches, so it overwrites no KV.
+            kv_records=np.empty(shape if self._table_size else 0, np.uint8),
+        )

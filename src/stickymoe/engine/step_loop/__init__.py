@@ -1,0 +1,1 @@
+"""The compute threads: scheduling, batching and pacing, without the GIL."""

@@ -1,0 +1,225 @@
+"""Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
+
+from stickymoe.engine.step_loop.pacing import is_pass_urgent, mark_updated
+from stickymoe.engine.step_loop.state import (
+    FINISHED_LENGTH,
+    FINISHED_STOPPED,
+    FINISHED_UNAVAILABLE,
+    PROJECT,
+    RUNNING,
+    SAMPLE,
+    Batch,
+    Scheduler,
+    Sequence,
+)
+from stickymoe.engine.step_loop.verification import find_sequence_end
+from stickymoe.experts.accounting import (
+    COHORT,
+    FIRST_LONG,
+    FIRST_SHORT,
+    FIRST_SHORT_SLOW,
+    PART_COUNT,
+    ROWS,
+    URGENT,
+    record_pass,
+)
+from stickymoe.kernels.structs import MAX_BATCH_ROWS
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import IndexList, append_index, pop_index, remove_index
+from stickymoe.native.libc import copy_elements, zero_elements
+
+_PASS_BUDGET_NS = 200_000_000
+_URGENT_LEAD_NS = 2_000_000_000
+_MAX_CHUNKS_PER_SEQUENCE = 16
+_MAX_CHUNKS = 128
+_MAX_SHORT_PREFILL_ROWS = 128
+_SLOW_FIRST_PASS_NS = 250_000_000
+
+
+@kernel
+def finish_sequence(scheduler: Scheduler, sequence: Sequence, status: int) -> None:
+    """Schedule no more rows. The sequence's memory is in use until `batch_count` is 0."""
+    if sequence.status == RUNNING:
+        sequence.status = status
+        remove_index(scheduler.prefill_sequences, sequence.index)
+        remove_index(scheduler.urgent_sequences, sequence.index)
+        remove_index(scheduler.decode_sequences, sequence.index)
+        mark_updated(scheduler, sequence)
+
+
+@kernel
+def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
+    batch.stage = stage
+    batch.claimed_row_count = batch.finished_row_count = 0
+    append_index(scheduler.ready_batches, batch.index)
+
+
+@kernel
+def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batch:
+    batch: Batch = scheduler.batches[pop_index(scheduler.free_batches)]
+    batch.experts.layer = 0
+    batch.experts.has_failed = False
+    batch.experts.is_decode = is_decode
+    batch.experts.calls.row_count = row_count
+    zero_elements(batch.experts.row_peers, MAX_BATCH_ROWS)
+    zero_elements(batch.experts.part_ns, PART_COUNT)
+    batch.experts.created_ns = batch.experts.mark_ns = scheduler.exchange.now_ns
+    batch.is_waiting_for_kv = False
+    enqueue_stage(scheduler, batch, PROJECT)
+    return batch
+
+
+@kernel
+def _add_rows(batch: Batch, first_row: int, row_count: int, sequence: Sequence) -> None:
+    batch.sequence_indices[first_row] = sequence.index
+    sequence.batch_count += 1
+    for row_index in range(first_row, first_row + row_count):
+        copy_elements(batch.rows + row_index, sequence.row_template, 1)
+        batch.rows[row_index].position = sequence.num_scheduled_tokens
+        batch.rows[row_index].token_id = sequence.token_ids[sequence.num_scheduled_tokens]
+        sequence.num_scheduled_tokens += 1
+
+
+@kernel
+def _add_decode_rows(batch: Batch, sequence: Sequence, max_row_count: int) -> None:
+    """Append the last token, and as much of the draft as keeps `batch` within `max_row_count`."""
+    calls, draft = batch.experts.calls, sequence.draft
+    _add_rows(batch, calls.row_count, 1, sequence)
+    calls.row_count += 1
+    for index in range(min(draft.token_count, max_row_count - calls.row_count)):
+        copy_elements(batch.rows + calls.row_count, sequence.row_template, 1)
+        row, token = batch.rows[calls.row_count], draft.tokens[index]
+        row.token_id, row.position = token.token_id, token.position
+        batch.sequence_indices[calls.row_count] = sequence.index
+        calls.row_count += 1
+
+
+@kernel
+def create_prefill_chunks(scheduler: Scheduler) -> None:
+    """Start the next chunk of each prompt whose pipeline has room."""
+    position = 0
+    while position < scheduler.prefill_sequences.count:
+        if scheduler.free_batches.count == 0 or scheduler.prefill_batch_count >= _MAX_CHUNKS:
+            return
+        sequence = scheduler.sequences[scheduler.prefill_sequences.values[position]]
+        may_pipeline = scheduler.prefill_batch_count < sequence.max_pipelined_chunks
+        if sequence.batch_count >= (_MAX_CHUNKS_PER_SEQUENCE if may_pipeline else 1):
+            position += 1
+            continue
+        token_count = sequence.prompt_length - sequence.num_scheduled_tokens
+        row_count = min(token_count, sequence.chunk_row_count, scheduler.exchange.max_chunk_rows)
+        batch = _create_batch(scheduler, row_count, False)
+        _add_rows(batch, 0, row_count, sequence)
+        batch.deadline_ns = sequence.deadline_ns
+        batch.layer_budget_ns = sequence.layer_budget_ns
+        sequence.deadline_ns += sequence.chunk_budget_ns
+        scheduler.prefill_batch_count += 1
+        scheduler.statistics.prefill_tokens += row_count
+        if row_count == token_count:
+            remove_index(scheduler.prefill_sequences, sequence.index)
+
+
+@kernel
+def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> None:
+    """Take up to `max_cohort_size` sequences from the front of `waiting`."""
+    sequence_count = min(waiting.count, scheduler.max_cohort_size)
+    batch = _create_batch(scheduler, 0, True)
+    for position in range(sequence_count):
+        sequence = scheduler.sequences[waiting.values[position]]
+        _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - (sequence_count - 1 - position))
+    waiting.count -= sequence_count
+    copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
+    batch.is_urgent = is_urgent
+    batch.layer_budget_ns = _PASS_BUDGET_NS // scheduler.decoder.num_layers
+    batch.deadline_ns = scheduler.exchange.now_ns - is_urgent * _URGENT_LEAD_NS
+    scheduler.cohort_count += not is_urgent
+    scheduler.urgent_cohort_count += is_urgent
+
+
+@kernel
+def create_cohorts(scheduler: Scheduler) -> None:
+    """Start the next pass of the waiting sequences, in at most `max_cohort_count` cohorts.
+
+    A sequence joins the next cohort that finishes. One whose jitter buffer is nearly empty cannot
+    hide that wait or a long pass, so it travels apart and ahead of all other work.
+    """
+    while scheduler.free_batches.count > 0:
+        is_urgent = scheduler.urgent_sequences.count > 0
+        waiting = scheduler.urgent_sequences if is_urgent else scheduler.decode_sequences
+        has_room = is_urgent or scheduler.cohort_count < scheduler.max_cohort_count
+        if waiting.count == 0 or not has_room:
+            return
+        _start_cohort(scheduler, waiting, is_urgent)
+
+
+@kernel
+def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
+    """Extend `sequence` over the tokens that `verify_drafts` wrote."""
+    accepted_count = sequence.draft.accepted_count
+    sequence.num_scheduled_tokens += accepted_count
+    sequence.length += accepted_count + 1
+    scheduler.statistics.accepted_tokens += accepted_count
+    scheduler.statistics.decode_tokens += accepted_count + 1
+    if sequence.token_ids[sequence.length - 1] == scheduler.decoder.eos_token_id:
+        finish_sequence(scheduler, sequence, FINISHED_STOPPED)
+    elif sequence.length == sequence.max_length:
+        finish_sequence(scheduler, sequence, FINISHED_LENGTH)
+    else:
+        is_urgent = is_pass_urgent(scheduler, sequence, sequence.length)
+        waiting = scheduler.urgent_sequences if is_urgent else scheduler.decode_sequences
+        append_index(waiting, sequence.index)
+        mark_updated(scheduler, sequence)
+
+
+@kernel
+def record_used_peers(scheduler: Scheduler, batch: Batch) -> None:
+    for row_index in range(batch.experts.calls.row_count):
+        sequence_index = batch.sequence_indices[row_index if batch.experts.is_decode else 0]
+        scheduler.sequences[sequence_index].used_peers |= batch.experts.row_peers[row_index]
+
+
+@kernel
+def _record_sampled_pass(scheduler: Scheduler, batch: Batch, sequence: Sequence) -> None:
+    exchange, experts = scheduler.exchange, batch.experts
+    if experts.is_decode:
+        experts.part_ns[ROWS] = experts.calls.row_count
+        record_pass(exchange, experts, URGENT if batch.is_urgent else COHORT, sequence.last_pass_ns)
+        return
+    experts.part_ns[ROWS] = sequence.prefill_row_count
+    is_short = sequence.prefill_row_count <= _MAX_SHORT_PREFILL_ROWS
+    record_pass(exchange, experts, FIRST_SHORT if is_short else FIRST_LONG, sequence.added_ns)
+    if is_short and exchange.now_ns - sequence.added_ns > _SLOW_FIRST_PASS_NS:
+        record_pass(exchange, experts, FIRST_SHORT_SLOW, sequence.added_ns)
+
+
+@kernel
+def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
+    """Free a batch that has sampled, has written all of its KV, has failed or was aborted."""
+    record_used_peers(scheduler, batch)
+    row_count = batch.experts.calls.row_count if batch.experts.is_decode else 1
+    row_index = sequence_count = 0
+    while row_index < row_count:
+        sequence = scheduler.sequences[batch.sequence_indices[row_index]]
+        sequence.batch_count -= 1
+        if batch.stage == SAMPLE:
+            _record_sampled_pass(scheduler, batch, sequence)
+        latency_ns = scheduler.exchange.now_ns - sequence.last_pass_ns
+        scheduler.statistics.decode_latency_ns += batch.experts.is_decode * latency_ns
+        sequence.last_pass_ns = scheduler.exchange.now_ns
+        if sequence.status != RUNNING:
+            mark_updated(scheduler, sequence)
+        elif batch.experts.has_failed:
+            finish_sequence(scheduler, sequence, FINISHED_UNAVAILABLE)
+        elif batch.stage == SAMPLE:
+            _commit_tokens(scheduler, sequence)
+        row_index = find_sequence_end(batch, row_index)
+        sequence_count += 1
+    if batch.experts.is_decode:
+        scheduler.cohort_count -= not batch.is_urgent
+        scheduler.urgent_cohort_count -= batch.is_urgent
+        scheduler.statistics.decode_batches += 1
+        scheduler.statistics.decode_rows += sequence_count
+        scheduler.statistics.drafted_tokens += row_count - sequence_count
+    else:
+        scheduler.prefill_batch_count -= 1
+    append_index(scheduler.free_batches, batch.index)

@@ -1,0 +1,222 @@
+"""Earliest-deadline-first scheduling of slices, and the transitions between stages.
+
+Each batch has a deadline for its current layer, derived from the token-gap or first-token budget
+of its sequences. A batch that is ahead of its budget yields to one that is behind.
+"""
+
+from stickymoe.engine.step_loop.batching import (
+    enqueue_stage,
+    finish_sequence,
+    record_used_peers,
+    retire_batch,
+)
+from stickymoe.engine.step_loop.state import (
+    ATTEND,
+    FINISHED_LENGTH,
+    PROJECT,
+    ROUTE,
+    RUNNING,
+    SAMPLE,
+    Batch,
+    Scheduler,
+    Worker,
+)
+from stickymoe.engine.step_loop.verification import find_sequence_end
+from stickymoe.experts.accounting import (
+    HOME_ATTENTION,
+    HOME_DENSE,
+    HOME_QUEUE,
+    KV_WAIT,
+    record_interval,
+)
+from stickymoe.experts.calls.congestion import can_dispatch
+from stickymoe.experts.calls.dispatch import start_batch
+from stickymoe.experts.exchange.state import NEVER_NS
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import append_index, pop_index, remove_index
+from stickymoe.native.libc import copy_elements
+
+_SLICE_NS = 100_000
+"""A peer's request waits for a running slice at each of its layers, so slices are short."""
+_MAX_DECODE_SLICE_NS = 280_000
+_PREFILL_TILE_ROWS = 8
+_DENSE_TILE_ROWS = 4
+_MAX_DENSE_TILE_COUNT = 16
+
+
+@kernel
+def dispatch_deferred_batches(scheduler: Scheduler) -> None:
+    """Start the expert calls for which there is now room, earliest deadline first."""
+    exchange, deferred = scheduler.exchange, scheduler.deferred_batches
+    while deferred.count > 0:
+        best_index, best_deadline_ns = -1, NEVER_NS
+        for position in range(deferred.count - 1, -1, -1):
+            batch = scheduler.batches[deferred.values[position]]
+            is_decode = batch.experts.is_decode
+            if not is_decode and scheduler.sequences[batch.sequence_indices[0]].status != RUNNING:
+                remove_index(deferred, batch.index)
+                retire_batch(scheduler, batch)
+            elif batch.deadline_ns <= best_deadline_ns and can_dispatch(exchange, is_decode):
+                best_index, best_deadline_ns = batch.index, batch.deadline_ns
+        if best_index < 0:
+            return
+        remove_index(deferred, best_index)
+        start_batch(exchange, scheduler.batches[best_index].experts)
+
+
+@kernel
+def resume_batches(scheduler: Scheduler) -> None:
+    """Move each batch whose experts have answered to its next layer."""
+    while scheduler.exchange.finished_batches.count > 0:
+        batch = scheduler.batches[pop_index(scheduler.exchange.finished_batches)]
+        if batch.experts.has_failed:
+            retire_batch(scheduler, batch)
+            continue
+        batch.experts.layer += 1
+        batch.deadline_ns += batch.layer_budget_ns
+        is_complete = batch.experts.layer == scheduler.decoder.num_layers
+        enqueue_stage(scheduler, batch, SAMPLE if is_complete else PROJECT)
+
+
+@kernel
+def find_runnable_batch(scheduler: Scheduler) -> int:
+    """Return the index of the runnable batch with the earliest deadline, or -1."""
+    best_index, best_deadline_ns = -1, NEVER_NS
+    for position in range(scheduler.ready_batches.count - 1, -1, -1):
+        batch = scheduler.batches[scheduler.ready_batches.values[position]]
+        if batch.stage == PROJECT and batch.claimed_row_count == 0 and not batch.experts.is_decode:
+            sequence = scheduler.sequences[batch.sequence_indices[0]]
+            if sequence.status != RUNNING:
+                remove_index(scheduler.ready_batches, batch.index)
+                retire_batch(scheduler, batch)
+                continue
+            if sequence.kv_lengths[batch.experts.layer] != batch.rows[0].position:
+                batch.is_waiting_for_kv = True
+                continue
+            if batch.is_waiting_for_kv:
+                batch.is_waiting_for_kv = False
+                record_interval(scheduler.exchange, batch.experts, KV_WAIT)
+        if batch.deadline_ns <= best_deadline_ns:
+            best_index, best_deadline_ns = batch.index, batch.deadline_ns
+    return best_index
+
+
+@kernel
+def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
+    """Each dense slice reads the whole matrix, so use the fewest that occupy every worker."""
+    batch_count = scheduler.cohort_count + scheduler.prefill_batch_count
+    row_count = batch.experts.calls.row_count * batch_count
+    tile_count = -(-row_count // (_DENSE_TILE_ROWS * scheduler.worker_count))
+    return _DENSE_TILE_ROWS * min(max(tile_count, 1), _MAX_DENSE_TILE_COUNT)
+
+
+@kernel
+def _get_slice_costs(scheduler: Scheduler, batch: Batch) -> tuple[int, float]:
+    """Return the minimum time of a slice, and the attention time of one position.
+
+    A large model decodes in one cohort, so each stage must occupy every worker by itself, and its
+    attention takes the time to read the KV (journal/granite-throughput.md).
+    """
+    if batch.experts.is_decode and scheduler.max_cohort_count == 1:
+        return 1, scheduler.costs.decode_position_ns
+    return _SLICE_NS, scheduler.costs.prefill_position_ns
+
+
+@kernel
+def _get_decode_slice_ns(scheduler: Scheduler, batch: Batch) -> int:
+    """Attention fetches a slice's next sequence while it computes the drafts of the last one.
+
+    So slices are long, but shrink towards the end of the stage to finish together.
+    """
+    position_count = 0
+    for row in range(batch.claimed_row_count, batch.experts.calls.row_count):
+        position_count += batch.rows[row].position
+    min_slice_ns, position_ns = _get_slice_costs(scheduler, batch)
+    share_ns = position_count * position_ns / scheduler.worker_count
+    return min(max(int(share_ns), min_slice_ns), _MAX_DECODE_SLICE_NS)
+
+
+@kernel
+def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
+    """Assign the next rows of `batch` to `worker`. Return their estimated time in nanoseconds."""
+    slice_ns, position_ns = _get_slice_costs(scheduler, batch)
+    tile_rows = _count_min_dense_rows(scheduler, batch)
+    if batch.stage == ATTEND and batch.experts.is_decode:
+        slice_ns, tile_rows = _get_decode_slice_ns(scheduler, batch), 1
+    elif batch.stage == ATTEND:
+        tile_rows = _PREFILL_TILE_ROWS
+    if batch.running_slice_count == 0:
+        record_interval(scheduler.exchange, batch.experts, HOME_QUEUE)
+    batch.running_slice_count += 1
+    worker.first_row = batch.claimed_row_count
+    worker.row_count = worker.position_count = 0
+    cost_ns, row_count = 0.0, 1
+    while cost_ns < slice_ns or worker.row_count % tile_rows >= row_count:
+        first_row = batch.claimed_row_count
+        if batch.experts.is_decode:
+            row_count = find_sequence_end(batch, first_row) - first_row
+        worker.position_count += row_count * (batch.rows[first_row].position + 1)
+        worker.row_count += row_count
+        batch.claimed_row_count += row_count
+        if batch.stage == ATTEND:
+            cost_ns = worker.position_count * position_ns
+        else:
+            cost_ns = worker.row_count * scheduler.costs.dense_row_ns
+        if batch.claimed_row_count == batch.experts.calls.row_count:
+            remove_index(scheduler.ready_batches, batch.index)
+            break
+    return cost_ns
+
+
+@kernel
+def _keep_last_row(scheduler: Scheduler, batch: Batch) -> None:
+    record_used_peers(scheduler, batch)
+    last_row = batch.experts.calls.row_count - 1
+    hidden_size, query_bytes = scheduler.decoder.hidden_size, scheduler.decoder.query_row_bytes
+    copy_elements(batch.rows, batch.rows + last_row, 1)
+    copy_elements(batch.hidden_states, batch.hidden_states + last_row * hidden_size, hidden_size)
+    copy_elements(batch.queries, batch.queries + last_row * query_bytes, query_bytes)
+    batch.experts.calls.row_count = 1
+
+
+@kernel
+def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
+    if not batch.experts.is_decode:
+        sequence = scheduler.sequences[batch.sequence_indices[0]]
+        layer = batch.experts.layer
+        sequence.kv_lengths[layer] += batch.experts.calls.row_count
+        # Once the last layer's KV is written, only the prompt's last row has any further effect.
+        if layer == scheduler.decoder.num_layers - 1:
+            if sequence.kv_lengths[layer] == sequence.max_length:
+                finish_sequence(scheduler, sequence, FINISHED_LENGTH)
+            if sequence.status != RUNNING or sequence.kv_lengths[layer] < sequence.prompt_length:
+                retire_batch(scheduler, batch)
+                return
+            _keep_last_row(scheduler, batch)
+    enqueue_stage(scheduler, batch, ATTEND)
+
+
+@kernel
+def finish_slice(scheduler: Scheduler, batch: Batch, row_count: int) -> None:
+    """Record `row_count` finished rows, and start the next step after the last of them."""
+    batch.running_slice_count -= 1
+    if batch.running_slice_count == 0:
+        part = HOME_ATTENTION if batch.stage == ATTEND else HOME_DENSE
+        record_interval(scheduler.exchange, batch.experts, part)
+    batch.finished_row_count += row_count
+    if batch.finished_row_count < batch.experts.calls.row_count:
+        return
+    if batch.stage == PROJECT:
+        _finish_projection(scheduler, batch)
+    elif batch.stage == ATTEND:
+        enqueue_stage(scheduler, batch, ROUTE)
+    elif batch.stage == ROUTE:
+        batch.experts.send_interval_ns = (
+            scheduler.send_interval_ns if batch.experts.is_decode else 0
+        )
+        if can_dispatch(scheduler.exchange, batch.experts.is_decode):
+            start_batch(scheduler.exchange, batch.experts)
+        else:
+            append_index(scheduler.deferred_batches, batch.index)
+    else:
+        retire_batch(scheduler, batch)

@@ -1,0 +1,49 @@
+"""Runs the model's kernels for one slice of a batch. The lock is not held."""
+
+from stickymoe.engine.step_loop.state import ATTEND, PROJECT, ROUTE, Batch, Scheduler, Worker
+from stickymoe.engine.step_loop.verification import attend_branches, verify_drafts
+from stickymoe.kernels.experts import add_expert_sums
+from stickymoe.kernels.projections import embed_tokens, project_qkv
+from stickymoe.kernels.routing import route_rows
+from stickymoe.kernels.sampling import sample_tokens
+from stickymoe.native.compiler import kernel
+
+
+@kernel
+def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    decoder, workspace = scheduler.decoder, worker.workspace
+    layer, first_row, row_count = batch.experts.layer, worker.first_row, worker.row_count
+    rows = batch.rows + first_row
+    hidden_states = batch.hidden_states + first_row * decoder.hidden_size
+    queries = batch.queries + first_row * decoder.query_row_bytes
+    attention_outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
+    layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
+
+    if batch.stage == ATTEND:
+        attend_branches(scheduler, batch, worker)
+        return
+    if batch.stage == ROUTE:
+        calls = batch.experts.calls
+        route_rows(
+            decoder,
+            workspace,
+            layer,
+            row_count,
+            attention_outputs,
+            hidden_states,
+            calls.inputs + first_row * decoder.expert_input_bytes,
+            calls.topk_ids + first_row * decoder.num_experts_per_tok,
+            calls.topk_weights + first_row * decoder.num_experts_per_tok,
+        )
+        return
+
+    if layer == 0:
+        embed_tokens(decoder, rows, row_count, hidden_states)
+    else:
+        expert_sums = batch.experts.sums + first_row * decoder.hidden_size
+        add_expert_sums(decoder, row_count, expert_sums, hidden_states)
+    if batch.stage == PROJECT:
+        project_qkv(decoder, workspace, layer, rows, row_count, hidden_states, layer_kv, queries)
+    else:
+        sample_tokens(decoder, workspace, rows, row_count, hidden_states)
+        verify_drafts(scheduler, batch, worker)

@@ -1,0 +1,140 @@
+"""Verifies draft trees in the pass that computes a sequence's next token. The lock is not held.
+
+A sequence's rows are adjacent and in one slice: its last token, then its draft in preorder. Sibling
+rows have the same position, so each branch rewrites its KV just before it attends, and the accepted
+path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequence's length.
+"""
+
+from stickymoe.engine.speculation.drafting import draft_from_table, learn_from_rows
+from stickymoe.engine.speculation.prompt_lookup import draft_from_prompt
+from stickymoe.engine.step_loop.pacing import get_buffer_level, is_pass_urgent
+from stickymoe.engine.step_loop.state import Batch, Scheduler, Sequence, Worker
+from stickymoe.kernels.attention import attend_rows
+from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
+from stickymoe.kernels.structs import Row
+from stickymoe.native.compiler import kernel
+from stickymoe.native.libc import copy_elements
+
+_ROW_COST_POSITIONS = 3000
+"""A row's cost besides attention, as the context length whose attention costs the same."""
+_REFILL_COST_POSITIONS = 14_000
+_MAX_REFILL_RATIO = 0.8
+
+
+@kernel
+def find_sequence_end(batch: Batch, first_row: int) -> int:
+    """Return the index after the last row of the sequence of `first_row`, in a cohort."""
+    end_row, indices = first_row + 1, batch.sequence_indices
+    while end_row < batch.experts.calls.row_count and indices[end_row] == indices[first_row]:
+        end_row += 1
+    return end_row
+
+
+@kernel
+def _has_branches(batch: Batch, first_row: int, end_row: int) -> bool:
+    """Return whether these rows of one sequence are not a chain of consecutive positions."""
+    depth: int = batch.rows[end_row - 1].position - batch.rows[first_row].position
+    return depth < end_row - 1 - first_row
+
+
+@kernel
+def _save_kv(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int) -> None:
+    """Save the current layer's KV records of each draft that has several branches."""
+    decoder, size = scheduler.decoder, scheduler.decoder.kv_row_bytes
+    while first_row < slice_end:
+        end_row = find_sequence_end(batch, first_row)
+        if _has_branches(batch, first_row, end_row):
+            draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
+            for index, row in enumerate(range(first_row + 1, end_row)):
+                offset = (index * decoder.num_layers + batch.experts.layer) * size
+                records = get_kv_records(decoder, batch.queries, row)
+                copy_elements(draft.kv_records + offset, records, size)
+        first_row = end_row
+
+
+@kernel
+def attend_branches(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    """Run attention for the worker's slice, so that each row sees the KV of its ancestors."""
+    decoder, first_row, row_count = scheduler.decoder, worker.first_row, worker.row_count
+    layer_kv = scheduler.kv_pool + batch.experts.layer * scheduler.kv_layer_bytes
+    _save_kv(scheduler, batch, first_row, first_row + row_count)
+    rows, queries = batch.rows + first_row, batch.queries + first_row * decoder.query_row_bytes
+    outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
+    attend_rows(decoder, worker.workspace, rows, row_count, layer_kv, queries, outputs)
+
+
+@kernel
+def _restore_kv(scheduler: Scheduler, batch: Batch, first_row: int, row_index: int) -> None:
+    """Rewrite the KV of the draft row `row_index` of the sequence that starts at `first_row`."""
+    decoder, draft = scheduler.decoder, scheduler.sequences[batch.sequence_indices[first_row]].draft
+    first_record = (row_index - first_row - 1) * decoder.num_layers
+    for layer in range(decoder.num_layers):
+        records = draft.kv_records + (first_record + layer) * decoder.kv_row_bytes
+        layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
+        write_row_kv(decoder, batch.rows[row_index], records, layer_kv)
+
+
+@kernel
+def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: int) -> Row:
+    """Store the samples of the path whose inputs equal the sampled tokens; return its last row."""
+    decoder = scheduler.decoder
+    sequence = scheduler.sequences[batch.sequence_indices[first_row]]
+    draft = sequence.draft
+    parent: Row = batch.rows[first_row]
+    for row_index in range(first_row, end_row):
+        row = batch.rows[row_index]
+        if row_index > first_row:
+            if row.position <= parent.position or parent.sampled_token_id == decoder.eos_token_id:
+                break
+            if row.position > parent.position + 1 or row.token_id != parent.sampled_token_id:
+                continue
+            if _has_branches(batch, row_index, end_row):
+                _restore_kv(scheduler, batch, first_row, row_index)
+        parent = row
+        sequence.token_ids[row.position + 1] = row.sampled_token_id
+        sequence.state_hashes[row.position + 1 - sequence.prompt_length] = row.state_hash
+    draft.accepted_count = parent.position - batch.rows[first_row].position
+    return parent
+
+
+@kernel
+def _choose_threshold(scheduler: Scheduler, sequence: Sequence, position: int) -> float:
+    """A sequence drafts more the emptier its jitter buffer is, and the cheaper its rows are."""
+    drafter, length = scheduler.drafter, position + 2
+    threshold = drafter.min_probability + position * drafter.min_probability_per_position
+    min_ratio = min((position + _ROW_COST_POSITIONS) / _REFILL_COST_POSITIONS, _MAX_REFILL_RATIO)
+    ratio = min(max(get_buffer_level(scheduler, sequence, length) ** 2, min_ratio), 1.0)
+    if is_pass_urgent(scheduler, sequence, length):
+        ratio = 0.0
+    return threshold * max(ratio, drafter.refill_ratio)
+
+
+@kernel
+def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: Row) -> None:
+    decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
+    threshold = _choose_threshold(scheduler, sequence, row.position)
+    max_position = sequence.max_length - 2  # The row at this position samples the last token.
+    if drafter.table.size:
+        draft_from_table(drafter.table, decoder, draft, row, max_position, threshold)
+    else:
+        token_ids, position = sequence.token_ids, row.position + 1
+        draft_from_prompt(worker.workspace, draft, token_ids, position, max_position, threshold)
+
+
+@kernel
+def verify_drafts(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    """After sampling, write each sequence's new tokens beyond its `length`, and draft again."""
+    decoder, table, workspace = scheduler.decoder, scheduler.drafter.table, worker.workspace
+    first_row = worker.first_row
+    while first_row < worker.first_row + worker.row_count:
+        end_row = find_sequence_end(batch, first_row)
+        sequence = scheduler.sequences[batch.sequence_indices[first_row]]
+        last_row = _accept_rows(scheduler, batch, first_row, end_row)
+        sequence.draft.token_count = 0
+        if scheduler.drafter.is_enabled:
+            if table.size:
+                rows, count = batch.rows + first_row, end_row - first_row
+                states = batch.hidden_states + first_row * decoder.hidden_size
+                learn_from_rows(table, decoder, workspace, sequence.draft, rows, count, states)
+            _write_draft(scheduler, worker, sequence, last_row)
+        first_row = end_row

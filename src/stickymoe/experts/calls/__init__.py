@@ -1,0 +1,1 @@
+"""Replica choice, dispatch, hedging and combination of expert calls."""

@@ -1,0 +1,1 @@
+"""The native state that all compute threads share for expert traffic."""

@@ -1,0 +1,1 @@
+"""Connections and frames for expert calls and KV streams."""

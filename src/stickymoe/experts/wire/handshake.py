@@ -1,0 +1,67 @@
+"""Mutual TLS 1.3 handshakes for expert connections.
+
+These use pyOpenSSL because kernels must be able to call the session's library, which the standard
+`ssl` module does not expose. The ALPN protocol name carries the wire version and the model
+fingerprint, so nodes that would compute different bits cannot connect.
+"""
+
+import asyncio
+import socket
+
+from cryptography import x509
+from OpenSSL import SSL
+
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.experts.wire.frames import PROTOCOL_VERSION
+
+
+async def _wait_for_socket(fd: int, is_write: bool) -> None:
+    loop = asyncio.get_running_loop()
+    is_ready = asyncio.Event()
+    (loop.add_writer if is_write else loop.add_reader)(fd, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        (loop.remove_writer if is_write else loop.remove_reader)(fd)
+
+
+class Handshaker:
+    def __init__(self, config: NodeConfig, fingerprint: str) -> None:
+        self._protocol = f"stickymoe-experts/{PROTOCOL_VERSION}/{fingerprint}".encode()
+        context = self._context = SSL.Context(SSL.TLS_METHOD)
+        context.set_min_proto_version(SSL.TLS1_3_VERSION)
+        context.load_verify_locations(config.ca_file)
+        context.use_certificate_chain_file(config.certificate_file)
+        context.use_privatekey_file(config.key_file)
+        context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+        context.set_alpn_protos([self._protocol])
+        context.set_alpn_select_callback(
+            lambda _connection, offered: (
+                self._protocol if self._protocol in offered else SSL.NO_OVERLAPPING_PROTOCOLS
+            )
+        )
+
+    async def perform_handshake(
+        self, tcp_socket: socket.socket, is_server: bool
+    ) -> tuple[SSL.Connection, str]:
+        """Return the session and the name in the peer's certificate, or raise `OSError`."""
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # Detect a peer that vanished without closing, so that its channel is freed and redialled.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 5000)
+        session = SSL.Connection(self._context, tcp_socket)
+        (session.set_accept_state if is_server else session.set_connect_state)()
+        while True:
+            try:
+                session.do_handshake()
+                break
+            except (SSL.WantReadError, SSL.WantWriteError) as error:
+                await _wait_for_socket(tcp_socket.fileno(), isinstance(error, SSL.WantWriteError))
+            except SSL.Error as error:
+                raise ConnectionError(f"TLS handshake failed: {error}") from error
+        certificate = session.get_peer_certificate(as_cryptography=True)
+        if certificate is None or session.get_alpn_proto_negotiated() != self._protocol:
+            raise ConnectionError(f"the peer does not speak {self._protocol.decode()}")
+        common_name = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0]
+        return session, str(common_name.value)

@@ -1,0 +1,1 @@
+"""Placement algorithms, without I/O."""

@@ -1,0 +1,1 @@
+"""Applies placements to running nodes."""

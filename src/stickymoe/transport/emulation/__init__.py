@@ -1,0 +1,1 @@
+"""Emulated delay, bandwidth and loss between sites."""

@@ -1,0 +1,1 @@
+"""Failure detection, gossip and detection of slow nodes."""

@@ -1,0 +1,1 @@
+"""Connections, frames and typed calls between nodes."""

@@ -1,0 +1,210 @@
+"""A branch of a `previous_response_id` does not save the text of a deleted dialogue again."""
+
+import asyncio
+import math
+from functools import partial
+
+import openai
+import pytest
+
+from stickymoe.dialogues.entry.service import DialogueService
+from stickymoe.dialogues.erasure.deletion import DialogueDeleter
+from stickymoe.dialogues.erasure.end_users import EndUserService
+from stickymoe.dialogues.request_claims import create_request_id
+from stickymoe.dialogues.storage.record_keys import build_dialogue_key
+from stickymoe.dialogues.storage.user_index import build_user_keys
+from stickymoe.errors import UnavailableError
+from stickymoe.schema import Exchange, PageQuery
+from stickymoe.turn_log.service import DialogueLog
+from tests.support.openai_clients import TurnSender
+from tests.support.paused_responses import wait_until_held
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("headers", [None, {"Idempotency-Key": "key"}], ids=["unkeyed", "keyed"])
+@pytest.mark.parametrize("user", [None, "ann"])
+async def test_deletion_after_the_import_ends_the_branch(cluster, monkeypatch, headers, user):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=True)
+    first, route_turn = await sender.send(node, "secret", user=user), DialogueService.route_turn
+
+    async def route_after_deletion(*arguments):
+        client = node.client
+        await (client.erase_dialogues(user) if user else client.delete_dialogue(first.dialogue_id))
+        return await route_turn(*arguments)
+
+    monkeypatch.setattr(DialogueService, "route_turn", route_after_deletion)
+    for _ in range(2):
+        with pytest.raises(openai.APIError) as failure:
+            await sender.send(
+                node, "next", headers=headers, previous_response_id=first.id, instructions="new"
+            )
+        assert failure.value.code == "not_found"
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+
+
+async def test_erasure_follows_a_chain_of_branches(cluster, monkeypatch):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    replies, delete = [await sender.send(node, "secret", user="ann")], DialogueDeleter.delete
+
+    async def delete_after_branch(deleter, key):
+        if len(replies) < 4 and key.endswith(replies[-1].dialogue_id):
+            fields = {"previous_response_id": replies[-1].id, "instructions": str(len(replies))}
+            replies.append(await sender.send(node, "next", **fields))
+        await delete(deleter, key)
+
+    monkeypatch.setattr(DialogueDeleter, "delete", delete_after_branch)
+    await node.client.erase_dialogues("ann")
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+    assert len({reply.dialogue_id for reply in replies}) == 4
+
+
+async def test_erasure_reaches_a_branch_of_a_deleted_branch(cluster, monkeypatch):
+    """The first branch is deleted after the second pass has listed it, and before it reads it."""
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    replies = [await sender.send(node, "secret", user="ann")]
+    erase_dialogue = EndUserService._erase_dialogue
+
+    async def erase_after_branch(service, tenant, user_key, dialogue_id):
+        if len(replies) < 3 and dialogue_id == replies[-1].dialogue_id:
+            fields = {"previous_response_id": replies[-1].id, "instructions": str(len(replies))}
+            replies.append(await sender.send(node, "next", **fields))
+            if len(replies) == 3:
+                await node.client.delete_dialogue(dialogue_id)
+        return await erase_dialogue(service, tenant, user_key, dialogue_id)
+
+    monkeypatch.setattr(EndUserService, "_erase_dialogue", erase_after_branch)
+    await node.client.erase_dialogues("ann")
+    assert len({reply.dialogue_id for reply in replies}) == 3
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+
+
+async def test_erasure_reaches_a_branch_of_one_that_was_saved_and_deleted_during_its_tombstone(
+    cluster, monkeypatch
+):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first, branches = await sender.send(node, "secret", user="ann"), []
+    delete, delete_if_length = DialogueDeleter.delete, DialogueLog.delete_if_length
+
+    async def delete_after_start(deleter, key):
+        if not branches:
+            cluster.configure_engines(token_limit=1, forced_reply=b"yes")
+            fields = {"previous_response_id": first.id, "instructions": "1"}
+            branches.append(asyncio.create_task(sender.send(node, "next", **fields)))
+            await wait_until(lambda: find_streaming_turns(cluster))
+        await delete(deleter, key)
+
+    async def write_late_tombstone(view, length):
+        if len(branches) == 1 and not view.is_deleted:
+            cluster.configure_engines(token_limit=math.inf)
+            branch = await branches[0]
+            fields = {"previous_response_id": branch.id, "instructions": "2"}
+            branches.append(await sender.send(node, "next", **fields))
+            await cluster.nodes[1].client.delete_dialogue(branch.dialogue_id)
+        return await delete_if_length(view, length)
+
+    await cluster.wait_until_idle()
+    monkeypatch.setattr(DialogueDeleter, "delete", delete_after_start)
+    monkeypatch.setattr(DialogueLog, "delete_if_length", write_late_tombstone)
+    await cluster.nodes[2].client.erase_dialogues("ann")  # The home would know the saved turn.
+    assert len(branches) == 2
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+
+
+async def test_erasure_ends_although_each_pass_finds_a_new_conversation(cluster, monkeypatch):
+    node, user_keys = cluster.nodes[0], build_user_keys("alice", ["ann"])
+    run_pass, dialogue_ids = EndUserService._run_erasure_pass, []
+
+    async def run_after_start(*arguments):
+        if len(dialogue_ids) < 10:
+            dialogue_ids.append(create_request_id(user_keys))
+            key = build_dialogue_key("alice", dialogue_ids[-1])
+            await node.dialogues.home.user_index.add_dialogue(user_keys, key)
+        return await run_pass(*arguments)
+
+    monkeypatch.setattr(EndUserService, "_run_erasure_pass", run_after_start)
+    await node.client.erase_dialogues("ann")
+    assert len(dialogue_ids) < 10
+
+
+async def test_erasure_ends_although_each_pass_finds_deleted_conversations(cluster, monkeypatch):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    run_pass, branches = EndUserService._run_erasure_pass, []
+
+    async def run_after_deletions(*arguments):
+        if len(branches) < 5:
+            first = await sender.send(node, "hello", user="ann")
+            fields = {"previous_response_id": first.id, "instructions": "new"}
+            branches.append(await sender.send(node, "next", **fields))
+            for reply in (first, branches[-1]):
+                await node.client.delete_dialogue(reply.dialogue_id)
+        return await run_pass(*arguments)
+
+    monkeypatch.setattr(EndUserService, "_run_erasure_pass", run_after_deletions)
+    await node.client.erase_dialogues("ann")
+    assert len(branches) == 2
+
+
+def find_streaming_turns(cluster):
+    homes = (node.dialogues.home for node in cluster.nodes)
+    return [turn for home in homes for turn in home._running.values() if turn.is_streaming]
+
+
+@pytest.mark.parametrize("is_streamed", [True, False])
+async def test_started_branch_outlasts_its_source_and_its_home(cluster, is_streamed):
+    def find_streaming_home():
+        for home in cluster.nodes:
+            if any(turn.is_streaming for turn in home.dialogues.home._running.values()):
+                return home
+        return None
+
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed)
+    first = await sender.send(node, "hello")
+    await cluster.wait_until_idle()
+    cluster.configure_engines(token_limit=1)
+    fields = {"previous_response_id": first.id, "instructions": "new"}
+    branch = asyncio.create_task(sender.send(node, "next", **fields))
+    await wait_until(find_streaming_home)
+    home = find_streaming_home()
+    await node.client.delete_dialogue(first.dialogue_id)
+    cluster.configure_engines(token_limit=math.inf)
+    home.engine.token_limit, home.engine.failure = 1, UnavailableError("no expert")
+    (outcome,) = await asyncio.gather(branch, return_exceptions=True)
+    assert not isinstance(outcome, Exception)
+
+
+async def test_retry_of_an_unsaved_branch_does_not_restore_its_deleted_source(cluster):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first = await sender.send(node, "secret", user="ann")
+    await cluster.wait_until_idle()
+    cluster.configure_engines(token_limit=1)
+    fields = {"previous_response_id": first.id, "instructions": "new"}
+    send_branch = partial(sender.send, node, "next", headers={"Idempotency-Key": "key"}, **fields)
+    attempt = asyncio.create_task(send_branch())
+    await wait_until(lambda: find_streaming_turns(cluster))
+    await node.client.delete_dialogue(first.dialogue_id)
+    attempt.cancel()
+    await cluster.wait_until_idle()
+    cluster.configure_engines(token_limit=math.inf)
+    with pytest.raises(openai.NotFoundError):
+        await send_branch()
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
+
+
+async def test_put_that_joins_a_branch_counts_every_token(cluster):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first = await sender.send(node, "hello")
+    cluster.configure_engines(token_limit=1)
+    fields = {"previous_response_id": first.id, "instructions": "new", "max_output_tokens": 12}
+    async with cluster.session.post(
+        f"{node.url}/v1/responses",
+        json={"input": "next", "stream": True} | fields,
+        headers={"Authorization": "Bearer alice"},
+    ) as response:
+        history = (Exchange("hello", first.text),)
+        turn = node.put_turn(
+            response.headers["X-Dialogue-Id"], 0, "next", system="new", history=history
+        )
+        await wait_until_held(cluster)
+        cluster.configure_engines(token_limit=math.inf)
+        await turn.task
+    assert turn.token_count == 12

@@ -1,0 +1,35 @@
+from types import SimpleNamespace
+
+import pytest
+
+from stickymoe.dialogues.entry.turn_statistics import BUCKET_BOUNDS_S, Histogram, TurnStatistics
+from stickymoe.errors import BusyError, TurnConflictError
+
+
+def test_bucket_bounds_are_inclusive():
+    histogram = Histogram()
+    histogram.add_values(BUCKET_BOUNDS_S)
+    histogram.add_value(BUCKET_BOUNDS_S[-1] + 1)
+    assert set(histogram.counts) == {1}
+
+
+def test_turns_are_judged_by_the_slo_and_leave_the_window(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr("stickymoe.dialogues.entry.turn_statistics.time", clock)
+    statistics = TurnStatistics()
+    for gaps_s in ([0.2, 0.1], [0.4, 0.1], [0.2, 0.2], [0.2, 1.5]):
+        with statistics.measure_turn(lambda _text, _token_count: None) as sink:
+            for gap_s in gaps_s:
+                clock.now_s += gap_s
+                sink("ab", 2)
+    for error in (BusyError("busy"), TurnConflictError("conflict"), KeyError("bug")):
+        with pytest.raises(type(error)), statistics.measure_turn(None):
+            raise error
+
+    recent = statistics.summarize_recent_turns()
+    outcomes = ["good", "ttft", "gaps", "stall", "busy", "unavailable"]
+    assert recent.outcome_counts == statistics.outcome_counts == dict.fromkeys(outcomes, 1)
+    assert (recent.ttft_p95_s, recent.tail_gap_p95_s) == pytest.approx((0.4, 1.5))
+    assert statistics.inter_token_latency.counts.sum() == 4 * 3
+    clock.now_s += 61
+    assert statistics.summarize_recent_turns().outcome_counts == {}

@@ -1,0 +1,25 @@
+import dataclasses
+
+import pytest
+
+from stickymoe.engine.load_control.load_monitor import LoadMonitor
+from stickymoe.engine.step_loop.gap_counters import GapCounters
+from stickymoe.engine.step_loop.state import EngineStatistics
+
+
+def measure_slowdown(sample_slowdowns):
+    counters = EngineStatistics().get_fields() | dataclasses.asdict(GapCounters())
+    monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0)
+    for slowdown in sample_slowdowns:
+        counters["prefill_attention_positions"] += 10**8
+        counters["prefill_attention_ns"] += slowdown * 10**8
+        monitor.record_sample()
+    return monitor.slowdown
+
+
+def test_one_pause_during_prefill_barely_changes_the_slowdown():
+    assert measure_slowdown([1, 600]) < 2
+
+
+def test_a_lasting_slowdown_is_measured():
+    assert measure_slowdown([20] * 30) == pytest.approx(20, rel=0.01)

@@ -1,0 +1,251 @@
+import asyncio
+import contextlib
+import itertools
+import random
+import time
+
+import numpy as np
+import pytest
+
+from stickymoe.engine.load_control import prefill_planning
+from stickymoe.engine.load_control.costs import TurnCosts
+from stickymoe.engine.load_control.prefill_split import PrefillNode, Segment, split_prefill
+from stickymoe.engine.parallel_prefill import client as segment_client
+from stickymoe.engine.parallel_prefill import server as segment_server
+from stickymoe.engine.parallel_prefill.messages import COMPUTE_SEGMENT, SegmentRequest
+from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.kv_cache.transfer import CacheTransfer
+from tests.support.engines import (
+    EXPERT_SHAPE,
+    MODEL,
+    assert_matches_reference,
+    create_next_request,
+    create_request,
+    start_engines,
+)
+from tests.support.kv_caches import evict_from_memory
+from tests.support.waiting import wait_until
+
+COSTS = TurnCosts(MODEL.config)
+HOME = PrefillNode("home", 1.0, 0.1)
+PEERS = [PrefillNode(f"peer-{index}", 1.0, 0.1, 0.003, 1e-5) for index in range(4)]
+
+
+def find_end_position(start_position, work_s):
+    positions = itertools.count(start_position)
+    return next(end for end in positions if COSTS.estimate_prefill_s(start_position, end) > work_s)
+
+
+@pytest.mark.parametrize(("work_s", "peer_count"), [(0.1, 0), (0.3, 1), (0.9, 4), (3.0, 0)])
+def test_only_the_peers_that_are_needed_and_sufficient_are_used(work_s, peer_count):
+    end_position = find_end_position(5000, work_s)
+    assert len(split_prefill(COSTS, 5000, end_position, HOME, PEERS)) == peer_count
+
+
+def test_far_home_computes_only_the_last_token():
+    far_home = HOME._replace(expert_wait_s=0.45)
+    assert split_prefill(COSTS, 5000, 5100, far_home, PEERS) == (Segment("peer-0", 5000, 5099),)
+
+
+def test_short_prompt_stays_at_a_congested_home_that_can_meet_the_slo():
+    assert split_prefill(COSTS, 5000, 5100, HOME._replace(expert_wait_s=0.21), PEERS) == ()
+
+
+def test_thin_links_are_not_used():
+    peers = [peer._replace(transfer_s_per_token=1e-4) for peer in PEERS]
+    assert split_prefill(COSTS, 5000, find_end_position(5000, 0.3), HOME, peers) == ()
+
+
+def test_fastest_peer_is_chosen_before_the_nearest():
+    peers = [PEERS[0]._replace(speed=0.2, rtt_s=0.002), PEERS[1]]
+    (segment,) = split_prefill(COSTS, 5000, find_end_position(5000, 0.3), HOME, peers)
+    assert segment.node == "peer-1"
+
+
+def test_segment_of_a_long_prompt_yields_to_a_shorter_prompt_of_its_own_size():
+    planner = prefill_planning.PrefillPlanner(MODEL.config, lambda: HOME, list)
+    positions = 5000, find_end_position(5000, 0.15)
+    segment = planner.plan_range(*positions, has_waiting_user=True, min_prompt_work_s=0.8)
+    prompt = planner.plan_range(*positions, has_waiting_user=True)
+    assert prompt.schedule.deadline_ns < segment.schedule.deadline_ns < time.monotonic_ns()
+
+
+def test_segments_are_consecutive_and_leave_the_last_token():
+    rng = random.Random(0)
+    split_count = 0
+    for _ in range(2000):
+        start_position = rng.choice([0, rng.randrange(20_000)])
+        end_position = start_position + int(2 ** rng.uniform(0, 13))
+        home, *peers = (
+            node._replace(speed=rng.uniform(0.05, 8), expert_wait_s=rng.uniform(0, 0.5))
+            for node in [HOME, *PEERS]
+        )
+        segments = split_prefill(COSTS, start_position, end_position, home, peers)
+        split_count += bool(segments)
+        for segment in segments:
+            assert start_position == segment.start_position < segment.end_position < end_position
+            start_position = segment.end_position
+    assert split_count > 500
+
+
+@contextlib.asynccontextmanager
+async def start_splitting_engines(root, monkeypatch, timeout_s=60.0):
+    """Yield engines that give a random segment of each prompt to each of the other nodes."""
+    rng = random.Random(1)
+
+    def split_randomly(_costs, start_position, end_position, _home, peers):
+        cuts = sorted(rng.sample(range(start_position + 1, end_position), len(peers)))
+        ranges = itertools.pairwise([start_position, *cuts])
+        return tuple(Segment(peer.name, *item) for peer, item in zip(peers, ranges, strict=True))
+
+    monkeypatch.setattr(prefill_planning, "split_prefill", split_randomly)
+    monkeypatch.setattr(prefill_planning, "_MAX_INTERACTIVE_PREFILL_S", 60.0)
+    monkeypatch.setattr(prefill_planning, "_MAX_INTERACTIVE_BACKLOG_S", 60.0)
+    monkeypatch.setattr(segment_client, "SEGMENT_TIMEOUT_S", timeout_s)
+    monkeypatch.setattr(segment_server, "SEGMENT_TIMEOUT_S", timeout_s)
+    async with start_engines(root, replica_count=2) as nodes:
+        await nodes[0].engine.segment_client.refresh_offers()
+        yield nodes
+        await wait_until(lambda: not any(node.kv_cache.get_usage().lease_count for node in nodes))
+        assert not any(node.kv_cache.get_usage().cache_count for node in nodes[1:])
+
+
+def count_prefills(node):
+    statistics = node.engine.get_statistics()
+    return statistics["parallel_prefills"], statistics["failed_parallel_prefills"]
+
+
+async def test_peer_that_starts_a_prefill_is_offered_at_a_lower_speed(tmp_path, monkeypatch):
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, *_):
+        clients = home.engine.segment_client, peer.engine.segment_client
+        await clients[1].refresh_offers()
+        clients[1].notify_peers(3600)
+        await wait_until(lambda: min(node.speed for node in clients[0].list_peers()) < 1e-3)
+        assert max(node.speed for node in clients[0].list_peers()) > 1e-3
+
+
+async def test_replies_match_reference(tmp_path, monkeypatch):
+    async def run_dialogue(home, message_lengths):
+        request = create_request(str(message_lengths), message_lengths[0])
+        turns = [(request, await home.generate(request))]
+        for length in message_lengths[1:]:
+            request = create_next_request(*turns[-1], length)
+            turns.append((request, await home.generate(request)))
+        return turns
+
+    dialogues = [(3, 242, 3), (245, 600), (1500, 40)]
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, *peers):
+        histories = await asyncio.gather(*(run_dialogue(home, item) for item in dialogues))
+        assert count_prefills(home) == (7, 0)
+        assert all(peer.engine.get_statistics()["prefill_tokens"] for peer in peers)
+    for request, result in itertools.chain(*histories):
+        assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize("is_healed", [False, True])
+async def test_home_recomputes_after_lost_frames(tmp_path, monkeypatch, is_healed):
+    request = create_request("key", 1200)
+    async with start_splitting_engines(tmp_path, monkeypatch, timeout_s=3.0) as (home, peer, _):
+        generation = asyncio.create_task(home.generate(request))
+        link = home.transport.get_link_state(peer.transport.config.site.name)
+        link.is_blocked = True
+        streams = home.engine.dispatcher.exchange.kv_streams
+        indices = home.engine.dispatcher.exchange.open_kv_streams
+
+        def has_lost_a_frame():
+            open_streams = [streams[indices.values[index]] for index in range(indices.count)]
+            return any(item.channel.link.is_blocked and item.output.layer for item in open_streams)
+
+        await wait_until(has_lost_a_frame)
+        link.is_blocked = not is_healed
+        result = await generation
+        assert count_prefills(home) == (1, 1)
+    assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize("tier", ["disk", "damaged_disk", "peer"])
+async def test_segments_follow_a_cache_that_is_still_loading(tmp_path, monkeypatch, tier):
+    request = create_request("key", 700)
+    async with start_splitting_engines(tmp_path, monkeypatch, timeout_s=3.0) as (home, peer, _):
+        request = create_next_request(request, await home.generate(request), 300)
+        await evict_from_memory(home.kv_cache)
+        if tier == "peer":
+            transfer, _ = (CacheTransfer(node.kv_cache, node.transport) for node in (home, peer))
+            assert await transfer.send_cache(peer.name, "key")
+            home.kv_cache.drop("key")
+            assert await transfer.attach_cache(peer.name, "key")
+            peer.kv_cache.drop("key")
+        if tier == "damaged_disk":
+            (path,) = tmp_path.rglob("*.kv")
+            path.write_bytes(bytes(path.stat().st_size))
+        result = await home.generate(request)
+        assert count_prefills(home)[0] == 2
+        assert (home.kv_cache.get_usage().loaded_bytes > 0) == (tier != "damaged_disk")
+    assert result.num_cached_tokens == (0 if tier == "damaged_disk" else 711)
+    assert_matches_reference(request, result)
+
+
+async def test_home_computes_a_segment_that_is_refused(tmp_path, monkeypatch):
+    request = create_request("key", 600)
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, _):
+        monkeypatch.setattr(peer.kv_cache, "acquire", lambda *_arguments: None)
+        result = await home.generate(request)
+        assert count_prefills(home) == (1, 1)
+    assert_matches_reference(request, result)
+
+
+async def test_abort_frees_the_leases_of_peers_and_keeps_a_valid_cache(tmp_path, monkeypatch):
+    request = create_request("key", 1500, max_tokens=200)
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, peer, _):
+        generation = home.engine.submit(request, lambda _token_ids: None)
+        await wait_until(lambda: peer.engine.get_statistics()["prefill_tokens"])
+        generation.abort()
+        with pytest.raises(UnavailableError, match="aborted"):
+            await generation.wait()
+        request = create_request("key", 10, request.prompt_token_ids)
+        result = await home.generate(request)
+    assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize(
+    "request_fields", [(0, [-1]), (0, [MODEL.config.vocab_size]), (32_768, [65])]
+)
+async def test_invalid_segment_is_refused(tmp_path, request_fields):
+    async with start_engines(tmp_path) as (home, peer, _):
+        request = SegmentRequest(1, *request_fields)
+        with pytest.raises(InvalidRequestError):
+            await home.transport.call_stream(peer.name, COMPUTE_SEGMENT, request, print)
+
+
+async def test_offer_of_a_removed_peer_is_dropped_before_the_next_refresh(tmp_path):
+    async with start_engines(tmp_path) as (home, removed, other):
+        client = home.engine.segment_client
+        await client.refresh_offers()
+        assert {peer.name for peer in client.list_peers()} == {removed.name, other.name}
+        home.engine.dispatcher.set_peer_experts(removed.name, None)
+        assert [peer.name for peer in client.list_peers()] == [other.name]
+
+
+async def test_streams_carry_no_kv_of_a_blocks_previous_owner(tmp_path, monkeypatch):
+    request = create_request("key", 20)
+    async with start_splitting_engines(tmp_path, monkeypatch) as nodes:
+        pools = [node.kv_cache.pool[:, :8] for node in nodes]
+        for marker, pool in enumerate(pools, 1):
+            pool.fill(marker)
+        with monkeypatch.context() as patch:
+            patch.setattr(prefill_planning, "split_prefill", lambda *_: ())
+            request = create_next_request(request, await nodes[0].generate(request), 20)
+        for next_request in request, create_request("other-key", 20):
+            assert_matches_reference(next_request, await nodes[0].generate(next_request))
+            for own_marker, pool in enumerate(pools, 1):
+                markers = {item for item in (1, 2, 3) if bytes([item]) * 256 in pool.tobytes()}
+                assert markers == {own_marker}
+        assert count_prefills(nodes[0]) == (2, 0)
+
+
+async def test_expert_sites_include_those_that_computed_segments(tmp_path, monkeypatch):
+    async with start_splitting_engines(tmp_path, monkeypatch) as nodes:
+        for node in nodes:
+            node.engine.dispatcher.set_local_experts(np.ones(EXPERT_SHAPE, np.bool_))
+        result = await nodes[0].generate(create_request("key", 100, max_tokens=1))
+    assert result.expert_sites == ("edge-1", "edge-2", "edge-3")

@@ -1,0 +1,151 @@
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from stickymoe.engine.load_control.batching_policy import BatchingParameters
+from stickymoe.engine.load_control.speculation_policy import (
+    SpeculationParameters,
+    choose_speculation,
+)
+from tests.support.configs import create_topology
+from tests.support.engines import (
+    MODEL,
+    assert_matches_reference,
+    create_next_request,
+    create_request,
+    start_engines,
+)
+from tests.support.waiting import wait_until
+
+
+async def force_speculation(monkeypatch, node, min_probability=0.01):
+    """Enable large drafts regardless of the load on the test machine."""
+    parameters = SpeculationParameters(True, min_probability)
+    monkeypatch.setattr("stickymoe.engine.engine.choose_speculation", lambda *_, **__: parameters)
+    await wait_until(lambda: node.engine._scheduler.drafter.is_enabled)
+
+
+@pytest.mark.parametrize("core_count", [1, 4])
+async def test_replies_match_reference_for_all_sampling_options(tmp_path, monkeypatch, core_count):
+    options = [{"max_tokens": count} for count in (1, 2, 3, 4, 5, 100)]
+    options += [{"max_tokens": 60, "temperature": value} for value in (0.0, 0.5, 30.0, 1e6)]
+    options += [{"max_tokens": 400, "ignore_eos": False, "top_p": value} for value in (0.9, 1, 1)]
+    requests = [
+        create_request(f"key-{seed}", 245 + seed, seed=seed, **fields)
+        for seed, fields in enumerate(options)
+    ]
+    topology = create_topology(site_fields={"cores_per_node": core_count})
+    async with start_engines(tmp_path, topology) as (node, *_):
+        await force_speculation(monkeypatch, node)
+        results = await asyncio.gather(*map(node.generate, requests))
+        statistics = node.engine.get_statistics()
+    assert any(result.finish_reason == "stop" for result in results)
+    for request, result in zip(requests, results, strict=True):
+        assert_matches_reference(request, result)
+    pass_count, accepted_count = statistics["decode_rows"], statistics["accepted_tokens"]
+    assert pass_count / 2 < accepted_count < statistics["drafted_tokens"]
+    assert statistics["decode_tokens"] == len(requests) + pass_count + accepted_count
+    assert statistics["remote_waits"] <= 24 * pass_count
+
+
+async def test_prompt_lookup_matches_reference(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.engine.speculation.logit_table._MAX_TABLE_VOCAB_SIZE", 0)
+    # Every token is followed by the end token, so the end token is drafted and then sampled.
+    history = [item for token in range(32, 127) for item in (token, MODEL.config.eos_token_id)]
+    requests = [create_request("greedy", 200, max_tokens=150, temperature=0.0)]
+    requests += [
+        create_request(f"key-{seed}", 1, history, seed, max_tokens=100, ignore_eos=False)
+        for seed in range(6)
+    ]
+    async with start_engines(tmp_path) as (node, *_):
+        await force_speculation(monkeypatch, node)
+        results = await asyncio.gather(*map(node.generate, requests))
+        assert node.engine.get_statistics()["accepted_tokens"] > 0
+    assert any(result.finish_reason == "stop" for result in results)
+    for request, result in zip(requests, results, strict=True):
+        assert MODEL.config.eos_token_id not in result.output_token_ids
+        assert_matches_reference(request, result)
+
+
+async def test_drafts_are_truncated_to_fit_a_cohort(tmp_path, monkeypatch):
+    parameters = BatchingParameters(max_cohort_size=64, max_cohort_count=1)
+    monkeypatch.setattr("stickymoe.engine.engine.choose_batching", lambda *_: parameters)
+    requests = [create_request(f"key-{index}", 5, seed=index % 2) for index in range(64)]
+    async with start_engines(tmp_path) as (node, *_):
+        await force_speculation(monkeypatch, node, min_probability=0.001)
+        results = await asyncio.gather(*map(node.generate, requests))
+    assert results == results[:2] * 32
+    assert_matches_reference(requests[0], results[0])
+
+
+@pytest.mark.parametrize("eviction_keys", [(), ("a", "b")], ids=["resident", "spilled"])
+@pytest.mark.parametrize("token_count", [768, 780], ids=["full_block", "partial_block"])
+async def test_rejected_rows_do_not_affect_the_next_turn(
+    tmp_path, monkeypatch, token_count, eviction_keys
+):
+    topology = create_topology(site_fields={"kv_memory_mib": 2}, max_context_tokens=1024)
+    first_request = create_request("key", token_count - 40, max_tokens=40)
+    async with start_engines(tmp_path, topology) as (node, *_):
+        await force_speculation(monkeypatch, node)
+        request = create_next_request(first_request, await node.generate(first_request), 1)
+        await wait_until(lambda: node.kv_cache.get_usage().written_bytes > 0)
+        await asyncio.gather(*(node.generate(create_request(key, 900)) for key in eviction_keys))
+        result = await node.generate(request)
+    assert result.num_cached_tokens == token_count - 1
+    assert_matches_reference(request, result)
+
+
+async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypatch):
+    async def abort_and_continue(node, seed):
+        request, token_ids = create_request(f"key-{seed}", 20, seed=seed, max_tokens=900), []
+        generation = node.engine.submit(request, token_ids.extend)
+        await wait_until(lambda: len(token_ids) > 5 + seed)
+        generation.abort()
+        request = create_next_request(request, SimpleNamespace(output_token_ids=token_ids), 1)
+        return request, await node.generate(request)
+
+    async with start_engines(tmp_path) as (node, *_):
+        await force_speculation(monkeypatch, node)
+        outcomes = await asyncio.gather(*(abort_and_continue(node, seed) for seed in range(6)))
+    for request, result in outcomes:
+        assert result.num_cached_tokens >= len(request.prompt_token_ids) - 2
+        assert_matches_reference(request, result)
+
+
+def choose_parameters(policy="auto", is_paced=False, is_mostly_local=False, **fields):
+    monitor = SimpleNamespace(
+        **{"decode_utilization": 0.1, "pass_s": 0.08, "expert_wait_s": 0.07} | fields
+    )
+    forecast = SimpleNamespace(is_mostly_local=is_mostly_local, cohort_token_gap_s=0.08)
+    return choose_speculation(policy, MODEL.config, monitor, forecast, is_paced)
+
+
+@pytest.mark.parametrize("fields", [{"policy": "off"}, {"pass_s": 0}])
+def test_speculation_is_disabled_by_policy_and_until_a_pass_is_measured(fields):
+    assert choose_parameters().is_enabled
+    assert not choose_parameters(**fields).is_enabled
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"decode_utilization": 0.5},
+        {"pass_s": 0.002},
+        {"pass_s": 0.14},
+        {"is_mostly_local": True, "expert_wait_s": 0.03},
+        {"is_paced": True, "expert_wait_s": 0.12},
+    ],
+)
+def test_threshold_rises_with_the_cost_of_a_draft_row(fields):
+    assert choose_parameters().min_probability < choose_parameters(**fields).min_probability < 1
+
+
+def test_mostly_local_home_drafts_freely_once_its_cohorts_wait_at_most_layers():
+    assert choose_parameters(is_mostly_local=True, expert_wait_s=0.07) == choose_parameters()
+
+
+@pytest.mark.parametrize("fields", [{"is_paced": True}, {"policy": "always"}])
+def test_long_passes_do_not_raise_the_threshold_if_paced_or_always(fields):
+    parameters = choose_parameters(pass_s=0.14, **fields)
+    assert parameters.min_probability <= choose_parameters().min_probability

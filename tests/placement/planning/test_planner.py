@@ -1,0 +1,172 @@
+import dataclasses
+
+import numpy as np
+import pytest
+
+from stickymoe.placement.planning.coverage import add_replicas, cover_experts
+from stickymoe.placement.planning.forecast import compute_forecast, compute_shares
+from stickymoe.placement.planning.network import Network
+from stickymoe.placement.planning.planner import (
+    QUICK_MOVE_COUNT,
+    create_prior_popularity,
+    plan_placement,
+    replan_placement,
+)
+from stickymoe.placement.planning.search import optimize_placement
+from stickymoe.placement.planning.transition import plan_step
+from tests.support.configs import create_topology
+from tests.support.placement import (
+    MODEL_CONFIG,
+    assert_within_limits,
+    create_random_problem,
+    create_skewed_popularity,
+    load_scenario,
+)
+
+POLICIES = ["latency", "striped", "eplb"]
+POPULARITY = create_skewed_popularity()
+
+
+def create_network(topology, site_indices=None):
+    sites = [topology.sites[index] for index in site_indices or range(len(topology.sites))]
+    return Network.from_topology(topology, MODEL_CONFIG, sites)
+
+
+def count_coverable_experts(problem):
+    _, layer_count, expert_count = problem.shape
+    usable_slots = np.minimum(problem.slot_limits, layer_count * problem.layer_limits)
+    return min(usable_slots.sum(), layer_count * expert_count)
+
+
+def create_random_placement(problem, rng):
+    placement = np.zeros(problem.shape, bool)
+    is_selected = rng.random(problem.shape[0]) < 0.8
+    return add_replicas(problem, placement, rng.random(problem.shape) < 0.3, is_selected)
+
+
+def run_transition(problem, current, target):
+    """Return every placement from `current` on, checking that no step loses an expert."""
+    placements = [current]
+    while not np.array_equal(step := plan_step(problem, placements[-1], target), placements[-1]):
+        assert_within_limits(problem, step)
+        assert np.array_equal((step & placements[-1]).any(0), placements[-1].any(0))
+        placements.append(step)
+        assert len(placements) < 200
+    return placements
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_search_keeps_maximum_coverage_within_limits(seed):
+    rng = np.random.default_rng(seed)
+    problem = create_random_problem(rng)
+    current = create_random_placement(problem, rng)
+    covered = cover_experts(problem, current, chunk_size=int(rng.integers(1, 20)))
+    optimized, cost = optimize_placement(problem, covered, current, 2000, seed)
+    for placement in (covered, optimized):
+        assert_within_limits(problem, placement)
+        assert placement.any(0).sum() == count_coverable_experts(problem)
+    assert cost <= optimize_placement(problem, covered, current, 0)[1]
+    assert cost == optimize_placement(problem, optimized, current, 0)[1]
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_repair_steps_reach_maximum_coverage(seed):
+    rng = np.random.default_rng(seed)
+    problem = create_random_problem(rng)
+    current = create_random_placement(problem, rng)
+    target = replan_placement(problem, "eplb" if seed % 2 else "latency", current, 2000)
+    final = run_transition(problem, current, target)[-1]
+    if target.any(0).all():
+        assert final.any(0).all()
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+@pytest.mark.parametrize(
+    "topology",
+    [
+        load_scenario("one-metro"),
+        create_topology(),
+        create_topology(4, {"expert_slots": 768, "max_experts_per_layer": 32}),
+        create_topology(9, {"expert_slots": 384, "max_experts_per_layer": 32}),
+    ],
+)
+def test_initial_placement_is_deterministic_with_two_copies(topology, policy):
+    problem = create_network(topology).create_problem(POPULARITY, has_backup=False)
+    placement = plan_placement(problem, policy)
+    assert_within_limits(problem, placement)
+    assert placement.sum(0).min() >= 2
+    assert np.array_equal(placement, plan_placement(problem, policy))
+
+
+def test_latency_policy_beats_the_baselines_with_even_load():
+    network = create_network(load_scenario("one-metro"), range(5))
+    problem = network.create_problem(POPULARITY, has_backup=True)
+    placements = {policy: plan_placement(problem, policy) for policy in POLICIES}
+    mean_gaps_s, worst_cohort_gaps_s = {}, {}
+    for policy, placement in placements.items():
+        forecasts = [compute_forecast(network, placement, POPULARITY, home) for home in range(5)]
+        mean_gaps_s[policy] = np.mean([forecast.token_gap_s for forecast in forecasts])
+        worst_cohort_gaps_s[policy] = max(forecast.cohort_token_gap_s for forecast in forecasts)
+    assert mean_gaps_s["latency"] < 0.070 < mean_gaps_s["eplb"] < mean_gaps_s["striped"]
+    assert worst_cohort_gaps_s["latency"] < 0.110 < worst_cohort_gaps_s["eplb"]
+    shares = [compute_shares(placements["latency"], POPULARITY, row) for row in problem.delays_s]
+    assert np.mean(shares, axis=(0, 1)).max() < 1.25 / 5
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+@pytest.mark.parametrize("lost_site", [0, 3])
+def test_four_full_sites_hold_the_model_after_a_loss(policy, lost_site):
+    topology = load_scenario("one-metro")
+    survivors = [index for index in range(5) if index != lost_site]
+    problem = create_network(topology, range(5)).create_problem(POPULARITY, has_backup=True)
+    current = plan_placement(problem, policy)[survivors]
+    problem = create_network(topology, survivors).create_problem(POPULARITY, has_backup=True)
+    target = replan_placement(problem, policy, current, move_count=0)
+    assert not current.any(0).all()
+    assert run_transition(problem, current, target)[-1].any(0).all()
+    assert replan_placement(problem, "striped", target, QUICK_MOVE_COUNT) is target
+
+
+@pytest.mark.parametrize("lost_site", range(5))
+def test_experts_left_only_on_clouds_are_repaired_in_few_steps(lost_site):
+    topology = load_scenario("one-metro")
+    survivors = [index for index in range(7) if index != lost_site]
+    problem = create_network(topology).create_problem(POPULARITY, has_backup=False)
+    current = plan_placement(problem, "latency")[survivors]
+    problem = create_network(topology, survivors).create_problem(POPULARITY, has_backup=False)
+    target = replan_placement(problem, "latency", current, move_count=0)
+    assert run_transition(problem, current, target)[:5][-1][:4].any(0).all()
+
+
+@pytest.mark.parametrize("policy", ["latency", "eplb"])
+def test_sampling_noise_does_not_change_the_placement(policy):
+    network = create_network(load_scenario("two-metros"), [0, 1, 2, 3, 4, 10])
+    problem = network.create_problem(POPULARITY, has_backup=True)
+    current = plan_placement(problem, policy)
+    sampled = np.random.default_rng(0).multinomial(20_000, POPULARITY) / 20_000
+    noisy_problem = dataclasses.replace(problem, popularity=sampled)
+    assert replan_placement(noisy_problem, policy, current, QUICK_MOVE_COUNT) is current
+
+
+@pytest.mark.parametrize("policy", ["latency", "eplb"])
+def test_first_traffic_moves_the_hottest_experts_to_a_distant_cloud(policy):
+    network = create_network(load_scenario("two-metros"), [5, 6, 7, 8, 9, 11])
+    prior_problem = network.create_problem(create_prior_popularity(MODEL_CONFIG), has_backup=True)
+    current = plan_placement(prior_problem, policy)
+    problem = network.create_problem(POPULARITY, has_backup=True)
+    target = replan_placement(problem, policy, current, QUICK_MOVE_COUNT)
+    final = run_transition(problem, current, target)[-1]
+    assert np.array_equal(final[5], np.sort(POPULARITY)[:, [-48]] <= POPULARITY)
+    if policy == "eplb":
+        assert final[:, POPULARITY.max() == POPULARITY].all()
+
+
+def test_topic_shift_never_leaves_an_expert_only_on_a_distant_site():
+    network = create_network(load_scenario("two-metros"), [5, 6, 7, 8, 9, 11])
+    current = plan_placement(network.create_problem(POPULARITY, has_backup=True), "latency")
+    problem = network.create_problem(create_skewed_popularity(seed=1), has_backup=True)
+    target = plan_placement(problem, "latency")
+    placements = run_transition(problem, current, target)
+    assert len(placements) > 1
+    assert not (target & ~placements[-1]).any()
+    assert all(placement[:5].any(0).all() for placement in placements)

@@ -1,0 +1,73 @@
+from types import SimpleNamespace
+
+import pytest
+
+from stickymoe.placement.runtime.telemetry import Telemetry
+from tests.support.configs import create_topology
+from tests.support.placement import MODEL_CONFIG, RecordingDispatcher
+
+PEERS = {f"edge-{number}": f"edge-{number}-0" for number in (2, 3, 4)}
+
+
+@pytest.fixture
+def dispatcher():
+    return RecordingDispatcher(on_local_change=None)
+
+
+@pytest.fixture
+def telemetry(dispatcher):
+    topology = create_topology(4, link_fields={"rtt_ms": 3})
+    view = SimpleNamespace(topology=topology, site=topology.sites[0], model_config=MODEL_CONFIG)
+    return Telemetry(view, dispatcher, lambda node: 0.02 if node == "edge-4-0" else 0.0035)
+
+
+def record_latencies(telemetry, dispatcher, latencies_s, sample_count=1):
+    dispatcher.peer_latencies_s = dict(zip(PEERS.values(), latencies_s, strict=True))
+    for _ in range(sample_count):
+        telemetry.record_sample(PEERS, elapsed_s=3)
+
+
+def test_routing_counts_decay(telemetry, dispatcher):
+    dispatcher.routing_counts[0, 0] = 1000
+    telemetry.record_sample(PEERS, elapsed_s=3)
+    dispatcher.routing_counts[0, 1] = 1000
+    telemetry.record_sample(PEERS, elapsed_s=20)
+    assert telemetry.routing_counts[0, :3] == pytest.approx([500, 1000, 0])
+
+
+def test_only_a_large_deviation_overrides_the_configured_round_trip(telemetry):
+    telemetry.record_sample(PEERS, elapsed_s=3)
+    assert telemetry.rtts_s == {"edge-4": 0.02}
+
+
+def test_slow_pings_are_ignored_while_expert_calls_are_fast(telemetry, dispatcher):
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.004])
+    assert telemetry.rtts_s == {}
+
+
+def test_only_a_lasting_delay_overrides_the_round_trip(telemetry, dispatcher):
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.004])
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.03], sample_count=3)
+    assert telemetry.rtts_s == {}
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.03], sample_count=10)
+    assert telemetry.rtts_s == {"edge-4": 0.02}
+
+
+def test_single_stall_and_uniform_slowdown_are_ignored(telemetry, dispatcher):
+    record_latencies(telemetry, dispatcher, [1.0, 0.004, 0.02])
+    record_latencies(telemetry, dispatcher, [0.054, 0.054, 0.07], sample_count=5)
+    assert telemetry.queue_delays_s == {}
+
+
+def test_queue_delay_of_a_slow_site_decays_slowly(telemetry, dispatcher):
+    record_latencies(telemetry, dispatcher, [0.04, 0.004, 0.02], sample_count=5)
+    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=20)
+    assert telemetry.queue_delays_s.keys() == {"edge-2"}
+    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=20)
+    assert telemetry.queue_delays_s == {}
+
+
+def test_a_node_that_delays_every_ping_but_not_every_call_has_a_queue_delay(telemetry, dispatcher):
+    dispatcher.peer_min_latencies_s = {"edge-4-0": 0.0035}
+    record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.012], sample_count=4)
+    assert telemetry.rtts_s == {} and telemetry.queue_delays_s.keys() == {"edge-4"}
