@@ -56,7 +56,7 @@ def test_every_imported_library_is_declared(syntax_nodes, specifiers):
     assert {canonicalize_name(distributions[module][0]) for module in modules} <= set(specifiers)
 
 
-@pytest.mark.parametrize("name", ["cryptography", "llvmlite", "numba", "pyopenssl"])
+@pytest.mark.parametrize("name", ["aiohttp", "cryptography", "llvmlite", "numba", "pyopenssl"])
 def test_library_whose_private_interface_is_used_has_an_upper_bound(specifiers, name):
     assert {specifier.operator for specifier in specifiers[name]} == {">=", "<"}
 
