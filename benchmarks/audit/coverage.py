@@ -23,7 +23,6 @@ from benchmarks.audit.throttling import DUTY_CYCLES_S
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.config.topology import Topology
-from stickymoe.engine.interface import NEARLY_FULL_PRESSURE
 from stickymoe.errors import ServiceError
 from tests.support.cluster import RunningCluster
 
@@ -37,7 +36,7 @@ STATUS_COUNTERS = {
         "refused_requests",
         "timed_out_requests",
     ),
-    "turn_counts": ("handovers", "home_failures"),
+    "turn_counts": ("home_failures",),
     "kv_cache": ("loaded_bytes", "failed_loads", "failed_writes"),
 }
 SLOW_MESSAGE = "node is slow"
@@ -104,7 +103,6 @@ def _list_sampled_states(pid: int, status: dict[str, Any]) -> list[str]:
     states = {
         "any state": True,
         "is_overloaded": load["is_overloaded"],
-        "memory_pressure that permits handover": load["memory_pressure"] > NEARLY_FULL_PRESSURE,
         "several pinned workers": _count_pinned_cpus(pid) > 1,
     }
     return [f"status samples with {name}" for name, is_present in states.items() if is_present]

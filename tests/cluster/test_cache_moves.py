@@ -1,4 +1,4 @@
-"""Handover, standby copies and drain between real nodes. Replies must equal the reference."""
+"""Standby copies and drain between real nodes. Replies must equal the reference."""
 
 import asyncio
 import itertools
@@ -51,21 +51,6 @@ async def start_filler_turn(client, dialogue_id, max_tokens):
     task = asyncio.create_task(client.put_turn(dialogue_id, 1, request, events.append))
     await wait_until(lambda: events, TIMEOUT_S)
     return task
-
-
-async def test_a_home_without_kv_memory_hands_over_a_spilled_dialogue(tmp_path):
-    topology = create_topology(3, {"kv_memory_mib": 8}, {"rtt_ms": 2}, max_context_tokens=9000)
-    with run_cluster(tmp_path, topology) as cluster:
-        first, filler_id = await create_dialogues_at_one_home(cluster)
-        async with cluster.connect(first.home) as client:
-            await wait_for_spilled_tokens(cluster, [first.home], 1200)
-            filler = await start_filler_turn(client, filler_id, 8900)
-            assert (await cluster.get_status(first.home))["load"]["memory_pressure"] > 0.9
-            second = await client.put_turn("a", 1, NEXT_REQUEST)
-            filler.cancel()
-            dialogue = await client.get_dialogue("a")
-    assert first.home != second.home and second.usage.cached_tokens > 1200
-    assert_equal_to_reference([dialogue])
 
 
 async def test_a_long_dialogue_resumes_from_its_standby_copy(tmp_path):

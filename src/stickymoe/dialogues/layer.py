@@ -19,7 +19,6 @@ from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.migration.cache_recovery import CacheRecovery
 from stickymoe.dialogues.migration.drain import Drainer
-from stickymoe.dialogues.migration.handover import HandoverService
 from stickymoe.dialogues.migration.moved_dialogues import MovedDialogueMonitor
 from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
@@ -80,11 +79,8 @@ class DialogueLayer:
         )
         self.purger = CachePurger(self.home, caches, watches, turn_log)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
-        handovers = HandoverService(config.name, self.home, self.balancer, engine, copier, costs)
         self.shedder = TurnShedder(config.name, membership, turn_log)
-        self._router = TurnRouter(
-            self.home, handovers, self.balancer, self.shedder, turn_log, transport
-        )
+        self._router = TurnRouter(self.home, self.balancer, self.shedder, turn_log, transport)
         self._deleter = DialogueDeleter(self.home)
         self._moved_dialogues = MovedDialogueMonitor(
             config.name, self.balancer.committed_load, membership, turn_log

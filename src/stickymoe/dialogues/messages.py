@@ -20,13 +20,6 @@ TURN_STARTED = -1
 """As a token count, tells an OpenAI request that a home has confirmed the turns before it."""
 
 
-class Handover(msgspec.Struct, frozen=True, array_like=True):
-    """Asks a node to take a dialogue from `source`, if its pressure is below the limit."""
-
-    source: str
-    pressure_limit: float
-
-
 class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
     """Who sent a turn. It is saved with the turn, and never changes the reply."""
 
@@ -62,8 +55,6 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """Nodes that failed or declined this request. The callee takes over from any of them."""
     parent_key: str | None = None
     """The dialogue from which this turn 0 branches. Its home is asked first, to reuse its cache."""
-    allows_handover: bool = False
-    handover: Handover | None = None
     parent_token_count: int = 0
     """The most tokens to reuse from the cache of `parent_key`."""
     origin: TurnOrigin = TurnOrigin()
@@ -95,7 +86,6 @@ class Redirect(msgspec.Struct, frozen=True, array_like=True):
     """The callee did not run the turn. `home` is None if it is draining or shutting down."""
 
     home: str | None
-    handover: Handover | None = None
 
 
 TurnOutcome = CompleteEvent | Redirect

@@ -14,7 +14,7 @@ from stickymoe.model.sampling import SamplingParams
 TokenCallback = Callable[[list[int]], None]
 
 NEARLY_FULL_PRESSURE = 0.9
-"""Above this pressure, a node computes no prompt segments for peers and is no handover target."""
+"""Above this pressure, a node computes no prompt segments for peers."""
 
 
 @dataclass(frozen=True)

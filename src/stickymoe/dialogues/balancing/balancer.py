@@ -168,17 +168,6 @@ class HomeBalancer:
             raise UnavailableError("every other reachable node is draining")
         return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
 
-    def select_handover_target(
-        self, key: str, pressure_limit: float, is_candidate: Callable[[str], bool]
-    ) -> str | None:
-        reports = {
-            node: report
-            for node, report in self._collect_reports({self._config.name}).items()
-            if report.pressure < pressure_limit and is_candidate(node)
-        }
-        get_rtt_ms = self._rtts_ms.__getitem__
-        return selection.select_handover_target(key, pressure_limit, reports, get_rtt_ms)
-
     def list_standby_nodes(self, key: str) -> list[str]:
         """Return the nodes that may hold a standby copy. Every node computes the same list."""
         return selection.select_standby_nodes(key, self._sites_by_node)

@@ -32,9 +32,6 @@ LIGHT_UTILIZATION = 0.5
 LIGHT_MEMORY_FRACTION = 0.5
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.
 MIN_SCATTER_WEIGHT, MAX_SCATTER_WEIGHT = 0.75, 1.25
-# A full home hands turns to nodes up to this pressure (journal/handover.md).
-FULL_HOME_HANDOVER_LIMIT = 0.93
-HANDOVER_MARGIN = 0.04
 MIN_REPORTED_PRESSURE = 0.5
 PRESSURE_TOLERANCE = 0.025
 
@@ -66,7 +63,7 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_nearly_full(self) -> bool:
-        return self.is_overloaded or self.pressure > NEARLY_FULL_PRESSURE - HANDOVER_MARGIN
+        return self.is_overloaded or self.pressure > NEARLY_FULL_PRESSURE
 
     def differs_from(self, previous: "LoadReport") -> bool:
         """Return whether the change is large enough to be sent to every node."""
@@ -126,25 +123,6 @@ def select_replacement_home(key: str, reports: Reports) -> str:
     }
     # A separate hash domain keeps this draw independent of the one that chose the lost home.
     return _select_by_rendezvous(f"replacement/{key}", log_weights)
-
-
-def get_handover_limit(pressure: float) -> float:
-    """Return the pressure up to which a node takes a turn from a home at `pressure`."""
-    return FULL_HOME_HANDOVER_LIMIT if pressure > 1 else NEARLY_FULL_PRESSURE
-
-
-def select_handover_target(
-    key: str, pressure_limit: float, reports: Reports, get_rtt_ms: Callable[[str], float]
-) -> str | None:
-    """Return a near node that is clearly below `pressure_limit`, drawn by its headroom."""
-    limit = pressure_limit - HANDOVER_MARGIN
-    log_weights = {
-        node: math.log(report.core_count * (limit - report.pressure))
-        - get_rtt_ms(node) / RTT_SCALE_MS
-        for node, report in reports.items()
-        if report.pressure < limit and all(report.eligibility)
-    }
-    return _select_by_rendezvous(f"handover/{key}", log_weights) if log_weights else None
 
 
 def select_standby_nodes(key: str, sites_by_node: Mapping[str, Site]) -> list[str]:

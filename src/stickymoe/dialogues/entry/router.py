@@ -15,13 +15,11 @@ from stickymoe.dialogues.messages import (
     DELETED_DURING_TURN,
     RUNNING_OTHER_REQUEST,
     TURN_STARTED,
-    Handover,
     Redirect,
     TextSink,
     TurnCall,
     TurnOutcome,
 )
-from stickymoe.dialogues.migration.handover import HandoverService
 from stickymoe.errors import BusyError, NotFoundError, TurnConflictError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
@@ -38,7 +36,6 @@ class RelayResponse(msgspec.Struct, array_like=True):
 
     event: CompleteEvent | None = None
     redirect_home: str | None = None
-    handover: Handover | None = None
 
 
 RUN_TURN = Method("dialogues.run_turn", TurnCall, RelayResponse, tuple[str, int])
@@ -118,20 +115,14 @@ class TurnRouter:
     def __init__(
         self,
         home: Home,
-        handovers: HandoverService,
         balancer: HomeBalancer,
         shedder: TurnShedder,
         turn_log: TurnLog,
         transport: Transport,
     ) -> None:
-        self.counters = Counter(
-            local_turns=0, relayed_turns=0, redirects=0, home_failures=0, handovers=0
-        )
+        self.counters = Counter(local_turns=0, relayed_turns=0, redirects=0, home_failures=0)
         self._node_name = transport.config.name
         self._home = home
-        self._handovers = handovers
-        policies = transport.config.topology.policies
-        self._allows_handover = policies.handover and policies.home_selection == "balanced"
         self._balancer = balancer
         self._shedder = shedder
         self._turn_log = turn_log
@@ -169,7 +160,6 @@ class TurnRouter:
         self, call: TurnCall, stream: ResumableSink, failed_nodes: list[str]
     ) -> CompleteEvent:
         hint = self._get_cached_hint(call.key)
-        call = replace(call, allows_handover=self._allows_handover)
         has_replaced_site = False
         for _ in range(MAX_ROUTING_ATTEMPTS):
             node, call = await self._resolve_home(call, hint)
@@ -196,11 +186,8 @@ class TurnRouter:
                 self._home_hints.put(call.key, node)
                 self._refused_turns.record_completion(call)
                 self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
-                self.counters["handovers"] += call.handover is not None
                 return outcome
             self.counters["redirects"] += 1
-            allows_handover = call.allows_handover and outcome.handover is None
-            call = replace(call, allows_handover=allows_handover, handover=outcome.handover)
             hint = outcome.home
             if hint is None:
                 call = call.exclude_node(node)
@@ -241,7 +228,7 @@ class TurnRouter:
         call = self._exclude_if_unavailable(replace(call, is_new_dialogue=False), hint)
         if not self._balancer.can_follow_hint(hint, call.excluded_nodes):
             hint = await self._turn_log.find_home(call.key)
-            call = self._exclude_if_unavailable(replace(call, handover=None), hint)
+            call = self._exclude_if_unavailable(call, hint)
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
         if node := self._balancer.find_reserving_node(call.waiter_key, call.excluded_nodes):
@@ -261,11 +248,11 @@ class TurnRouter:
     async def _call_home(self, node: str, call: TurnCall, stream: ResumableSink) -> TurnOutcome:
         stream.start_attempt(node)
         if node == self._node_name:
-            return await self._handovers.run_turn(call, _select_sink(call, stream.write))
+            return await self._home.run_turn(call, _select_sink(call, stream.write))
         response = await self._transport.call_stream(
             node, RUN_TURN, call, lambda item: stream.write(*item)
         )
-        return response.event or Redirect(response.redirect_home, response.handover)
+        return response.event or Redirect(response.redirect_home)
 
     async def _serve_relayed_turn(
         self, _peer: str, call: TurnCall, send_item: ItemCallback
@@ -277,7 +264,7 @@ class TurnRouter:
         if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.
             return RelayResponse()
         async with self._shedder.guard_turn():
-            outcome = await self._handovers.run_turn(call, sink)
+            outcome = await self._home.run_turn(call, sink)
         if isinstance(outcome, Redirect):
-            return RelayResponse(redirect_home=outcome.home, handover=outcome.handover)
+            return RelayResponse(redirect_home=outcome.home)
         return RelayResponse(event=outcome)

@@ -136,9 +136,7 @@ class Home:
     def open_view(self, key: str) -> DialogueLog:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
 
-    async def run_turn(
-        self, call: TurnCall, sink: TextSink | None, view: DialogueLog | None = None
-    ) -> TurnOutcome:
+    async def run_turn(self, call: TurnCall, sink: TextSink | None) -> TurnOutcome:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
         arrival_ns = time.monotonic_ns()
         try:
@@ -148,7 +146,7 @@ class Home:
             if (saved := await self.read_saved_turn(call)) is None:
                 raise
             return saved
-        view, has_read_log = view or self.open_view(call.key), False
+        view, has_read_log = self.open_view(call.key), False
         may_restore_cache = True
         while True:
             if may_restore_cache and self._can_start_turn(call, view):
@@ -273,8 +271,7 @@ class Home:
         return is_next_turn and not self._is_stopping and self._is_presumed_home(call, view)
 
     def _is_presumed_home(self, call: TurnCall, view: DialogueLog) -> bool:
-        is_handed_over = call.handover is not None and view.home == call.handover.source
-        return view.home == self._address.name or call.is_new_dialogue or is_handed_over
+        return view.home == self._address.name or call.is_new_dialogue
 
     async def _confirm_history(
         self, call: TurnCall, view: DialogueLog, turn: RunningTurn | None = None
@@ -306,7 +303,7 @@ class Home:
                 await view.take_over()  # Raises unless two replicas have space for the turn.
             self._retain_view(call.key, view)
             return self._find_saved_turn(call, view)
-        if turn is not None and (call.index == 0 or call.handover is not None):
+        if turn is not None and call.index == 0:
             turn.require_generation()  # After a refusal, the turn is free to start elsewhere.
         lost_home = view.home if turn is None and view.home in call.excluded_nodes else None
         await view.take_over()
