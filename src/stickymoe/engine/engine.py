@@ -149,7 +149,14 @@ class Engine:
         self._executor.abort_sequences()
 
     def get_load(self) -> EngineLoad:
-        return self._admission.get_load()
+        forecast = self._get_forecast()
+        sample = self._monitor.get_sample(forecast.cohort_token_gap_s if forecast else 0.0)
+        return dataclasses.replace(
+            self._admission.get_load(),
+            token_gap_s=sample.token_gap_s,
+            event_loop_utilization=sample.event_loop_utilization,
+            kv_fraction=self._kv_cache.get_leased_fraction(),
+        )
 
     def count_waiting_sequences(self) -> int:
         """Count the admitted sequences that have prompt tokens not yet scheduled."""

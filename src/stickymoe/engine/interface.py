@@ -90,6 +90,11 @@ class EngineLoad:
     """`utilization` without prefill attention, which fills all idle time during rebuilds."""
     reserving_key: str | None = None
     """The `waiter_key` of the starved turn for which KV memory is being kept free."""
+    token_gap_s: float = 0.0
+    """The recent time per token before pacing, or the forecast if the node is idle."""
+    event_loop_utilization: float = 0.0
+    kv_fraction: float = 0.0
+    """The fraction of KV memory that admitted turns hold."""
 
 
 class Generation(Protocol):

@@ -23,3 +23,15 @@ def test_one_pause_during_prefill_barely_changes_the_slowdown():
 
 def test_a_lasting_slowdown_is_measured():
     assert measure_slowdown([20] * 30) == pytest.approx(20, rel=0.01)
+
+
+def test_token_gap_is_the_pass_over_its_tokens_and_the_forecast_when_idle():
+    counters = EngineStatistics().get_fields() | dataclasses.asdict(GapCounters())
+    monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0)
+    assert monitor.get_sample(forecast_pass_s=0.06).token_gap_s == 0.06
+    counters.update(decode_rows=10, accepted_tokens=10, decode_latency_ns=2 * 10**9)
+    monitor.record_sample()
+    assert monitor.get_sample(forecast_pass_s=0.06).token_gap_s == pytest.approx(0.1)
+    for _ in range(20):
+        monitor.record_sample()
+    assert monitor.get_sample(forecast_pass_s=0.06).pass_s == 0.06
