@@ -30,7 +30,6 @@ from stickymoe.dialogues.home.lifecycle import DELETED_BEFORE_TURN
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.messages import (
     DELETED_DURING_TURN,
-    TURN_STARTED,
     TextSink,
     TurnCall,
     TurnOrigin,
@@ -477,13 +476,12 @@ class ChatService:
         text_parts: list[str] = []
 
         def write_text(text: str, token_count: int) -> None:
-            if token_count == TURN_STARTED:
-                call.may_commit_position.set()
-                return
             text_parts.append(text)
             context.sink(text, token_count)
 
-        event = await self._dialogues.route_turn(turn_call, write_text)
+        event = await self._dialogues.route_turn(
+            turn_call, write_text, call.may_commit_position.set
+        )
         # Two attempts import different token ids if the parent is deleted between them.
         if "".join(text_parts) != event.reply:
             raise UnavailableError("another attempt of this request saved a different reply")

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from stickymoe.schema import CompleteEvent, TurnInput
+from stickymoe.schema import TurnInput
 
 DELETED_DURING_TURN = "the dialogue was deleted during the turn"
 """The message of the NotFoundError of a turn that had started, and so must not start elsewhere."""
@@ -16,8 +16,6 @@ TextSink = Callable[[str, int], None]
 
 A call without text and tokens is a keep-alive: the turn is admitted, and its prefill is running.
 """
-TURN_STARTED = -1
-"""As a token count, tells an OpenAI request that a home has confirmed the turns before it."""
 
 
 class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
@@ -72,6 +70,10 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """See `GenerationRequest.retry_key`."""
     is_source_confirmed: bool = False
     """An earlier home has started this turn, so a deletion of `origin.source_id` cannot end it."""
+    starting_after: int = 0
+    """The reply tokens whose text the client has. Only the entry node uses it."""
+    sent_token_ids: tuple[int, ...] = ()
+    """The reply's tokens from earlier attempts, which a new home verifies instead of decoding."""
 
     @property
     def waiter_key(self) -> str:
@@ -82,10 +84,7 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})
 
 
-class Redirect(msgspec.Struct, frozen=True, array_like=True):
+class Redirect(msgspec.Struct, frozen=True, array_like=True, tag=4):
     """The callee did not run the turn. `home` is None if it is draining or shutting down."""
 
     home: str | None
-
-
-TurnOutcome = CompleteEvent | Redirect

@@ -11,7 +11,7 @@ from stickymoe.errors import UnavailableError
 
 @pytest.mark.parametrize("text", ["", "abc"])
 async def test_error_event_has_the_next_sequence_number(cluster, monkeypatch, text):
-    async def fail_after_text(_router, _call, sink):
+    async def fail_after_text(_router, _call, sink, *_):
         sink(text, len(text))
         raise UnavailableError("no quorum")
 

@@ -87,10 +87,10 @@ async def test_not_found_is_final_for_a_branch_whose_first_attempt_is_delayed(cl
     first = await sender.send(node, "hello")
     is_imported, may_route = asyncio.Event(), asyncio.Event()
 
-    async def route_later(call, sink):
+    async def route_later(call, sink, *arguments):
         is_imported.set()
         await may_route.wait()
-        return await TurnRouter.run_turn(node.dialogues._router, call, sink)
+        return await TurnRouter.run_turn(node.dialogues._router, call, sink, *arguments)
 
     monkeypatch.setattr(node.dialogues._router, "run_turn", route_later)
     fields = {"previous_response_id": first.id, "instructions": "new", "headers": KEY}
@@ -109,9 +109,9 @@ async def test_stream_fails_if_another_attempt_saved_a_different_reply(
 ):
     run_turn = TurnRouter.run_turn
 
-    async def stream_other_text(router, call, sink):
+    async def stream_other_text(router, call, sink, *arguments):
         sink("the reply on other token ids", 1)
-        return await run_turn(router, call, sink)
+        return await run_turn(router, call, sink, *arguments)
 
     with monkeypatch.context() as patch:
         patch.setattr(TurnRouter, "run_turn", stream_other_text)
@@ -319,9 +319,9 @@ async def test_retry_of_a_proposed_turn_does_not_wait_for_another_reply(cluster,
         await sender.send(node, messages, headers=KEY)
     may_wait_values, run_turn = [], TurnRouter.run_turn
 
-    async def record_call(router, call, sink):
+    async def record_call(router, call, sink, *arguments):
         may_wait_values.append(call.may_wait)
-        return await run_turn(router, call, sink)
+        return await run_turn(router, call, sink, *arguments)
 
     monkeypatch.setattr(TurnRouter, "run_turn", record_call)
     await sender.send(node, messages, headers=KEY)

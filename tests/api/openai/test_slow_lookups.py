@@ -188,7 +188,7 @@ async def test_late_refusal_is_an_explicit_busy(cluster, monkeypatch, is_streame
 async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, is_streamed):
     outcomes = asyncio.Queue()
 
-    async def delay_turn(_service, call, _sink):
+    async def delay_turn(_service, call, *_):
         await asyncio.sleep(LATE_REFUSAL_DELAY_S)
         if call.turn_input.message == "other":
             raise BusyError("refused")

@@ -139,8 +139,8 @@ async def test_a_first_turn_that_changes_its_home_reports_no_cached_tokens(clust
     await old_home.log.open_dialogue(KEY).take_over()
     old_home.engine.caches[KEY] = MODEL.tokenizer.encode_prompt("hello", None, True).tolist()
     call = TurnCall(KEY, 0, TurnInput(message="hello"), is_streamed=False)
-    event = await new_home.dialogues.home.run_turn(call.exclude_node(old_home.config.name), None)
-    assert event.usage.cached_tokens == 0
+    saved = await new_home.dialogues.home.run_turn(call.exclude_node(old_home.config.name), None)
+    assert saved.complete.usage.cached_tokens == 0
 
 
 async def test_a_turn_ends_the_slow_copy_that_leases_its_key(cluster, monkeypatch):

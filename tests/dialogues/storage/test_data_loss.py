@@ -94,11 +94,9 @@ async def test_running_turn_is_not_saved_on_another_history(loss):
     await home.put_turn(dialogue_id, 0, "lost")
     home.engine.token_limit = 1
     call = TurnCall(f"alice/{dialogue_id}", 1, TurnInput(message="next", max_tokens=12), True)
-    texts = []
-    turn = asyncio.create_task(
-        home.dialogues.home.run_turn(call, lambda text, _: texts.append(text))
-    )
-    await wait_until(lambda: texts)
+    events = []
+    turn = asyncio.create_task(home.dialogues.home.run_turn(call, events.append))
+    await wait_until(lambda: events)
     await loss.recover_shards()
     await loss.other.put_turn(dialogue_id, 0, "new")
     await verify_history(home, dialogue_id, 1)

@@ -1,114 +1,34 @@
 """Routes a turn from its entry node to its home, and replaces a home that cannot serve it."""
 
-import io
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 
-import msgspec
 from msgspec.structs import replace
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.entry.refused_turns import RefusedTurns
 from stickymoe.dialogues.entry.shedding import TurnShedder
+from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.messages import (
     DELETED_DURING_TURN,
     RUNNING_OTHER_REQUEST,
-    TURN_STARTED,
     Redirect,
     TextSink,
     TurnCall,
-    TurnOutcome,
 )
+from stickymoe.dialogues.relay.reply_stream import ReplyStream
+from stickymoe.dialogues.relay.rpc import TurnRelay
 from stickymoe.errors import BusyError, NotFoundError, TurnConflictError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
-from stickymoe.transport.rpc.methods import ItemCallback, Method, PeerUnavailableError
+from stickymoe.transport.rpc.methods import PeerUnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 
 HOME_HINT_CAPACITY = 50_000
 MAX_ROUTING_ATTEMPTS = 6
-
-
-class RelayResponse(msgspec.Struct, array_like=True):
-    """A TurnOutcome on the wire: a saved turn, or else a redirect."""
-
-    event: CompleteEvent | None = None
-    redirect_home: str | None = None
-
-
-RUN_TURN = Method("dialogues.run_turn", TurnCall, RelayResponse, tuple[str, int])
-
-
-class ResumableSink:
-    """Delivers a reply exactly once, although each home that is tried streams it from its start.
-
-    A home streams only on a confirmed history, so every attempt produces the same tokens, unless
-    faulty hardware changed one. The stream then sends no more text, and `finish` raises.
-    A keep-alive commits the HTTP status, so it is dropped while the home cannot reach an expert.
-    """
-
-    def __init__(self, sink: TextSink, has_expert_coverage: Callable[[str], bool]) -> None:
-        self.has_started_turn = False
-        self._home = ""
-        self._sink = sink
-        self._has_expert_coverage = has_expert_coverage
-        self._sent_text = io.StringIO(newline="")
-        self._has_diverged = False
-        self._sent_characters = self._sent_tokens = 0
-        self._received_characters = self._received_tokens = 0
-
-    def start_attempt(self, home: str) -> None:
-        """Expect the next `write` to come from `home`, and to begin at the start of the reply."""
-        self._home = home
-        self._received_characters = self._received_tokens = 0
-
-    def write(self, text: str, token_count: int) -> None:
-        """Text that a replacement home repeats becomes a keep-alive too."""
-        if token_count == TURN_STARTED:
-            self.has_started_turn = True
-            self._sink(text, token_count)
-        elif not self._send_unsent(text, token_count) and self._has_expert_coverage(self._home):
-            self._sink("", 0)
-
-    def finish(self, event: CompleteEvent) -> None:
-        """Send a replayed reply, or the replacement character of a truncated one."""
-        if not event.reply.startswith(self._sent_text.getvalue()):
-            raise UnavailableError(
-                "the streamed text differs from the saved reply: retry to get it"
-            )
-        self._has_diverged = False
-        self._received_characters = self._received_tokens = 0
-        self._send_unsent(event.reply, event.usage.completion_tokens)
-
-    def _send_unsent(self, text: str, token_count: int) -> bool:
-        self._sent_text.seek(self._received_characters)
-        self._has_diverged |= not text.startswith(self._sent_text.read(len(text)))
-        if self._has_diverged:
-            return False
-        unsent_text = text[self._sent_characters - self._received_characters :]
-        self._received_characters += len(text)
-        self._received_tokens += token_count
-        unsent_tokens = self._received_tokens - self._sent_tokens
-        if unsent_text or unsent_tokens > 0:
-            self._sent_text.write(unsent_text)
-            self._sent_characters += len(unsent_text)
-            self._sent_tokens = self._received_tokens
-            self._sink(unsent_text, unsent_tokens)
-            return True
-        return False
-
-
-def _select_sink(call: TurnCall, sink: TextSink) -> TextSink | None:
-    if call.is_streamed:
-        return sink
-
-    def forward_start(text: str, token_count: int) -> None:
-        if token_count == TURN_STARTED:
-            sink(text, token_count)
-
-    return forward_start if call.origin.request_id else None
 
 
 class TurnRouter:
@@ -129,14 +49,16 @@ class TurnRouter:
         self._transport = transport
         self._home_hints = LruCache[str](HOME_HINT_CAPACITY)
         self._refused_turns = RefusedTurns(balancer)
-        transport.register_stream(RUN_TURN, self._serve_relayed_turn)
+        self._relay = TurnRelay(transport, self._serve_turn)
 
-    async def run_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
-        stream = ResumableSink(sink, self._balancer.has_expert_coverage)
+    async def run_turn(
+        self, call: TurnCall, sink: TextSink, on_started: Callable[[], None] | None = None
+    ) -> CompleteEvent:
+        stream = ReplyStream(call, self._home.codec.tokenizer, sink, on_started)
         failed_nodes: list[str] = []
         try:
             async with self._shedder.guard_turn():
-                event = await self._try_homes(call, stream, failed_nodes)
+                saved = await self._try_homes(call, stream, failed_nodes)
         except BusyError as error:
             if not failed_nodes:
                 raise
@@ -153,17 +75,16 @@ class TurnRouter:
             if may_be_saved and error.message.endswith(RUNNING_OTHER_REQUEST):
                 raise UnavailableError(f"home {failed_nodes[0]} failed, and {error}") from error
             raise
-        stream.finish(event)
-        return event
+        stream.finish(saved)
+        return saved.complete
 
     async def _try_homes(
-        self, call: TurnCall, stream: ResumableSink, failed_nodes: list[str]
-    ) -> CompleteEvent:
+        self, call: TurnCall, stream: ReplyStream, failed_nodes: list[str]
+    ) -> Saved:
         hint = self._get_cached_hint(call.key)
         has_replaced_site = False
         for _ in range(MAX_ROUTING_ATTEMPTS):
             node, call = await self._resolve_home(call, hint)
-            call = replace(call, is_source_confirmed=stream.has_started_turn)
             try:
                 outcome = await self._call_home(node, call, stream)
             except UnavailableError as error:
@@ -182,7 +103,7 @@ class TurnRouter:
                 if not self._can_start_elsewhere(call, node):
                     raise
                 outcome = Redirect(None)
-            if isinstance(outcome, CompleteEvent):
+            if isinstance(outcome, Saved):
                 self._home_hints.put(call.key, node)
                 self._refused_turns.record_completion(call)
                 self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
@@ -245,26 +166,17 @@ class TurnRouter:
             call if node is None or self._balancer.is_available(node) else call.exclude_node(node)
         )
 
-    async def _call_home(self, node: str, call: TurnCall, stream: ResumableSink) -> TurnOutcome:
-        stream.start_attempt(node)
-        if node == self._node_name:
-            return await self._home.run_turn(call, _select_sink(call, stream.write))
-        response = await self._transport.call_stream(
-            node, RUN_TURN, call, lambda item: stream.write(*item)
+    async def _call_home(self, node: str, call: TurnCall, stream: ReplyStream) -> TurnOutcome:
+        stream.start_attempt(partial(self._balancer.has_expert_coverage, node))
+        call = replace(
+            call,
+            is_source_confirmed=stream.has_started_turn,
+            sent_token_ids=tuple(stream.token_ids),
         )
-        return response.event or Redirect(response.redirect_home)
+        return await self._relay.call_home(node, call, stream.handle_event)
 
-    async def _serve_relayed_turn(
-        self, _peer: str, call: TurnCall, send_item: ItemCallback
-    ) -> RelayResponse:
-        def relay_text(text: str, token_count: int) -> None:
-            send_item((text, token_count))
-
-        sink = _select_sink(call, relay_text)
+    async def _serve_turn(self, call: TurnCall, sink: EventSink) -> TurnOutcome:
         if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.
-            return RelayResponse()
+            return Redirect(None)
         async with self._shedder.guard_turn():
-            outcome = await self._home.run_turn(call, sink)
-        if isinstance(outcome, Redirect):
-            return RelayResponse(redirect_home=outcome.home)
-        return RelayResponse(event=outcome)
+            return await self._home.run_turn(call, sink)

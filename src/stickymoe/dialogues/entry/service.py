@@ -16,6 +16,7 @@ from stickymoe.dialogues.erasure.deletion import DialogueDeleter
 from stickymoe.dialogues.erasure.end_users import EndUserService
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.dialogues.storage.record_keys import build_dialogue_key
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.errors import BusyError, NotFoundError, RetryableError, ServiceError
@@ -76,16 +77,19 @@ class DialogueService:
             finally:
                 limiter.release_turn()
 
-    async def route_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
+    async def route_turn(
+        self, call: TurnCall, sink: TextSink, on_started: Callable[[], None] | None = None
+    ) -> CompleteEvent:
         """Like `run_turn`, for a request that is already inside `run_within_limits`."""
-        return await self._router.run_turn(call, sink)
+        return await self._router.run_turn(call, sink, on_started)
 
     async def replay_turn(self, call: TurnCall, sink: TextSink | None) -> CompleteEvent | None:
         """Like `run_turn`, but returns None unless the turn is saved."""
-        saved = await self._home.read_saved_turn(call)
-        if saved is not None and sink is not None:
-            sink(saved.reply, saved.usage.completion_tokens)
-        return saved
+        if (saved := await self._home.read_saved_turn(call)) is None:
+            return None
+        if sink is not None:
+            ReplyStream(call, self._home.codec.tokenizer, sink).finish(saved)
+        return saved.complete
 
     async def read_payloads(self, tenant: Tenant, dialogue_id: str) -> list[bytes]:
         """Read linearizably. An unknown or deleted dialogue has no payloads."""

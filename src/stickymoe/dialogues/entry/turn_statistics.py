@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from stickymoe.dialogues.messages import TURN_STARTED, TextSink
+from stickymoe.dialogues.messages import TextSink
 from stickymoe.errors import RetryableError, ServiceError, UnavailableError
 from stickymoe.slo import Outcome, compute_slowest_tenth_gap, judge_stream
 
@@ -77,7 +77,7 @@ class TurnStatistics:
         token_times: list[float] = []
 
         def write_text(text: str, token_count: int) -> None:
-            if sink is not None and token_count != TURN_STARTED:  # A PUT can join an OpenAI turn.
+            if sink is not None:
                 token_times.extend([time.monotonic()] * token_count)
                 sink(text, token_count)
 

@@ -19,6 +19,7 @@ import numpy as np
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
+from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.cache_copies import CacheCopier, LocalCaches
 from stickymoe.dialogues.home.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.home.running_turn import RunningTurn
@@ -27,10 +28,8 @@ from stickymoe.dialogues.messages import (
     DELETED_DURING_TURN,
     RUNNING_OTHER_REQUEST,
     Redirect,
-    TextSink,
     TurnCall,
     TurnOrigin,
-    TurnOutcome,
 )
 from stickymoe.dialogues.openai_tenants import OpenAiTenants
 from stickymoe.dialogues.prompt_log import PromptLogs
@@ -63,7 +62,7 @@ from stickymoe.errors import (
 from stickymoe.lru import LruCache
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.sampling import SamplingParams
-from stickymoe.schema import CompleteEvent, Usage
+from stickymoe.schema import Usage
 from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.service import DialogueLog, HistoryToken, TurnLog
 
@@ -136,7 +135,7 @@ class Home:
     def open_view(self, key: str) -> DialogueLog:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
 
-    async def run_turn(self, call: TurnCall, sink: TextSink | None) -> TurnOutcome:
+    async def run_turn(self, call: TurnCall, sink: EventSink | None) -> TurnOutcome:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
         arrival_ns = time.monotonic_ns()
         try:
@@ -156,7 +155,7 @@ class Home:
             is_next_index = call.index == len(view.payloads) and not view.is_deleted
             if turn is not None and self._can_join(turn, call):
                 if has_read_log:
-                    return await turn.join(sink)
+                    return await turn.join(call, sink)
                 # Other replicas may have saved and deleted the turn before this request arrived.
                 if (saved := await self.read_saved_turn(call)) is not None:
                     return saved
@@ -172,7 +171,7 @@ class Home:
             elif (outcome := await self._confirm_history(call, view)) is not None:
                 return outcome
 
-    async def read_saved_turn(self, call: TurnCall) -> CompleteEvent | None:
+    async def read_saved_turn(self, call: TurnCall) -> Saved | None:
         """Replay the turn if it is saved. Raises if its index conflicts or is deleted."""
         view = self.open_view(call.key)
         await view.read()
@@ -313,7 +312,7 @@ class Home:
             await self._copier.attach_cache(lost_home, call.key)
         return self._find_saved_turn(call, view)
 
-    def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> CompleteEvent | None:
+    def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> Saved | None:
         """Return the saved turn at `call.index`. Raises if it differs or was deleted."""
         if view.is_deleted:
             self.release(call.key)
@@ -332,7 +331,8 @@ class Home:
         )
         if not (is_duplicate or call.origin.is_same_request(record.origin)):
             raise TurnConflictError(f"index={call.index} holds a different request")
-        return record.to_complete_event(call.index, view.saved_on)
+        token_ids = self.codec.get_sampled_token_ids(record)
+        return Saved(record.to_complete_event(call.index, view.saved_on), token_ids)
 
     def _retain_view(self, key: str, view: DialogueLog, idle_s: float = 0.0) -> None:
         self._views.put(key, view, VIEW_OVERHEAD_BYTES + sum(map(len, view.payloads)))
@@ -343,7 +343,7 @@ class Home:
         call: TurnCall,
         view: DialogueLog,
         prompt_ids: Int32Array,
-        sink: TextSink | None,
+        sink: EventSink | None,
         arrival_ns: int,
     ) -> TurnOutcome:
         context_ids = np.concatenate((self.codec.build_history(view.payloads), prompt_ids))
@@ -380,7 +380,7 @@ class Home:
 
         self._running[call.key] = turn
         turn.outcome.add_done_callback(clean_up)
-        return await turn.join(sink)
+        return await turn.join(call, sink)
 
     async def _complete_turn(
         self, turn: RunningTurn, view: DialogueLog, history: HistoryToken
@@ -428,7 +428,7 @@ class Home:
         assert saved is not None
         return saved
 
-    async def _confirm_source(self, turn: RunningTurn, view: DialogueLog) -> CompleteEvent | None:
+    async def _confirm_source(self, turn: RunningTurn, view: DialogueLog) -> Saved | None:
         """End a branch whose source is deleted, unless another attempt has saved it.
 
         The index write comes first, so an erasure that deletes the source later finds the branch.

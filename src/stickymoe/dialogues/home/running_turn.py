@@ -6,7 +6,8 @@ import copy
 import time
 from collections.abc import Awaitable, Callable
 
-from stickymoe.dialogues.messages import TURN_STARTED, TextSink, TurnCall, TurnOutcome
+from stickymoe.dialogues.events import EventSink, KeepAlive, Started, Tokens, TurnEvent, TurnOutcome
+from stickymoe.dialogues.messages import TurnCall
 from stickymoe.engine.interface import (
     Generation,
     GenerationRequest,
@@ -25,7 +26,7 @@ _SLOW_FIRST_TOKEN_NS = 280_000_000
 
 
 class RunningTurn:
-    """Submits the generation on construction, and withholds its text until `stream_reply`.
+    """Submits the generation on construction, and withholds its tokens until `stream_reply`.
 
     `outcome` is done once the turn is saved, has failed, or has lost its last client.
 
@@ -51,10 +52,11 @@ class RunningTurn:
         self.outcome: asyncio.Future[TurnOutcome] = asyncio.get_running_loop().create_future()
         self._decoder = StopDecoder(decoder, resolved_input.stop or ())
         self._text_parts: list[str] = []
-        self._token_count = 0
+        self._token_ids: list[int] = []
         self._client_count = 0
         self._waiter_count = 0
-        self._sinks: list[TextSink] = []
+        self._sinks: list[EventSink] = []
+        self._streaming_sinks: list[EventSink] = []
         self.has_started = self.is_streaming = self._is_source_confirmed = False
         self._admission: Generation | RetryableError
         try:
@@ -86,13 +88,11 @@ class RunningTurn:
             self._schedule_keep_alive()
             self.outcome.add_done_callback(lambda _: self._keep_alive_timer.cancel())
         if self.call.origin.request_id and not self.call.origin.source_id:
-            for sink in self._sinks:
-                sink("", TURN_STARTED)
+            _send_event(self._sinks, Started())
 
     def report_confirmed_source(self) -> None:
         self._is_source_confirmed = True
-        for sink in self._sinks:
-            sink("", TURN_STARTED)
+        _send_event(self._sinks, Started())
 
     def require_generation(self) -> Generation:
         """Return the admitted generation, or raise the engine's refusal."""
@@ -101,13 +101,12 @@ class RunningTurn:
         return self._admission
 
     async def stream_reply(self) -> tuple[str, GenerationResult]:
-        """Send the withheld and all further text to the clients, and return the whole reply."""
+        """Send the withheld and all further tokens to the clients, and return the whole reply."""
         generation = self.require_generation()
         self.is_streaming = True
         self._streaming_ns = time.monotonic_ns()
         self._record_first_text()
-        for sink in self._sinks:
-            self._send_backlog(sink)
+        self._send_backlog(self._streaming_sinks)
         try:
             result = await generation.wait()
         finally:
@@ -120,15 +119,17 @@ class RunningTurn:
         # Breaks the reference cycle through `_on_tokens`, so the engine's buffers are freed now.
         self._admission = UnavailableError("the generation was aborted")
 
-    async def join(self, sink: TextSink | None) -> TurnOutcome:
+    async def join(self, call: TurnCall, sink: EventSink | None) -> TurnOutcome:
         """Stream the reply from its start. Cancelling the last call cancels `outcome`."""
         self._check_attached_requests()
         self._client_count += 1
         if sink is not None:
             self._sinks.append(sink)
             if self._is_source_confirmed:
-                sink("", TURN_STARTED)
-            self._send_backlog(sink)
+                sink(Started())
+            if call.is_streamed:
+                self._streaming_sinks.append(sink)
+                self._send_backlog([sink])
         try:
             return await asyncio.shield(self.outcome)
         except ServiceError as error:
@@ -136,6 +137,8 @@ class RunningTurn:
         finally:
             if sink is not None:
                 self._sinks.remove(sink)
+                if call.is_streamed:
+                    self._streaming_sinks.remove(sink)
             self._client_count -= 1
             if self._client_count == 0:
                 self.outcome.cancel()
@@ -158,14 +161,13 @@ class RunningTurn:
         self._keep_alive_timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
 
     def _send_keep_alive(self) -> None:
-        if not (self.is_streaming and self._token_count):
+        if not (self.is_streaming and self._token_ids):
             self._schedule_keep_alive()
-            for sink in self._sinks:
-                sink("", 0)
+            _send_event(self._streaming_sinks, KeepAlive())
 
-    def _send_backlog(self, sink: TextSink) -> None:
-        if self.is_streaming and self._token_count:
-            sink("".join(self._text_parts), self._token_count)
+    def _send_backlog(self, sinks: list[EventSink]) -> None:
+        if self.is_streaming and self._token_ids:
+            _send_event(sinks, Tokens(0, self._token_ids.copy()))
 
     def _record_first_text(self) -> None:
         """Record the phases once the first token exists and the ballot is confirmed."""
@@ -188,12 +190,16 @@ class RunningTurn:
         if not self._first_token_ns:
             self._first_token_ns = time.monotonic_ns()
             self._record_first_text()
-        text = self._decoder.decode(token_ids)
+        offset = len(self._token_ids)
+        self._text_parts.append(self._decoder.decode(token_ids))
         if (stop_token_count := self._decoder.stop_token_count) is not None:
             self.require_generation().stop_after(stop_token_count)
-            token_ids = token_ids[: stop_token_count - self._token_count]
-        self._text_parts.append(text)
-        self._token_count += len(token_ids)
+            token_ids = token_ids[: stop_token_count - offset]
+        self._token_ids += token_ids
         if self.is_streaming:
-            for sink in self._sinks:
-                sink(text, len(token_ids))
+            _send_event(self._streaming_sinks, Tokens(offset, token_ids))
+
+
+def _send_event(sinks: list[EventSink], event: TurnEvent) -> None:
+    for sink in sinks:
+        sink(event)

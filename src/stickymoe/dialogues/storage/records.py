@@ -165,5 +165,8 @@ class HistoryCodec:
             chat_format=msgspec.UNSET if has_current_format else record.chat_format,
         )
 
+    def get_sampled_token_ids(self, record: TurnRecord) -> list[int]:
+        return list(self._unpack_token_ids(record.packed_reply_ids).tolist())
+
     def _unpack_token_ids(self, packed_ids: bytes) -> Int32Array:
         return np.frombuffer(packed_ids, self._token_dtype).astype(np.int32)

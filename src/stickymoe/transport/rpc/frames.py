@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 MAX_FRAME_BYTES = 2 << 20
 MAX_ITEM_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = 64 << 20

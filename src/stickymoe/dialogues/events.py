@@ -1,0 +1,40 @@
+"""What a home reports about a turn: events while it runs, and then one outcome.
+
+A refusal or failure is a ServiceError instead of an outcome.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+
+from stickymoe.dialogues.messages import Redirect
+from stickymoe.schema import CompleteEvent
+
+
+class Started(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
+    """The home has confirmed the turns before this one. Only OpenAI requests need it."""
+
+
+class KeepAlive(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """The turn is admitted, and has no new token yet."""
+
+
+class Tokens(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=2):
+    """Sampled tokens from index `offset` of the reply. An attempt starts at 0 and has no gaps."""
+
+    offset: int
+    token_ids: list[int]
+
+
+class Saved(msgspec.Struct, frozen=True, array_like=True, tag=3):
+    """The turn is in the log. `token_ids` are its sampled tokens."""
+
+    complete: CompleteEvent
+    token_ids: list[int]
+
+
+TurnEvent = Started | KeepAlive | Tokens
+TurnOutcome = Saved | Redirect
+
+EventSink = Callable[[TurnEvent], None]
+"""Must not block, raise, or modify the event."""
