@@ -12,8 +12,9 @@ from benchmarks.audit.disks import SiteDisk, check_site_disk
 from benchmarks.audit.nodes import CORRUPTION_MESSAGE, check_node_logs
 from benchmarks.audit.record import Fault
 from stickymoe.turn_log.core.fences import NO_GENERATION
-from stickymoe.turn_log.core.shard_map import Location, ReplicaSet, ShardMap, get_shard
+from stickymoe.turn_log.core.shard_map import Location, ReplicaSet, ShardMap
 from tests.faults.records import FIRST, create_put
+from tests.support.log_stores import get_shard
 
 
 @pytest.mark.parametrize(

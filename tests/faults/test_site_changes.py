@@ -124,7 +124,7 @@ async def replace_two_sites(deployment, recorder):
 
     needless_recovery = await deployment.rebalance_shards("--accept-data-loss")
     assert needless_recovery.returncode == 0
-    assert needless_recovery.stdout.count("1024 of 1024 shards continue") == 1
+    assert needless_recovery.stdout.count("16 of 16 shards continue") == 1
     retirement, _ = await asyncio.gather(
         deployment.rebalance_shards("--retire=edge-1"), restart_at_next_shard_map(cluster, "edge-4")
     )

@@ -24,7 +24,8 @@ def create_topology(site_count=3, site_fields=None, link_fields=None, **topology
         for number in range(1, site_count + 1)
     )
     link = LinkRule(between=("metro", "metro"), **({"rtt_ms": 0.2} | (link_fields or {})))
-    return Topology(sites=sites, links=(link,), **({"emulate_links": True} | topology_fields))
+    defaults = {"emulate_links": True, "log_shards": 16}  # Catch-up time grows with the shards.
+    return Topology(sites=sites, links=(link,), **(defaults | topology_fields))
 
 
 def create_nearest_home_topology(site_count, *fields, **topology_fields):

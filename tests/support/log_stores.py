@@ -5,6 +5,7 @@ from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.log_file import LogFile
 
 SHARD_MAP = ShardMap(cluster_id=1, version=0, locations={}, shards={})
+get_shard = SHARD_MAP.get_shard  # With the default of 1,024 shards.
 
 
 def create_log_file(directory):

@@ -11,7 +11,9 @@ async def stopped_cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(synchronizer, "REPAIR_INTERVAL_S", 0.2)
     monkeypatch.setattr(scrubber, "REPAIR_INTERVAL_S", 0.05)
     monkeypatch.setattr(scrubber, "SCAN_PAUSE_S", 0.1)
-    cluster = LogCluster(create_node_configs(tmp_path, create_topology(site_count=5)))
+    cluster = LogCluster(
+        create_node_configs(tmp_path, create_topology(site_count=5, log_shards=1024))
+    )
     yield cluster
     await cluster.stop()
 

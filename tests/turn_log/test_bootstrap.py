@@ -19,8 +19,8 @@ from tests.support.waiting import wait_until
 async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_surviving_map):
     created_maps, create_shard_map = [], bootstrap.create_shard_map
 
-    def record_creation(locations):
-        created_maps.append(create_shard_map(locations))
+    def record_creation(*arguments):
+        created_maps.append(create_shard_map(*arguments))
         return created_maps[-1]
 
     monkeypatch.setattr(bootstrap, "create_shard_map", record_creation)

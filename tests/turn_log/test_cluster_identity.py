@@ -9,14 +9,14 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import sqlite_store
-from stickymoe.turn_log.core.shard_map import ReplicaSet, ShardMap, get_shard
+from stickymoe.turn_log.core.shard_map import ReplicaSet, ShardMap
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import read_authority_id
 from stickymoe.turn_log.scrubber import copy_store
 from tests.support.bit_flips import flip_bit
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.disks import limit_file_size, read_file_bytes
-from tests.support.log_stores import SHARD_MAP, write_payload
+from tests.support.log_stores import SHARD_MAP, get_shard, write_payload
 
 PAYLOAD = b"<saved turn>"
 OWN_ID, OTHER_ID = "own-authority", "other-authority"

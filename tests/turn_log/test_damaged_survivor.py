@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from stickymoe.turn_log.core.shard_map import get_shard
+from tests.support.log_stores import get_shard
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, save_on_all_replicas
 from tests.turn_log.test_rebalance import read_when_available, rebalance_until_complete

@@ -6,7 +6,7 @@ import pytest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import get_shard
+from tests.support.log_stores import get_shard
 from tests.turn_log.test_rebalance import rebalance_until_complete
 
 KEY = "tenant/dialogue"

@@ -6,9 +6,9 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import catch_up
 from stickymoe.turn_log.core.messages import Accept, Prepare, Read
 from stickymoe.turn_log.core.records import create_entry
-from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.disk_reserve import MIN_RESERVE_BYTES
 from tests.support.disks import DiskLimits
+from tests.support.log_stores import get_shard
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, save_on_all_replicas
 

@@ -26,7 +26,6 @@ from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import PURGED_HEAD, TOMBSTONE
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.log_file import LOG_FILE_NAME
 from stickymoe.turn_log.process_order import ProcessOrder
 from stickymoe.turn_log.replica_worker import MAX_BATCH_JOBS, MAX_QUEUED_JOBS
@@ -34,6 +33,7 @@ from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.log_cluster import LogNode
+from tests.support.log_stores import get_shard
 from tests.support.waiting import wait_until
 from tests.turn_log.test_deleted_text import erase_nothing
 from tests.turn_log.test_rebalance import rebalance_until_complete

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
-from stickymoe.turn_log.core.shard_map import get_shard
 from tests.support.configs import create_node_configs
 from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster
+from tests.support.log_stores import get_shard
 from tests.support.waiting import wait_until
 from tests.turn_log.test_log_confirmer import (
     append_to_all_replicas,

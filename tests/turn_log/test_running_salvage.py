@@ -12,10 +12,9 @@ import pytest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log import log_file, scrubber
 from stickymoe.turn_log.core.records import PURGED_HEAD
-from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 from stickymoe.turn_log.log_file import COPY_FILE_NAME, LOG_FILE_NAME, LogFile
-from tests.support.log_stores import write_payload
+from tests.support.log_stores import get_shard, write_payload
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import (
     KEY,

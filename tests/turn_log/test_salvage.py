@@ -1,6 +1,7 @@
 """A salvage keeps every intact record, and never deletes a file that it could not read."""
 
 import errno
+import gzip
 import os
 import random
 import shutil
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
-from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME
+from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME, UNREADABLE_FILE_PREFIX
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.bit_flips import flip_bit
 from tests.support.disks import read_file_bytes
@@ -210,3 +211,38 @@ def test_second_quarantine_does_not_replace_an_unsalvaged_file(log_file, expecte
 
     log_file.path.unlink()
     assert read_logs(log_file) == expected
+
+
+@pytest.mark.parametrize("page_bytes", [512, 1024, 4096, 65536])
+def test_file_rebuilt_from_its_dump_loses_nothing(log_file, expected, page_bytes):
+    new_path = log_file.path.with_suffix(".new")
+    with (
+        closing(sqlite3.connect(log_file.path)) as source,
+        closing(sqlite3.connect(new_path)) as target,
+    ):
+        target.execute(f"PRAGMA page_size = {page_bytes}")
+        target.executescript("\n".join(source.iterdump()))
+    new_path.replace(log_file.path)
+
+    assert read_logs(log_file) == expected
+
+
+def test_vacuumed_copy_is_not_corrupt(log_file, expected, caplog):
+    new_path = log_file.path.with_suffix(".new")
+    with closing(sqlite3.connect(log_file.path)) as source:
+        source.execute("VACUUM INTO ?", (str(new_path),))
+    new_path.replace(log_file.path)
+
+    assert read_logs(log_file) == expected
+    assert "turn log is corrupt" not in caplog.text
+
+
+def test_unrecognized_file_is_kept(log_file, expected, caplog):
+    contents = gzip.compress(log_file.path.read_bytes())
+    log_file.path.write_bytes(contents)
+
+    log_file.open_store().close()
+
+    kept_paths = log_file.path.parent.glob(f"{UNREADABLE_FILE_PREFIX}*")
+    assert contents in [path.read_bytes() for path in kept_paths]
+    assert "turn log is unreadable" in caplog.text

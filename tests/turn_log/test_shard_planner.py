@@ -14,7 +14,12 @@ from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.data_loss import check_lost_nodes, plan_recovery_map
 from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import ReplicaReport
-from stickymoe.turn_log.core.shard_map import SHARD_COUNT, Location, decode_shard_map, get_bucket
+from stickymoe.turn_log.core.shard_map import (
+    DEFAULT_SHARD_COUNT,
+    Location,
+    decode_shard_map,
+    get_bucket,
+)
 from stickymoe.turn_log.core.shard_planner import create_shard_map, plan_next_map
 from stickymoe.turn_log.core.shard_state import Role, ShardReport
 
@@ -90,7 +95,7 @@ def test_adding_a_site_moves_little_more_than_its_share():
 
     shard_map, move_count = apply_all_steps(create_shard_map(initial_nodes), nodes)
 
-    mean_load = 3 * SHARD_COUNT / len(nodes)
+    mean_load = 3 * DEFAULT_SHARD_COUNT / len(nodes)
     assert all(abs(load - mean_load) < 2 for load in count_shards(shard_map).values())
     assert move_count < 1.2 * 4 * mean_load
 

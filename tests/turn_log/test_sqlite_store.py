@@ -19,7 +19,7 @@ from stickymoe.turn_log.core.records import (
     TOMBSTONE,
 )
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import SHARD_COUNT, ReplicaSet, ShardMap, get_bucket
+from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, ReplicaSet, ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store, verify_store
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
@@ -126,7 +126,9 @@ def test_rejoining_node_erases_its_old_copy_in_bounded_transactions(log_file):
         store.commit()
         statements = []
         store.connection.set_trace_callback(statements.append)
-        shards = dict.fromkeys(range(SHARD_COUNT), ReplicaSet(tuple("abc"), "new", "c", epoch=0))
+        shards = dict.fromkeys(
+            range(DEFAULT_SHARD_COUNT), ReplicaSet(tuple("abc"), "new", "c", epoch=0)
+        )
         shard_map = replace(store.shard_map, version=store.shard_map.version + 1, shards=shards)
 
         Replica("new", 1, store).install_shard_map(shard_map)

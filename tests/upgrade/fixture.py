@@ -82,7 +82,7 @@ def get_archive_path(release):
 
 
 def create_site_topology(site_numbers=SITE_NUMBERS):
-    topology = create_topology(5)
+    topology = create_topology(5, log_shards=1024)
     return replace(topology, sites=tuple(topology.sites[number - 1] for number in site_numbers))
 
 

@@ -14,7 +14,6 @@ from stickymoe.config.topology import MIN_SITE_COUNT
 from stickymoe.errors import RetryableError, ServiceError, UsageError
 from stickymoe.schema import DrainStatus, RebalanceRequest, ShardAssignment
 from stickymoe.turn_log.core.reconfiguration import RebalanceStatus
-from stickymoe.turn_log.core.shard_map import SHARD_COUNT
 from stickymoe.turn_log.service import REBALANCE_STEP_TIMEOUT_S
 
 POLL_INTERVAL_S = 0.5
@@ -156,7 +155,7 @@ async def rebalance_shards(
                 unsettled_sites = {}  # A node may be restarting with new files.
             elif status.is_complete:
                 return status
-            elif status.recovered_shards == SHARD_COUNT:
+            elif status.recovered_shards == status.shard_count:
                 request = replace(request, recover_all_shards=False)
             if status is not None and status != previous_status:
                 on_progress(_describe_status(status, lost_nodes))
@@ -194,7 +193,7 @@ def _describe_status(status: RebalanceStatus, lost_nodes: set[str]) -> str:
     text = f"shard map {status.map_version}: "
     if status.recovered_shards:
         return (
-            f"{text}{status.recovered_shards} of {SHARD_COUNT} shards continue from their "
+            f"{text}{status.recovered_shards} of {status.shard_count} shards continue from their "
             "surviving replicas; turns and deletions that only lost disks held are gone"
         )
     text += f"{status.moving_shards} shards moving"

@@ -87,6 +87,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # Deletes dialogues that are idle this long, which bounds the log's size. Off because deletion
     # is permanent; set it where a policy or the disk requires it: journal/retention.md.
     retention_days: Annotated[float, Meta(gt=0, le=36_500)] | None = None
+    log_shards: Literal[16, 32, 64, 128, 256, 512, 1024] = 1024
     policies: Policies = msgspec.field(default_factory=Policies)
 
     def __post_init__(self) -> None:

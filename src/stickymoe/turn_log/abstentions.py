@@ -8,7 +8,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
 from stickymoe.transport.membership.service import Membership, Topic
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import SHARD_COUNT
+from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT
 from stickymoe.turn_log.core.shard_state import Role
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 
@@ -17,7 +17,7 @@ POLL_INTERVAL_S = 0.25
 MIN_DURATION_S = 5.0
 
 _ABSTENTIONS = Topic("turn_log.abstentions", bytes)
-_ALL_SHARDS_MASK = (1 << SHARD_COUNT) - 1
+_ALL_SHARDS_MASK = (1 << DEFAULT_SHARD_COUNT) - 1
 
 
 class Abstentions:
@@ -38,7 +38,7 @@ class Abstentions:
                 with suppress(UnavailableError):
                     is_lasting = time.monotonic() - last_voting_s > MIN_DURATION_S
                     mask = await self._read_shard_mask() if is_lasting else 0
-                    encoded = mask.to_bytes(SHARD_COUNT // 8).lstrip(b"\0")
+                    encoded = mask.to_bytes(DEFAULT_SHARD_COUNT // 8).lstrip(b"\0")
                     self._membership.publish(_ABSTENTIONS, encoded)
             await asyncio.sleep(POLL_INTERVAL_S)
 

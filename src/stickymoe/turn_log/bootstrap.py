@@ -50,7 +50,8 @@ async def create_missing_shard_map(transport: Transport, turn_log: TurnLog) -> N
             if await exchange_maps(name, UNKNOWN_SHARD_MAP) != UNKNOWN_SHARD_MAP:
                 break
         else:
-            shard_map = replace(create_shard_map(_get_locations(config)), cluster_id=cluster_id)
+            shard_map = create_shard_map(_get_locations(config), config.topology.log_shards)
+            shard_map = replace(shard_map, cluster_id=cluster_id)
             await asyncio.gather(*(exchange_maps(name, shard_map) for name in names))
         await asyncio.sleep(POLL_INTERVAL_S)
 

@@ -18,7 +18,7 @@ from stickymoe.turn_log.log_identity import (
     check_owner,
     get_acceptance_path,
 )
-from stickymoe.turn_log.salvage import copy_intact_records
+from stickymoe.turn_log.salvage import copy_intact_records, run_steps
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import PageReader, open_pages
 from stickymoe.turn_log.sqlite_store import SqliteStore
@@ -29,6 +29,7 @@ LOG_FILE_NAME = "turn-log.sqlite"
 QUARANTINE_FILE_NAME = "turn-log.corrupt"
 COPY_FILE_NAME = "turn-log.copy"
 REJECTED_FILE_PREFIX = "turn-log.rejected-"
+UNREADABLE_FILE_PREFIX = "turn-log.unreadable-"
 _MAX_FILE_BYTES_PER_USED_BYTE = 3
 _FILE_SUFFIXES = ("-wal", "")
 
@@ -86,9 +87,7 @@ class LogFile:
         """Rename the unconfirmed file, so that `open_store` creates an empty one."""
         rejected_path = self.path.with_name(REJECTED_FILE_PREFIX + secrets.token_hex(4))
         with translate_errors():
-            for suffix in _FILE_SUFFIXES:
-                with suppress(FileNotFoundError):
-                    Path(f"{self.path}{suffix}").replace(f"{rejected_path}{suffix}")
+            _rename_database(self.path, rejected_path)
             _sync_directory(self.path.parent)
         reason = (
             "it names no cluster and shares no record with the other sites, so the node starts "
@@ -225,20 +224,31 @@ class LogFile:
         """Copy what still verifies. To the protocol the result is an old disk, which is safe.
 
         The quarantined file is then deleted, because later deletions could not purge it. After a
-        crash or a failed read or write it remains, and the next start continues.
+        crash or a failed read or write it remains, and the next start continues. A file that is
+        not recognized as a log is kept.
         """
         path = self._quarantine_path
         try:
             with translate_errors(), open_pages(path) as pages:
-                for _ in copy_intact_records(path, pages, store, self._authority_id):
-                    pass
+                is_recognized = run_steps(
+                    copy_intact_records(path, pages, store, self._authority_id)
+                )
         except UnavailableError as error:
             raise UnavailableError(
                 f"cannot salvage {path}: {error}; repair the disk or free space on it, "
                 "or delete that file to copy its dialogues from the other replicas"
             ) from error
         _sync_directory(path.parent)
-        _delete_database(path)
+        if is_recognized:
+            _delete_database(path)
+        else:
+            kept_path = path.with_name(UNREADABLE_FILE_PREFIX + secrets.token_hex(4))
+            _rename_database(path, kept_path)
+            reason = (
+                "no page identifies it as a turn log, so it may hold more than was salvaged; "
+                "no deletion reaches the renamed file: restore, move or delete it"
+            )
+            logger.error("turn log is unreadable", extra={"path": str(kept_path), "reason": reason})
         _sync_directory(path.parent)
 
 
@@ -252,6 +262,12 @@ def _list_shard_holders(store: SqliteStore) -> list[set[str]]:
         return [set(shards.get(shard, NO_REPLICAS).holders) for shard in store.digests.shards]
     rows = (store.fences.get(shard, {}) for shard in store.digests.shards)
     return [{name for name in row if not name.startswith("#")} for row in rows]
+
+
+def _rename_database(path: Path, new_path: Path) -> None:
+    for suffix in _FILE_SUFFIXES:
+        with suppress(FileNotFoundError):
+            Path(f"{path}{suffix}").replace(f"{new_path}{suffix}")
 
 
 def _delete_database(path: Path) -> None:

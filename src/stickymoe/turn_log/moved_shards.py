@@ -18,7 +18,6 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Record
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, NodeEnvironment
 from stickymoe.turn_log.replica_worker import create_incarnation
 from stickymoe.turn_log.sqlite_store import SqliteStore
@@ -137,7 +136,7 @@ class MovedShardEraser:
     async def _erase_keys(self, keys: list[str]) -> None:
         run_on_replica = self._environment.run_on_replica
         moved_shards = await run_on_replica(_list_moved_shards) if keys else set()
-        keys = [key for key in keys if get_shard(key) in moved_shards]
+        keys = [key for key in keys if self._environment.shard_map.get_shard(key) in moved_shards]
         for offset in range(0, len(keys), PAGE_ERASE_COUNT):
             await run_on_replica(_erase_moved_keys, keys[offset : offset + PAGE_ERASE_COUNT])
 
@@ -145,6 +144,7 @@ class MovedShardEraser:
 def _list_stored_purges(replica: Replica, query: StoredPurgeQuery) -> StoredPurgePage:
     assert isinstance(replica.store, SqliteStore)
     keys, before_id = replica.store.list_purges(query.before_id, MAX_KEYS_PER_PAGE)
+    get_shard = replica.store.shard_map.get_shard
     return StoredPurgePage([key for key in keys if get_shard(key) in query.shards], before_id)
 
 
@@ -162,6 +162,7 @@ def _list_members_of_moved_shards(replica: Replica) -> set[str]:
 
 
 def _erase_moved_keys(replica: Replica, keys: Iterable[str]) -> None:
+    get_shard = replica.store.shard_map.get_shard
     for key in keys:
         if get_shard(key) not in replica.shards and replica.store.get_head(key) != EMPTY_HEAD:
             replica.store.put_head(key, EMPTY_HEAD)

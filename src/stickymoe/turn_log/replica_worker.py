@@ -15,7 +15,7 @@ from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.records import Entry
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.disk_thread import DiskThread
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import UnconfirmedLogError
@@ -176,6 +176,7 @@ class ReplicaWorker:
 
     def find_damaged_shards(self) -> set[int]:
         """Return the shards with known damage. Needs the storage thread."""
+        get_shard = self.store.shard_map.get_shard
         return self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys))
 
     async def list_last_entries(self, after_id: int) -> list[tuple[int, str, list[Entry]]]:

@@ -2,7 +2,7 @@
 
 import zlib
 from array import array
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -24,14 +24,15 @@ _DIGEST_PREFIX_BYTES = 7
 
 def copy_intact_records(
     path: Path, pages: PageReader, destination: SqliteStore, authority_id: str | None
-) -> Iterator[None]:
+) -> Generator[None, None, bool]:
     """Yield after each page and each key of the file at `path`, which must not change.
 
+    Returns whether the file was recognized as a log, by a row with its identity.
     Raises OSError for any failed read, and UsageError for a foreign file.
     """
     index = _RowIndex(pages)
     yield from index.scan_pages()
-    is_bound = False
+    is_bound = is_recognized = False
     for row in map(pages.read_row, index.metadata_positions):
         with suppress(CorruptLogError), translate_errors():
             match row:
@@ -40,6 +41,7 @@ def copy_intact_records(
                     is_bound = True
                 case [bytes(identity), bytes()]:
                     check_identity(path, identity, destination.identities)
+                    is_recognized = True
                     is_bound |= zlib.decompress(identity).decode() == destination.identities[0]
         yield
     if is_bound and authority_id is not None:
@@ -51,6 +53,7 @@ def copy_intact_records(
         _copy_dialogue(row, index, destination)
         yield
     destination.commit()
+    return is_recognized
 
 
 class _RowIndex:
@@ -132,3 +135,12 @@ def _copy_dialogue(head_row: Row, index: _RowIndex, destination: SqliteStore) ->
             return
         head = replace(head, length=len(entries), digest=entries[-1].digest)
     merge_suffix(destination, LogSuffix(key, head, 0, entries))
+
+
+def run_steps(steps: Generator[None, None, bool]) -> bool:
+    """Exhaust `steps`, and return its result."""
+    try:
+        while True:
+            next(steps)
+    except StopIteration as stop:
+        return bool(stop.value)

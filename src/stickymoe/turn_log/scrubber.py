@@ -19,7 +19,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.tasks import TaskSet, contain_failure
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import GetReport
-from stickymoe.turn_log.core.shard_map import BUCKETS_PER_SHARD, NO_REPLICAS, SHARD_COUNT
+from stickymoe.turn_log.core.shard_map import BUCKET_COUNT, NO_REPLICAS
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -136,7 +136,7 @@ class Scrubber:
     def _salvage_store(self, store: SqliteStore) -> Steps:
         try:
             with translate_errors(), self._log_file.open_copy() as copy:
-                with _record_changes(store, range(SHARD_COUNT * BUCKETS_PER_SHARD)):
+                with _record_changes(store, range(BUCKET_COUNT)):
                     with closing(self._log_file.salvage_open_store(store, copy)) as records:
                         yield from _interleave_erasures(store, copy, (0 for _ in records))
                     changes = _copy_recorded_changes(store, copy)
@@ -282,6 +282,7 @@ def copy_store(source: SqliteStore, copy: SqliteStore) -> Steps:
 
     Steps double in size while writes outpace the copy, until one covers all remaining buckets.
     """
+    copy.digests.set_shard_count(source.digests.shard_count)
     with _record_changes(source):
         find_buckets = partial(source.digests.find_different_buckets, copy.digests)
         steps = _copy_buckets(source, copy, find_buckets, REPAIR_INTERVAL_S)

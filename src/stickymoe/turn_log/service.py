@@ -32,7 +32,6 @@ from stickymoe.turn_log.core.reconfiguration import (
 )
 from stickymoe.turn_log.core.records import TOMBSTONE, Entry, get_last_digest
 from stickymoe.turn_log.core.shard_map import (
-    SHARD_COUNT,
     SHARD_MAP_KEY,
     UNKNOWN_SHARD_MAP,
     Location,
@@ -209,7 +208,9 @@ class TurnLog:
         is_joining: bool = False,
     ) -> None:
         def create_initial_map() -> ShardMap:
-            return UNKNOWN_SHARD_MAP if is_joining else create_shard_map(_get_locations(config))
+            if is_joining:
+                return UNKNOWN_SHARD_MAP
+            return create_shard_map(_get_locations(config), config.topology.log_shards)
 
         self._transport = transport
         self._membership = membership
@@ -246,7 +247,8 @@ class TurnLog:
     def catching_up_shards(self) -> int:
         """Includes shards with damaged entries. A node without the shard map counts every shard."""
         status = self._worker.status
-        return status.catching_up_shards if status.shard_map.shards else SHARD_COUNT
+        shard_count = self._transport.config.topology.log_shards
+        return status.catching_up_shards if status.shard_map.shards else shard_count
 
     @property
     def is_fenced(self) -> bool:

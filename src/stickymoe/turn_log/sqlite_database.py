@@ -40,7 +40,12 @@ _CORRUPTION_CODES = (
 )
 # By offset: the page size, the WAL format's versions and the reserved bytes, and no auto-vacuum.
 # SQLite accepts other values, and then refuses writes or overwrites rows.
-_HEADER_CONSTANTS = {16: PAGE_BYTES.to_bytes(2) + bytes([2, 2, 0]), 52: bytes(4), 64: bytes(4)}
+# `VACUUM INTO` writes versions 1, which `journal_mode` raises to 2.
+_HEADER_VALUES = {
+    16: [PAGE_BYTES.to_bytes(2) + bytes([version, version, 0]) for version in (1, 2)],
+    52: [bytes(4)],
+    64: [bytes(4)],
+}
 
 
 class CorruptLogError(Exception):
@@ -68,8 +73,8 @@ def translate_errors() -> Iterator[None]:
 def has_intact_header(descriptor: int) -> bool:
     """An empty file is a new database."""
     return all(
-        os.pread(descriptor, len(expected), offset) in (expected, b"")
-        for offset, expected in _HEADER_CONSTANTS.items()
+        os.pread(descriptor, len(values[0]), offset) in (*values, b"")
+        for offset, values in _HEADER_VALUES.items()
     )
 
 
@@ -80,7 +85,9 @@ class SqliteDatabase:
         restore_renamed_wal(path)
         with suppress(FileNotFoundError), path.open("rb") as file:
             if not has_intact_header(file.fileno()):
-                raise CorruptLogError("the file header is damaged")
+                raise CorruptLogError(
+                    f"the file header is damaged, or its page size is not {PAGE_BYTES}"
+                )
         self.connection = sqlite3.connect(path)
         self.write_error: str | None = None
         # Damaged rows that no deletion can purge. The file stores this flag as its user_version.

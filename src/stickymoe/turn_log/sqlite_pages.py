@@ -14,10 +14,16 @@ from pathlib import Path
 
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 
-OVERFLOW_PAGE_BYTES = PAGE_BYTES - 4
-MIN_LOCAL_BYTES = (PAGE_BYTES - 12) * 32 // 255 - 23
 
-_MAX_LOCAL_BYTES = PAGE_BYTES - 35
+def get_min_local_bytes(page_bytes: int) -> int:
+    return (page_bytes - 12) * 32 // 255 - 23
+
+
+OVERFLOW_PAGE_BYTES = PAGE_BYTES - 4
+MIN_LOCAL_BYTES = get_min_local_bytes(PAGE_BYTES)
+
+_MAGIC = b"SQLite format 3\0"
+_PAGE_SIZES = [1 << exponent for exponent in range(9, 17)]
 _MAX_ROW_BYTES = 32 << 20
 _TABLE_LEAF_TYPE = 0x0D
 _OTHER_TREE_TYPES = (0x02, 0x05, 0x0A)
@@ -34,10 +40,15 @@ Row = list[int | bytes | str | None]
 class PageReader:
     """A row's position is the offset of its cell in the database, with the WAL applied."""
 
-    def __init__(self, descriptor: int, wal_descriptor: int | None = None) -> None:
+    def __init__(
+        self, descriptor: int, wal_descriptor: int | None = None, page_bytes: int = PAGE_BYTES
+    ) -> None:
         self._descriptor = descriptor
-        self._wal_pages = {} if wal_descriptor is None else _index_committed_frames(wal_descriptor)
-        file_page_count = math.ceil(os.fstat(descriptor).st_size / PAGE_BYTES)
+        self._page_bytes = page_bytes
+        self._wal_pages = (
+            {} if wal_descriptor is None else _index_committed_frames(wal_descriptor, page_bytes)
+        )
+        file_page_count = math.ceil(os.fstat(descriptor).st_size / page_bytes)
         self.page_count = max([file_page_count, *self._wal_pages])
         self._preserved_leaves: dict[int, bytes] = {}  # Empty for a page that was not a leaf.
 
@@ -55,19 +66,19 @@ class PageReader:
         page = self._read_leaf(page_number)
         pointers = page[_LEAF_HEADER_BYTES:][: 2 * int.from_bytes(page[3:5])]
         return [
-            ((page_number - 1) * PAGE_BYTES + offset, _decode_row(_split_cell(page, offset)[0]))
+            ((page_number - 1) * len(page) + offset, _decode_row(_split_cell(page, offset)[0]))
             for (offset,) in struct.iter_unpack(">H", pointers)
-            if _LEAF_HEADER_BYTES < offset < PAGE_BYTES
+            if _LEAF_HEADER_BYTES < offset < len(page)
         ]
 
     def read_row(self, position: int) -> Row:
-        page_index, offset = divmod(position, PAGE_BYTES)
+        page_index, offset = divmod(position, self._page_bytes)
         prefix, overflow_bytes, page_number = _split_cell(self._read_leaf(page_index + 1), offset)
         parts = [prefix]
         while overflow_bytes > 0 and 0 < page_number <= self.page_count:
             page = self._read_page(page_number)
             parts.append(page[4:][:overflow_bytes])
-            overflow_bytes -= OVERFLOW_PAGE_BYTES
+            overflow_bytes -= len(page) - 4
             page_number = int.from_bytes(page[:4])
         return _decode_row(b"".join(parts))
 
@@ -81,8 +92,8 @@ class PageReader:
         return page if page[0] == _TABLE_LEAF_TYPE or is_damaged_type else b""
 
     def _read_page(self, page_number: int) -> bytes:
-        file_location = self._descriptor, (page_number - 1) * PAGE_BYTES
-        return _read_range(*self._wal_pages.get(page_number, file_location), PAGE_BYTES)
+        file_location = self._descriptor, (page_number - 1) * self._page_bytes
+        return _read_range(*self._wal_pages.get(page_number, file_location), self._page_bytes)
 
 
 @contextmanager
@@ -92,7 +103,15 @@ def open_pages(path: Path) -> Iterator[PageReader]:
         wal_descriptor = None
         with suppress(FileNotFoundError):
             wal_descriptor = cleanup.enter_context(Path(f"{path}-wal").open("rb")).fileno()
-        yield PageReader(cleanup.enter_context(path.open("rb")).fileno(), wal_descriptor)
+        descriptor = cleanup.enter_context(path.open("rb")).fileno()
+        yield PageReader(descriptor, wal_descriptor, _read_page_size(descriptor))
+
+
+def _read_page_size(descriptor: int) -> int:
+    """A file that was rebuilt from an SQL dump has another one. No bit flip gives a valid one."""
+    header = _read_range(descriptor, 0, len(_MAGIC) + 2)
+    page_bytes = header[-2] << 8 | header[-1] << 16
+    return page_bytes if header.startswith(_MAGIC) and page_bytes in _PAGE_SIZES else PAGE_BYTES
 
 
 def _read_range(descriptor: int, offset: int, byte_count: int) -> bytes:
@@ -105,18 +124,18 @@ def _read_range(descriptor: int, offset: int, byte_count: int) -> bytes:
     return data.ljust(byte_count, b"\0")
 
 
-def _index_committed_frames(descriptor: int) -> dict[int, tuple[int, int]]:
+def _index_committed_frames(descriptor: int, page_bytes: int) -> dict[int, tuple[int, int]]:
     """Return `descriptor` and the offset of each page's last committed version in a WAL."""
     header = _read_range(descriptor, 0, _WAL_HEADER_BYTES)
     word_format = ">II" if header[3] & 1 else "<II"
     first_sum, second_sum = struct.unpack(">II", header[24:])
     committed: dict[int, tuple[int, int]] = {}
     uncommitted: dict[int, tuple[int, int]] = {}
-    frame_bytes = _FRAME_HEADER.size + PAGE_BYTES
+    frame_bytes = _FRAME_HEADER.size + page_bytes
     for offset in range(_WAL_HEADER_BYTES, os.fstat(descriptor).st_size, frame_bytes):
         frame = _read_range(descriptor, offset, frame_bytes)
         page_number, committed_page_count, salt, *checksum = _FRAME_HEADER.unpack_from(frame)
-        for first, second in struct.iter_unpack(word_format, frame[:8] + frame[-PAGE_BYTES:]):
+        for first, second in struct.iter_unpack(word_format, frame[:8] + frame[-page_bytes:]):
             first_sum = (first_sum + first + second_sum) & 0xFFFFFFFF
             second_sum = (second_sum + second + first_sum) & 0xFFFFFFFF
         if not page_number or salt != header[16:24] or checksum != [first_sum, second_sum]:
@@ -134,11 +153,11 @@ def _split_cell(page: bytes, offset: int) -> tuple[bytes, int, int]:
     _, offset = _decode_varint(page, offset)
     if row_bytes > _MAX_ROW_BYTES:
         return b"", 0, 0
-    local_bytes = row_bytes
-    if local_bytes > _MAX_LOCAL_BYTES:
-        local_bytes = MIN_LOCAL_BYTES + (row_bytes - MIN_LOCAL_BYTES) % OVERFLOW_PAGE_BYTES
-    if local_bytes > _MAX_LOCAL_BYTES:
-        local_bytes = MIN_LOCAL_BYTES
+    local_bytes, min_bytes, max_bytes = row_bytes, get_min_local_bytes(len(page)), len(page) - 35
+    if local_bytes > max_bytes:
+        local_bytes = min_bytes + (row_bytes - min_bytes) % (len(page) - 4)
+    if local_bytes > max_bytes:
+        local_bytes = min_bytes
     end = offset + local_bytes
     return page[offset:end], row_bytes - local_bytes, int.from_bytes(page[end : end + 4])
 

@@ -119,7 +119,7 @@ class SqliteStore(SqliteDatabase):
                 check_identity(self._path, compressed_identity, self.identities)
             case _:
                 raise CorruptLogError("the metadata row is missing")
-        self.shard_map = decode_shard_map(encoded_map)
+        self._set_shard_map(decode_shard_map(encoded_map))
         self._prepare_writes()
 
     def has_cluster(self) -> bool:
@@ -535,7 +535,11 @@ class SqliteStore(SqliteDatabase):
                 "REPLACE INTO metadata_copy (rowid, identity, shard_map) VALUES (1, ?, ?)", row
             )
         self.commit()
+        self._set_shard_map(shard_map)
+
+    def _set_shard_map(self, shard_map: ShardMap) -> None:
         self.shard_map = shard_map
+        self.digests.set_shard_count(shard_map.shard_count)
 
     def _encode_metadata(self, shard_map: ShardMap) -> tuple[bytes, bytes]:
         return zlib.compress(self.identities[0].encode()), encode_shard_map(shard_map)

@@ -15,7 +15,7 @@ from stickymoe.tasks import contain_failure
 from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap, get_shard
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.watch_server import (
     NOTIFY_WATCHER,
     SERVER_ID_TOPIC,
@@ -82,14 +82,14 @@ class WatchClient:
         transport.register(NOTIFY_WATCHER, self._receive_notification)
 
     def add_watch(self, key: str) -> None:
-        shard = get_shard(key)
+        shard = self._shard_map.get_shard(key)
         if key not in self._keys_by_shard[shard]:
             self._keys_by_shard[shard].add(key)
             for node in self._members_by_shard.get(shard, ()):
                 self._subscriptions[node].added_keys.add(key)
 
     def remove_watch(self, key: str) -> None:
-        shard = get_shard(key)
+        shard = self._shard_map.get_shard(key)
         if key in self._keys_by_shard[shard]:
             self._keys_by_shard[shard].remove(key)
             for node in self._members_by_shard.get(shard, ()):
@@ -111,6 +111,13 @@ class WatchClient:
     def _apply_shard_map(self, shard_map: ShardMap) -> None:
         if shard_map is self._shard_map:
             return
+        if shard_map.shard_count != self._shard_map.shard_count:
+            keys = set[str]().union(*self._keys_by_shard.values())
+            for key in keys:
+                self.remove_watch(key)
+            self._shard_map, self._members_by_shard = shard_map, {}
+            for key in keys:
+                self.add_watch(key)
         self._shard_map = shard_map
         for shard, replica_set in shard_map.shards.items():
             previous_members = self._members_by_shard.get(shard, frozenset())

@@ -93,7 +93,7 @@ async def test_only_an_isolated_node_reports_an_outage(cluster):
     isolated, peer, _ = cluster.nodes
     isolated.set_isolated(True)
     await wait_until(isolated.dialogues.describe_outage)
-    with pytest.raises(UnavailableError, match="quorum of only 0 of 1024"):
+    with pytest.raises(UnavailableError, match="quorum of only 0 of 16"):
         isolated.dialogues.raise_if_unable_to_serve()
     await wait_until(lambda: not peer.membership.is_alive(isolated.config.name))
     await wait_until(lambda: peer.dialogues.describe_outage() is None)

@@ -5,7 +5,7 @@ from itertools import combinations
 from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import Accept, ExchangeMaps
 from stickymoe.turn_log.core.records import NO_BALLOT
-from stickymoe.turn_log.core.shard_map import get_shard
+from tests.support.log_stores import get_shard
 
 
 def get_payloads(entries):

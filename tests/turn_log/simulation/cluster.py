@@ -15,9 +15,9 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import (
     UNKNOWN_SHARD_MAP,
     Location,
-    get_shard,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
+from tests.support.log_stores import get_shard
 from tests.turn_log.simulation.checker import KeyChecker
 from tests.turn_log.simulation.memory_store import DiskImage
 from tests.turn_log.simulation.process import Network, Process

@@ -28,8 +28,8 @@ from stickymoe.turn_log.core.messages import (
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard_map
 from stickymoe.turn_log.core.records import PURGED_HEAD
-from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.core.shard_state import ShardReport, ShardState
+from tests.support.log_stores import get_shard
 from tests.turn_log.simulation.checker import KeyChecker, get_payloads
 from tests.turn_log.simulation.cluster import SimulatedCluster, create_locations
 from tests.turn_log.simulation.memory_store import DiskState, MemoryStore

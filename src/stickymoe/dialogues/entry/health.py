@@ -1,11 +1,11 @@
 """Decides whether a node can serve its clients, for `/health` and the node's state."""
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
-from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, SHARD_COUNT
+from stickymoe.turn_log.core.shard_map import QUORUM_SIZE
 from stickymoe.turn_log.service import TurnLog
 
 # A few unavailable shards fail at every node, so they must not empty a load balancer's pool.
-MIN_REACHABLE_SHARD_COUNT = SHARD_COUNT // 4
+MIN_REACHABLE_SHARD_FRACTION = 1 / 4
 
 
 def describe_outage(turn_log: TurnLog, balancer: HomeBalancer) -> str | None:
@@ -16,8 +16,9 @@ def describe_outage(turn_log: TurnLog, balancer: HomeBalancer) -> str | None:
         sum(voting_masks.get(node, 0) >> shard & 1 for node in replicas.members) >= QUORUM_SIZE
         for shard, replicas in turn_log.shard_map.shards.items()
     )
-    if reachable_count < MIN_REACHABLE_SHARD_COUNT:
-        return f"reaches a quorum of only {reachable_count} of {SHARD_COUNT} log shards"
+    shard_count = turn_log.shard_map.shard_count
+    if reachable_count < MIN_REACHABLE_SHARD_FRACTION * shard_count:
+        return f"reaches a quorum of only {reachable_count} of {shard_count} log shards"
     if not balancer.has_node_with_coverage():
         return "reaches no home that can call every expert"
     return None

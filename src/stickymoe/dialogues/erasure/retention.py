@@ -17,7 +17,6 @@ from stickymoe.errors import RetryableError
 from stickymoe.tasks import contain_failure
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.service import TurnLog
 
 SECONDS_PER_DAY = 86_400
@@ -96,7 +95,7 @@ class RetentionSweeper:
         if 2 * len(answers) <= len(members) or answers.get(name) != max(answers.values()):
             return None
         sweepers = [node for node in answers if answers[node] == self._retention_days]
-        return (sweepers.index(name) + get_shard(key)) % len(sweepers)
+        return (sweepers.index(name) + self._turn_log.shard_map.get_shard(key)) % len(sweepers)
 
     async def _serve_retention_days(self, _peer: str, _request: None) -> float:
         return self._retention_days

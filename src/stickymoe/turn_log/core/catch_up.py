@@ -21,7 +21,7 @@ from stickymoe.turn_log.core.messages import (
 from stickymoe.turn_log.core.missing_keys import MissingKeys
 from stickymoe.turn_log.core.records import merge_heads
 from stickymoe.turn_log.core.replica import Replica, SyncSession
-from stickymoe.turn_log.core.shard_map import get_bucket, get_shard
+from stickymoe.turn_log.core.shard_map import get_bucket
 from stickymoe.turn_log.core.store import DiskFullError
 
 SHARDS_PER_REQUEST = 32
@@ -134,14 +134,14 @@ class _SyncPass:
             except DiskFullError as error:
                 self._disk_full_reason = error.message
             if self._disk_full_reason is not None:
-                _add_missing_heads(missing_heads, page, positions)
+                _add_missing_heads(session, missing_heads, page, positions)
             if page.is_last:
                 return await self._finish_shards(missing_heads)
             after_key, _ = page.heads[-1]
 
     async def _copy_suffixes(self, positions: list[tuple[str, int]]) -> None:
         environment, session = self._environment, self._session
-        scope = self._create_scope(get_shard(key) for key, _ in positions)
+        scope = self._create_scope(session.shard_map.get_shard(key) for key, _ in positions)
         while positions:
             suffixes = await environment.call(session.peer, Fetch(scope, positions))
             await environment.run_on_replica(Replica.merge_suffixes, session, suffixes)
@@ -149,9 +149,12 @@ class _SyncPass:
 
 
 def _add_missing_heads(
-    missing_heads: dict[int, MissingKeys], page: HeadPage, positions: list[tuple[str, int]]
+    session: SyncSession,
+    missing_heads: dict[int, MissingKeys],
+    page: HeadPage,
+    positions: list[tuple[str, int]],
 ) -> None:
-    peer_heads = dict(page.heads)
+    peer_heads, get_shard = dict(page.heads), session.shard_map.get_shard
     for key, _ in positions:
         missing_heads[get_shard(key)].add_key(key, peer_heads[key], MAX_MISSING_HEADS_PER_SHARD)
 

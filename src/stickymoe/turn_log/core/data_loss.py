@@ -12,7 +12,6 @@ from stickymoe.turn_log.core.shard_map import (
     ReplicaSet,
     ShardMap,
     exclude_nodes,
-    get_shard,
 )
 from stickymoe.turn_log.core.shard_state import CATCH_UP_ROLES
 
@@ -55,7 +54,9 @@ def plan_recovery_map(
     if not blocked_shards:
         return None
     version = current.version + 1
-    if get_shard(current.log_key) in blocked_shards:  # The survivors may lack slots of that log.
+    if (
+        current.get_shard(current.log_key) in blocked_shards
+    ):  # The survivors may lack slots of that log.
         version = current.version + RECOVERY_VERSION_STEP
     if recover_all_shards and not lost:  # Equal commands must give new members equal versions.
         version = max(version, time_us)

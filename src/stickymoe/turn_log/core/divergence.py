@@ -10,7 +10,6 @@ from contextlib import suppress
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.messages import LogSuffix
 from stickymoe.turn_log.core.records import Entry, Head
-from stickymoe.turn_log.core.shard_map import get_shard
 from stickymoe.turn_log.core.store import DamagedEntriesError, Store
 
 
@@ -23,7 +22,7 @@ def check_shorter_log(store: Store, key: str, head: Head, peer_head: Head) -> No
     if 0 < peer_head.length < head.length and peer_head.accepted > head.accepted:
         with suppress(DamagedEntriesError):
             if _get_entry(store, key, peer_head.length - 1).digest != peer_head.digest:
-                raise _create_error(key)
+                raise _create_error(store.shard_map.get_shard(key))
 
 
 def check_suffix(store: Store, suffix: LogSuffix) -> None:
@@ -37,19 +36,19 @@ def check_suffix(store: Store, suffix: LogSuffix) -> None:
     if entry.digest == head.digest:
         return
     if head.accepted > suffix.head.accepted:
-        raise _create_error(suffix.key)
+        raise _create_error(store.shard_map.get_shard(suffix.key))
     with suppress(DamagedEntriesError):
         if entry.parent_digest != _get_entry(store, suffix.key, head.decided_length).parent_digest:
-            raise _create_error(suffix.key)
+            raise _create_error(store.shard_map.get_shard(suffix.key))
 
 
 def _get_entry(store: Store, key: str, index: int) -> Entry:
     return store.get_entries(key, index, max_bytes=1)[0]
 
 
-def _create_error(key: str) -> DivergedLogError:
+def _create_error(shard: int) -> DivergedLogError:
     return DivergedLogError(
-        f"two replicas of shard={get_shard(key)} have different saved turns at one index: one is a "
+        f"two replicas of shard={shard} have different saved turns at one index: one is a "
         "copy from before a rollback or reset of all nodes; start the restored node with an empty "
         "data directory, or stop all nodes and restore them from copies of one history"
     )

@@ -51,6 +51,7 @@ class RebalanceStatus(msgspec.Struct, frozen=True):
     """The write error of each retiring node that cannot erase its data."""
     recovered_shards: int = 0
     """The number of shards that this step continued from their surviving replicas alone."""
+    shard_count: int = -1
 
 
 async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> RebalanceStatus:
@@ -95,7 +96,14 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
             count = sum(
                 shard.recovery_epoch > current.version for shard in recovered.shards.values()
             )
-            return RebalanceStatus(False, recovered.version, count, [], recovered_shards=count)
+            return RebalanceStatus(
+                False,
+                recovered.version,
+                count,
+                [],
+                recovered_shards=count,
+                shard_count=current.shard_count,
+            )
 
     if goal.accept_data_loss and goal.recover_all_shards:
         count = current.count_moving_shards()

@@ -15,7 +15,7 @@ from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.missing_keys import MissingKeys
 from stickymoe.turn_log.core.records import Record
-from stickymoe.turn_log.core.shard_map import NO_REPLICAS, UNKNOWN_SHARD_MAP, ShardMap, get_shard
+from stickymoe.turn_log.core.shard_map import NO_REPLICAS, UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.core.shard_state import CATCH_UP_ROLES, Role, ShardReport, ShardState
 from stickymoe.turn_log.core.store import Store
 
@@ -116,6 +116,7 @@ class Replica:
             # A salvage may lose the map. A holder since version 0 has one replica in all of them.
             or (previous == UNKNOWN_SHARD_MAP and not replicas.get_join_version(self.name))
         }
+        self.store.digests.set_shard_count(shard_map.shard_count)
         self._erase_other_shards(retained_shards)
         copy_epochs = {
             shard: self.shards[shard].get_copy_epoch() if shard in self.shards else 0
@@ -205,7 +206,9 @@ class Replica:
                 generations,
             ),
             self._get_shared_digests(peer),
-            sorted(key for key in self.store.damaged_keys if get_shard(key) in shared_shards),
+            sorted(
+                key for key in self.store.damaged_keys if shard_map.get_shard(key) in shared_shards
+            ),
             self._compute_fence_token(peer),
             set() if self.is_fenced else self._find_withheld_shards(shared_shards),
             self._find_backup_shards(shared_shards),
@@ -226,7 +229,9 @@ class Replica:
         self._commit_fences()
 
     def merge_suffixes(self, session: SyncSession, suffixes: list[messages.LogSuffix]) -> None:
-        self._check_session(session, {get_shard(suffix.key) for suffix in suffixes})
+        self._check_session(
+            session, {session.shard_map.get_shard(suffix.key) for suffix in suffixes}
+        )
         for suffix in suffixes:
             divergence.check_suffix(self.store, suffix)
             acceptor.merge_suffix(self.store, suffix)
@@ -370,7 +375,9 @@ class Replica:
         )
 
     def _find_damaged_shards(self) -> set[int]:
-        return self.store.damaged_shards.union(map(get_shard, self.store.damaged_keys))
+        return self.store.damaged_shards.union(
+            map(self.store.shard_map.get_shard, self.store.damaged_keys)
+        )
 
     def _register_peer(self, request: messages.Register) -> messages.Registration:
         self._check_cluster_id(request.cluster_id)
@@ -403,7 +410,7 @@ class Replica:
 
     def _cast_vote(self, request: messages.VoteRequest) -> Vote:
         store, key = self.store, request.key
-        state = self.shards.get(get_shard(key))
+        state = self.shards.get(store.shard_map.get_shard(key))
         if state is not None and isinstance(request, messages.Purge):
             acceptor.apply_purge(store, key)
         if state is None or not self._can_vote(state, request):

@@ -12,8 +12,8 @@ from xxhash import xxh3_64_intdigest
 from stickymoe.turn_log.core.fences import NO_GENERATION, Fences
 from stickymoe.turn_log.core.records import Record
 
-SHARD_COUNT = 1024
-BUCKETS_PER_SHARD = 64
+BUCKET_COUNT = 1 << 16
+DEFAULT_SHARD_COUNT = 1024
 REPLICA_COUNT = 3
 QUORUM_SIZE = 2
 NO_EPOCH = -1
@@ -23,17 +23,18 @@ VERSIONS_PER_LOG = 32
 
 
 def get_bucket(key: str) -> int:
-    return xxh3_64_intdigest(key.encode()) % (SHARD_COUNT * BUCKETS_PER_SHARD)
+    return xxh3_64_intdigest(key.encode()) % BUCKET_COUNT
 
 
-def get_shard(key: str) -> int:
-    return get_bucket(key) // BUCKETS_PER_SHARD
+def get_bucket_shard(bucket: int, shard_count: int) -> int:
+    return bucket * shard_count // BUCKET_COUNT
 
 
 @functools.cache
 def _find_log_key(first_version: int) -> str:
     """All logs of the map are in one shard, so a loss affects all of them or none."""
     keys = (f"{SHARD_MAP_KEY}-{first_version}-{nonce}" for nonce in itertools.count())
+    get_shard = UNKNOWN_SHARD_MAP.get_shard  # Every other shard count merges whole shards of it.
     return next(key for key in keys if get_shard(key) == get_shard(SHARD_MAP_KEY))
 
 
@@ -108,6 +109,9 @@ class ShardMap(Record, frozen=True):
     locations: dict[str, Location]
     shards: dict[int, ReplicaSet]
     log_start_version: int = 0
+    shard_count: int = DEFAULT_SHARD_COUNT
+    """A power of two, at most DEFAULT_SHARD_COUNT."""
+    timeline: int = 0
 
     @property
     def log_key(self) -> str:
@@ -122,8 +126,11 @@ class ShardMap(Record, frozen=True):
         """Return the last version that accepted a data loss in any shard, or 0."""
         return max((replicas.recovery_epoch for replicas in self.shards.values()), default=0)
 
+    def get_shard(self, key: str) -> int:
+        return get_bucket_shard(get_bucket(key), self.shard_count)
+
     def get_replicas(self, key: str) -> ReplicaSet:
-        return self.shards.get(get_shard(key), NO_REPLICAS)
+        return self.shards.get(self.get_shard(key), NO_REPLICAS)
 
     def get_members(self, key: str) -> tuple[str, ...]:
         return self.get_replicas(key).members
@@ -146,7 +153,9 @@ class ShardMap(Record, frozen=True):
         used = {node: locations[node] for replicas in shards.values() for node in replicas.holders}
         is_log_full = version - self.log_start_version >= VERSIONS_PER_LOG
         start_version = version if is_log_full else self.log_start_version
-        return ShardMap(self.cluster_id, version, used, shards, start_version)
+        return replace(
+            self, version=version, locations=used, shards=shards, log_start_version=start_version
+        )
 
 
 UNKNOWN_SHARD_MAP = ShardMap(cluster_id=0, version=-1, locations={}, shards={})

@@ -15,9 +15,9 @@ from stickymoe.turn_log.core.fences import Generation, merge_fences
 from stickymoe.turn_log.core.messages import ReplicaReport
 from stickymoe.turn_log.core.shard_allocator import ShardAllocator
 from stickymoe.turn_log.core.shard_map import (
+    DEFAULT_SHARD_COUNT,
     QUORUM_SIZE,
     REPLICA_COUNT,
-    SHARD_COUNT,
     Location,
     ReplicaSet,
     ShardMap,
@@ -26,18 +26,21 @@ from stickymoe.turn_log.core.shard_map import (
 from stickymoe.turn_log.core.shard_state import Role, ShardReport
 
 
-def create_shard_map(nodes: Mapping[str, Location]) -> ShardMap:
+def create_shard_map(
+    nodes: Mapping[str, Location], shard_count: int = DEFAULT_SHARD_COUNT
+) -> ShardMap:
     """Return version 0."""
     locations = dict(sorted(nodes.items()))
     allocator = ShardAllocator(locations, locations, ())
     shards = {}
-    for shard in range(SHARD_COUNT):
+    for shard in range(shard_count):
         members: list[str] = []
         for _ in range(REPLICA_COUNT):
             members.append(allocator.select_node(members))
             allocator.add_load(members[-1], 1)
         shards[shard] = ReplicaSet(tuple(members), epoch=0)
-    return ShardMap(xxh3_64_intdigest(msgspec.msgpack.encode(locations)), 0, locations, shards)
+    cluster_id = xxh3_64_intdigest(msgspec.msgpack.encode(locations))
+    return ShardMap(cluster_id, 0, locations, shards, shard_count=shard_count)
 
 
 def plan_next_map(

@@ -9,7 +9,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.key_ranges import BucketRanges, KeyRange
 from stickymoe.turn_log.core.records import Entry, Head
-from stickymoe.turn_log.core.shard_map import BUCKETS_PER_SHARD, ShardMap
+from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, ShardMap, get_bucket_shard
 
 
 class DamagedEntriesError(UnavailableError):
@@ -27,13 +27,25 @@ class RangeDigests:
         self.shards: dict[int, int] = {}
         self.buckets: defaultdict[int, dict[int, int]] = defaultdict(dict)
         self._split_buckets: dict[int, BucketRanges] = {}
+        self.shard_count = DEFAULT_SHARD_COUNT
 
-    def toggle_checksum(self, bucket: int, key: str, checksum: int) -> None:
-        """Add `checksum`, or remove it if it was added before. Empty ranges have no item."""
-        shard = bucket // BUCKETS_PER_SHARD
+    def set_shard_count(self, shard_count: int) -> None:
+        """Regroup the buckets."""
+        if shard_count != self.shard_count:
+            items = [item for digests in self.buckets.values() for item in digests.items()]
+            self.shard_count, self.shards, self.buckets = shard_count, {}, defaultdict(dict)
+            for bucket, digest in items:
+                self._toggle_bucket(bucket, digest)
+
+    def _toggle_bucket(self, bucket: int, checksum: int) -> None:
+        shard = get_bucket_shard(bucket, self.shard_count)
         for digests, index in ((self.shards, shard), (self.buckets[shard], bucket)):
             if digest := digests.pop(index, 0) ^ checksum:
                 digests[index] = digest
+
+    def toggle_checksum(self, bucket: int, key: str, checksum: int) -> None:
+        """Add `checksum`, or remove it if it was added before. Empty ranges have no item."""
+        self._toggle_bucket(bucket, checksum)
         if bucket in self._split_buckets:
             self._split_buckets[bucket].toggle_checksum(key, checksum)
 
@@ -45,7 +57,7 @@ class RangeDigests:
         self._split_buckets[bucket].split_range(start_key, digest)
 
     def get_bucket_digest(self, bucket: int) -> int:
-        return self.buckets[bucket // BUCKETS_PER_SHARD].get(bucket, 0)
+        return self.buckets[get_bucket_shard(bucket, self.shard_count)].get(bucket, 0)
 
     def find_different_buckets(self, other: "RangeDigests") -> set[int]:
         return {
