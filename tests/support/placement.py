@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,7 @@ from stickymoe.placement.interface import MAX_PEER_COUNT
 from stickymoe.placement.planning.groups import get_layer_limit
 from stickymoe.placement.planning.planner import create_prior_popularity
 from stickymoe.placement.planning.problem import PlacementProblem
+from stickymoe.placement.runtime.messages import decode_mask
 from stickymoe.placement.runtime.service import PlacementService
 from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
@@ -81,7 +83,6 @@ class RecordingDispatcher:
         self.peer_experts, self.relays, self.peer_latencies_s = {}, {}, {}
         self.peer_min_latencies_s, self.unconnected_nodes = {}, set()
         self._on_local_change = on_local_change
-        self._sample_count = 0
 
     def set_local_experts(self, mask):
         dropped, self.local_experts = self.local_experts & ~mask, mask
@@ -116,9 +117,7 @@ class RecordingDispatcher:
         return (self.peer_latencies_s | self.peer_min_latencies_s).get(node_name)
 
     def get_peer_latency_s(self, node_name):
-        self._sample_count += 1
-        latency_s = self.peer_latencies_s.get(node_name)
-        return latency_s and latency_s + 1e-12 * self._sample_count
+        return self.peer_latencies_s.get(node_name)
 
 
 class PlacementCluster:
@@ -127,14 +126,16 @@ class PlacementCluster:
     def __init__(self, root, topology, replan_interval_s):
         self.configs = {config.name: config for config in create_node_configs(root, topology)}
         self.services, self.dispatchers, self.transports, self.memberships = {}, {}, {}, {}
-        self.violations, self.change_count = [], 0
+        self.violations, self.change_count, self._lost_copies = [], 0, {}
         self._topology, self._replan_interval_s = topology, replan_interval_s
 
     async def start_node(self, name):
         config = self.configs[name]
         transport = self.transports[name] = Transport(config, FINGERPRINT)
         membership = self.memberships[name] = Membership(transport)
-        dispatcher = self.dispatchers[name] = RecordingDispatcher(self._check_invariants)
+        dispatcher = self.dispatchers[name] = RecordingDispatcher(
+            functools.partial(self._check_invariants, name)
+        )
         self.services[name] = PlacementService(
             config, MODEL_CONFIG, transport, membership, dispatcher, self._replan_interval_s
         )
@@ -144,7 +145,13 @@ class PlacementCluster:
     async def stop_node(self, name):
         for components in (self.services, self.memberships, self.transports):
             await components.pop(name).close()
-        del self.dispatchers[name]
+        experts = self.dispatchers.pop(name).local_experts
+        # A node drops an expert some time after another has confirmed its copy. If that one stops
+        # in between, the loss equals that of a stop just after the drop.
+        for other, service in self.services.items():
+            served = decode_mask(service._exchange._local.served, MODEL_CONFIG)
+            withdrawn = self.dispatchers[other].local_experts & ~served
+            self._lost_copies[other] = self._lost_copies.get(other, False) | (withdrawn & experts)
 
     def get_experts(self, prefix=""):
         """Return the union of the experts of the nodes whose names start with `prefix`."""
@@ -166,15 +173,15 @@ class PlacementCluster:
                 change_count = self.change_count
                 await asyncio.sleep(1 + 3 * self._replan_interval_s)
 
-    def _check_invariants(self, dropped):
+    def _check_invariants(self, name, dropped):
         self.change_count += 1
-        if (dropped & ~self.get_experts()).any():
-            self.violations.append("the last copy of an expert was dropped")
+        if (dropped & ~(self.get_experts() | self._lost_copies.pop(name, False))).any():
+            self.violations.append(f"{name} dropped the last copy of an expert")
         for site in self._topology.sites:
             experts = self.get_experts(f"{site.name}-")
             layer_limit = get_layer_limit(site, MODEL_CONFIG)
             if experts.sum() > site.expert_slots or experts.sum(1).max() > layer_limit:
-                self.violations.append(f"{site.name} exceeded a limit")
+                self.violations.append(f"{site.name} exceeded a limit when {name} changed")
 
 
 @contextlib.asynccontextmanager
@@ -186,7 +193,7 @@ async def start_placement_cluster(root, topology, replan_interval_s=0.3):
         views = cluster.memberships.values()
         await wait_until(lambda: all(v.is_alive(name) for v in views for name in cluster.configs))
         yield cluster
-        assert not cluster.violations
+        assert not cluster.violations, cluster.violations
     finally:
         for name in list(cluster.services):
             await cluster.stop_node(name)

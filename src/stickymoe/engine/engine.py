@@ -187,6 +187,7 @@ class Engine:
         while True:
             await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
             self._monitor.record_sample()
+            self.dispatcher.sample_link_utilization()
             self._admission.record_sample()
             forecast = self._get_forecast()
             if self._policies.pacing:

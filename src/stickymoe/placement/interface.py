@@ -20,7 +20,8 @@ class Dispatcher(Protocol):
     def set_peer_experts(self, node_name: str, mask: ExpertMask | None) -> None:
         """Record the experts that may be called on `node_name`; None stops using that node.
 
-        At most `MAX_PEER_COUNT` peers have a mask at any time.
+        At most `MAX_PEER_COUNT` peers have a mask at any time. Each request goes to the best of
+        the site's nodes that have one.
         """
 
     def set_relay(self, target_node: str, via_node: str | None) -> None:
@@ -39,7 +40,7 @@ class Dispatcher(Protocol):
         """Return the cumulative calls of this home's rows, with shape [layer, expert]."""
 
     def get_peer_latency_s(self, node_name: str) -> float | None:
-        """Return the measured call latency, queueing included, or None before the first call."""
+        """Return the mean latency of an empty call, queueing included, or None before the first."""
 
     def pop_peer_min_latency_s(self, node_name: str) -> float | None:
         """Return the latency of the fastest call since this method's last use, if there was one."""

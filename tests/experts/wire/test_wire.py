@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import random
+import socket
 import ssl
 import struct
 
 import pytest
 
 from stickymoe.experts.wire import connector
+from stickymoe.experts.wire.frames import PROTOCOL_VERSIONS
+from stickymoe.experts.wire.handshake import Handshaker
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.engines import assert_matches_reference, create_request, start_engines
 
@@ -16,11 +19,11 @@ HEADER = struct.Struct("<qqiHBB24x")
 PROBE_FRAME = HEADER.pack(0, 7, HEADER.size, 0, 0, 5)
 
 
-async def exchange_bytes(node, credentials, content, checksum=None):
+async def exchange_bytes(node, credentials, content, checksum=None, versions=PROTOCOL_VERSIONS):
     """Send `content` and return the first header of the response, or b"" if the node closes."""
     context = ssl.create_default_context(cafile=node.transport.config.ca_file)
     checksum = checksum or node.engine.packed_model.checksum
-    context.set_alpn_protocols([f"stickymoe-experts/3/{checksum}"])
+    context.set_alpn_protocols([f"stickymoe-experts/{item}/{checksum}" for item in versions])
     if credentials is not None:
         context.load_cert_chain(credentials.certificate_file, credentials.key_file)
     address = node.transport.config.address
@@ -47,7 +50,25 @@ async def test_only_members_with_the_same_model_can_connect(tmp_path):
         assert await exchange_bytes(node, None, PROBE_FRAME) == b""
         assert await exchange_bytes(node, foreign_config, PROBE_FRAME) == b""
         assert await exchange_bytes(node, config, PROBE_FRAME, "other-model") == b""
+        assert await exchange_bytes(node, config, PROBE_FRAME, versions=[0]) == b""
         await assert_serves(member)
+
+
+@pytest.mark.parametrize("versions", [(range(3, 6), range(4, 8)), (range(4, 8), range(3, 6))])
+async def test_a_handshake_selects_the_highest_common_version(tmp_path, versions):
+    config = create_node_configs(tmp_path)[0]
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+        listener.accept()[0] as server,
+    ):
+        handshakes = []
+        for tcp_socket, item in zip((client, server), versions, strict=True):
+            tcp_socket.setblocking(False)
+            handshaker = Handshaker(config, "model", item)
+            handshakes.append(handshaker.perform_handshake(tcp_socket, tcp_socket is server))
+        for session, _ in await asyncio.gather(*handshakes):
+            assert session.get_alpn_proto_negotiated() == b"stickymoe-experts/5/model"
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ from stickymoe.placement.planning.forecast import compute_forecast, compute_shar
 from stickymoe.placement.planning.network import Network
 from stickymoe.placement.planning.planner import (
     QUICK_MOVE_COUNT,
+    THOROUGH_MOVE_COUNT,
     create_prior_popularity,
     plan_placement,
     replan_placement,
@@ -170,3 +171,10 @@ def test_topic_shift_never_leaves_an_expert_only_on_a_distant_site():
     assert len(placements) > 1
     assert not (target & ~placements[-1]).any()
     assert all(placement[:5].any(0).all() for placement in placements)
+
+
+def test_sites_without_a_spare_slot_get_no_plan_that_cannot_start():
+    topology = create_topology(4, {"expert_slots": 384, "max_experts_per_layer": 32}, {"rtt_ms": 3})
+    problem = create_network(topology).create_problem(POPULARITY, has_backup=True)
+    current = plan_placement(problem, "striped")
+    assert replan_placement(problem, "latency", current, THOROUGH_MOVE_COUNT) is current

@@ -81,3 +81,15 @@ async def test_a_rolling_restart_to_the_striped_policy_keeps_every_expert(tmp_pa
                 cluster, name, replace(METRO, policies=Policies(placement="striped"))
             )
             await wait_for_repair(cluster)
+
+
+async def test_repeated_partitions_leave_one_coordinator(tmp_path):
+    async with start_placement_cluster(tmp_path, METRO) as cluster:
+        view, transport = cluster.memberships["edge-2-0"], cluster.transports["edge-2-0"]
+        for _ in range(2):
+            transport.set_blocked_sites(["edge-1"])
+            await wait_until(lambda: not view.is_alive("edge-1-0"))
+            transport.set_blocked_sites([])
+            await wait_until(lambda: view.is_alive("edge-1-0"))
+        services = cluster.services.items()
+        assert [name for name, s in services if s._neighborhood.is_coordinator()] == ["edge-1-0"]

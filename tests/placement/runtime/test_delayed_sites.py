@@ -1,4 +1,4 @@
-"""Which sites the coordinator leaves out of the plan, given its nodes' queue delays."""
+"""Which sites the coordinator leaves out of the plan, given the delays that its nodes measure."""
 
 import contextlib
 
@@ -19,17 +19,19 @@ WHOLE_MODEL_FIELDS = {"expert_slots": 1536, "max_experts_per_layer": 64}
 
 
 class PlanObserver:
-    """Sets the nodes' queue delays, and records the sites of each plan of one group."""
+    """Sets the nodes' delays, and records the sites of each plan of one group."""
 
     def __init__(self, cluster, plans):
         self.cluster, self._plans = cluster, plans
 
-    def set_delays(self, *delayed_sites, reporters=None):
+    def set_delays(self, *delayed_sites, reporters=None, delay_s=DELAY_S, other_delay_s=0.0):
         for name, service in self.cluster.services.items():
             site = self.cluster.configs[name].address.site
             if reporters is None or site in reporters:
-                delays_s = {other: DELAY_S for other in delayed_sites if other != site}
-                service._telemetry.queue_delays_s = delays_s
+                service._telemetry.site_delays_s = {
+                    other: delay_s if other in delayed_sites else other_delay_s
+                    for other in service._peer_table.peers
+                }
 
     async def assert_stable_plan(self, *expected_sites):
         """Wait for a plan of `expected_sites`, and check that the next rounds keep them."""
@@ -74,10 +76,11 @@ async def test_one_delayed_site_is_excluded_until_it_recovers(start_observer, nu
     async with start_observer(create_topology(4, SITE_FIELDS)) as observer:
         observer.set_delays(delayed_site)
         await observer.assert_stable_plan(*(site for site in sites if site != delayed_site))
-        assert [site for site in sites if not observer.meets_slo(site)] == [delayed_site]
+        assert all(map(observer.meets_slo, sites))
+        observer.set_delays(delayed_site, delay_s=0.003)
+        await observer.assert_stable_plan(*(site for site in sites if site != delayed_site))
         observer.set_delays()
         await observer.assert_stable_plan(*sites)
-        await wait_until(lambda: observer.meets_slo(delayed_site))
 
 
 async def test_two_delayed_sites_both_stay_in_the_plan(start_observer):
@@ -97,12 +100,19 @@ async def test_excluded_site_returns_when_the_loss_of_another_needs_its_slots(st
         assert observer.cluster.get_experts().all()
 
 
-async def test_an_exclusion_does_not_turn_half_of_the_group_into_a_majority(start_observer):
+async def test_a_slow_caller_cannot_exclude_a_site(start_observer):
     async with start_observer(create_topology(4, SITE_FIELDS)) as observer:
-        observer.set_delays("edge-4")
-        observer.set_delays("edge-3", "edge-4", reporters=list_sites(1, 2))
-        await observer.assert_stable_plan(*list_sites(1, 2, 3))
-        assert observer.meets_slo("edge-3")
+        observer.set_delays()
+        observer.set_delays("edge-3", reporters=["edge-1"], delay_s=1.0)
+        await observer.assert_stable_plan(*list_sites(1, 2, 3, 4))
+
+
+async def test_the_busiest_site_of_a_busy_group_stays_in_the_plan(start_observer):
+    sites = list_sites(1, 2, 3, 4)
+    async with start_observer(create_topology(4, SITE_FIELDS)) as observer:
+        observer.set_delays("edge-3", delay_s=0.05, other_delay_s=0.03)
+        await observer.assert_stable_plan(*sites)
+        assert all(map(observer.meets_slo, sites))
 
 
 async def test_a_delayed_site_of_the_backup_group_is_ignored(start_observer):

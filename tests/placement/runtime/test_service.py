@@ -126,22 +126,12 @@ async def test_steady_traffic_causes_no_search(tmp_path, monkeypatch):
         await wait_until(lambda: any(move_counts))
 
 
-async def test_node_calls_the_peer_with_its_index_and_fails_over(tmp_path):
-    topology = create_topology(3, {"node_count": 2})
-    async with start_placement_cluster(tmp_path, topology) as cluster:
-        peers = cluster.dispatchers["edge-1-1"].peer_experts.keys()
-        await wait_until(lambda: peers == {"edge-2-1", "edge-3-1"})
-        await cluster.stop_node("edge-2-1")
-        await wait_until(lambda: peers == {"edge-2-0", "edge-3-1"})
-
-
 async def test_other_sites_stop_depending_on_a_slow_site(tmp_path):
     async with start_placement_cluster(tmp_path, METRO) as cluster:
         for dispatcher in cluster.dispatchers.values():
             dispatcher.peer_latencies_s = dict.fromkeys(cluster.configs, 0.004) | {"edge-4-0": 1.0}
         fast_sites = ["edge-1", "edge-2", "edge-3", "edge-5"]
         await wait_until(lambda: np.any(list(map(cluster.get_experts, fast_sites)), 0).all(), 60)
-        await wait_until(lambda: not cluster.services["edge-4-0"].get_forecast().meets_slo)
         assert cluster.services["edge-1-0"].get_forecast().meets_slo
 
 

@@ -6,7 +6,8 @@ from stickymoe.placement.runtime.telemetry import Telemetry
 from tests.support.configs import create_topology
 from tests.support.placement import MODEL_CONFIG, RecordingDispatcher
 
-PEERS = {f"edge-{number}": f"edge-{number}-0" for number in (2, 3, 4)}
+PEERS = {f"edge-{number}": [f"edge-{number}-0"] for number in (2, 3, 4)}
+NODES = [node for (node,) in PEERS.values()]
 
 
 @pytest.fixture
@@ -22,7 +23,7 @@ def telemetry(dispatcher):
 
 
 def record_latencies(telemetry, dispatcher, latencies_s, sample_count=1):
-    dispatcher.peer_latencies_s = dict(zip(PEERS.values(), latencies_s, strict=True))
+    dispatcher.peer_latencies_s = dict(zip(NODES, latencies_s, strict=True))
     for _ in range(sample_count):
         telemetry.record_sample(PEERS, elapsed_s=3)
 
@@ -53,21 +54,31 @@ def test_only_a_lasting_delay_overrides_the_round_trip(telemetry, dispatcher):
     assert telemetry.rtts_s == {"edge-4": 0.02}
 
 
-def test_single_stall_and_uniform_slowdown_are_ignored(telemetry, dispatcher):
-    record_latencies(telemetry, dispatcher, [1.0, 0.004, 0.02])
-    record_latencies(telemetry, dispatcher, [0.054, 0.054, 0.07], sample_count=5)
-    assert telemetry.queue_delays_s == {}
+def test_only_a_lasting_latency_is_a_site_delay(telemetry, dispatcher):
+    dispatcher.peer_min_latencies_s = dict.fromkeys(NODES, 0.003)
+    record_latencies(telemetry, dispatcher, [1.0, 0.003, 0.003], sample_count=2)
+    assert telemetry.node_delays_s["edge-2-0"] == pytest.approx(0.997)
+    assert telemetry.site_delays_s["edge-2"] == 0
+    record_latencies(telemetry, dispatcher, [0.013, 0.003, 0.003])
+    assert telemetry.site_delays_s["edge-2"] == pytest.approx(0.01)
 
 
-def test_queue_delay_of_a_slow_site_decays_slowly(telemetry, dispatcher):
+def test_a_site_is_as_fast_as_its_best_candidate(telemetry, dispatcher):
+    dispatcher.peer_latencies_s = {"edge-2-0": 0.05, "edge-2-1": 0.004}
+    for _ in range(4):
+        telemetry.record_sample({"edge-2": ["edge-2-0", "edge-2-1"]}, elapsed_s=3)
+    assert telemetry.site_delays_s == {"edge-2": pytest.approx(0.0005)}
+
+
+def test_a_peer_without_new_responses_has_no_delay(telemetry, dispatcher):
     record_latencies(telemetry, dispatcher, [0.04, 0.004, 0.02], sample_count=5)
-    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=20)
-    assert telemetry.queue_delays_s.keys() == {"edge-2"}
-    record_latencies(telemetry, dispatcher, [None, 0.004, 0.02], sample_count=20)
-    assert telemetry.queue_delays_s == {}
+    dispatcher.peer_min_latencies_s = {"edge-2-0": None}
+    record_latencies(telemetry, dispatcher, [0.04, 0.004, 0.02])
+    assert telemetry.site_delays_s["edge-2"] == 0
 
 
-def test_a_node_that_delays_every_ping_but_not_every_call_has_a_queue_delay(telemetry, dispatcher):
+def test_a_node_that_delays_every_ping_but_not_every_call_has_a_delay(telemetry, dispatcher):
     dispatcher.peer_min_latencies_s = {"edge-4-0": 0.0035}
     record_latencies(telemetry, dispatcher, [0.004, 0.004, 0.012], sample_count=4)
-    assert telemetry.rtts_s == {} and telemetry.queue_delays_s.keys() == {"edge-4"}
+    assert telemetry.rtts_s == {}
+    assert telemetry.site_delays_s["edge-4"] == pytest.approx(0.0085)

@@ -58,7 +58,7 @@ def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
 def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batch:
     batch: Batch = scheduler.batches[pop_index(scheduler.free_batches)]
     batch.experts.layer = 0
-    batch.experts.has_failed = False
+    batch.experts.has_failed = batch.experts.may_copy_requests = False
     batch.experts.is_decode = is_decode
     batch.experts.calls.row_count = row_count
     zero_elements(batch.experts.row_peers, MAX_BATCH_ROWS)
@@ -110,6 +110,8 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
         row_count = min(token_count, sequence.chunk_row_count, scheduler.exchange.max_chunk_rows)
         batch = _create_batch(scheduler, row_count, False)
         _add_rows(batch, 0, row_count, sequence)
+        is_short = sequence.prefill_row_count <= MAX_BATCH_ROWS
+        batch.experts.may_copy_requests = is_short and sequence.max_length > sequence.prompt_length
         batch.deadline_ns = sequence.deadline_ns
         batch.layer_budget_ns = sequence.layer_budget_ns
         sequence.deadline_ns += sequence.chunk_budget_ns

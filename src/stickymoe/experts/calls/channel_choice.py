@@ -3,6 +3,7 @@
 A lost packet delays its frame, and those behind it on the same connection, by two round trips.
 """
 
+from stickymoe.experts.calls.node_choice import FRAME_COST_NS
 from stickymoe.experts.exchange.channel import Channel
 from stickymoe.experts.exchange.state import NEVER_NS, PEER_SLOT_COUNT, Exchange
 from stickymoe.native.compiler import kernel
@@ -10,8 +11,6 @@ from stickymoe.transport.emulation.link_emulator import PACKET_BYTES
 
 MIN_LOSSY_LINK_PROBABILITY = 0.0025
 """Links with a lower probability of packet loss have one connection per peer."""
-_FRAME_COST_NS = 100_000
-"""The CPU time that a frame costs its sender and its receiver."""
 
 
 @kernel
@@ -40,7 +39,7 @@ def choose_duplicate_channel(exchange: Exchange, channel: Channel, byte_count: i
     """
     link, best_channel, oldest_flush_ns = channel.link, channel, NEVER_NS
     delay_ns = byte_count / PACKET_BYTES * link.loss_probability * 2 * link.rtt_ns
-    cost_ns = _FRAME_COST_NS + byte_count * link.ns_per_byte * link.sender_count
+    cost_ns = FRAME_COST_NS + byte_count * link.ns_per_byte * link.sender_count
     if link.loss_probability < MIN_LOSSY_LINK_PROBABILITY or delay_ns < cost_ns:
         return channel
     for position in range(exchange.open_channels.count):

@@ -1,5 +1,7 @@
 """Validates received frames and acts on each once the emulated link has delivered it."""
 
+import numpy as np
+
 from stickymoe.experts.accounting import record_response
 from stickymoe.experts.calls.dispatch import (
     combine_sums,
@@ -7,7 +9,8 @@ from stickymoe.experts.calls.dispatch import (
     is_request_stale,
     start_batch,
 )
-from stickymoe.experts.calls.hedging import record_latency, reissue_request
+from stickymoe.experts.calls.hedging import reissue_request
+from stickymoe.experts.calls.node_choice import record_answer, record_latency
 from stickymoe.experts.exchange.channel import HEADER_BYTES, Channel, FrameHeader
 from stickymoe.experts.exchange.state import LOCAL_PEER, NEVER_NS, PEER_SLOT_COUNT, Exchange
 from stickymoe.experts.wire.frames import (
@@ -28,9 +31,6 @@ from stickymoe.experts.wire.sockets import close_channel
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index
 from stickymoe.native.pointer import cast_pointer
-
-_RESPONSE_SMOOTHING = 32
-_PROBE_SMOOTHING = 2
 
 
 @kernel
@@ -61,6 +61,8 @@ def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -
     peer_index = channel.index % PEER_SLOT_COUNT
     if request.request_id != frame.request_id or request.peer_index != peer_index:
         return True
+    peer = exchange.peers[peer_index]
+    record_answer(exchange, peer, request.sent_ns)
     if frame.kind == REFUSAL:
         exchange.statistics.refused_requests += 1
         reissue_request(exchange, request)
@@ -69,8 +71,8 @@ def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -
     if frame.row_count != request.row_count:
         return False
     if not request.is_relayed:
-        sample_ns = max(0, exchange.now_ns - request.sent_ns)
-        record_latency(exchange, exchange.peers[peer_index], sample_ns, _RESPONSE_SMOOTHING)
+        round_trip_ns = max(0, exchange.now_ns - request.sent_ns)
+        record_latency(peer, channel.link, round_trip_ns, request.size_cost_ns)
     record_response(exchange, request, channel, frame, is_request_stale(request))
     combine_sums(exchange, request, unpack_response(exchange, frame))
     return True
@@ -89,7 +91,8 @@ def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> b
         return True
     if is_outbound and frame.kind == PROBE_RESPONSE and 0 <= frame.request_id <= exchange.now_ns:
         peer = exchange.peers[channel.index % PEER_SLOT_COUNT]
-        record_latency(exchange, peer, exchange.now_ns - frame.request_id, _PROBE_SMOOTHING)
+        record_answer(exchange, peer, frame.request_id)
+        record_latency(peer, channel.link, exchange.now_ns - frame.request_id, int(np.int64(0)))
         return True
     return frame.kind == KV_FRAGMENT and receive_fragment(exchange, channel, frame)
 

@@ -5,6 +5,7 @@ import numpy as np
 from stickymoe.experts.accounting import LINK_BACKLOG, REQUESTS, record_interval
 from stickymoe.experts.calls.channel_choice import choose_channel, choose_duplicate_channel
 from stickymoe.experts.calls.congestion import release_link, reserve_link
+from stickymoe.experts.calls.node_choice import choose_copy_node, record_sent_request
 from stickymoe.experts.calls.replica_choice import choose_replicas
 from stickymoe.experts.exchange.state import (
     LOCAL_PEER,
@@ -26,7 +27,7 @@ from stickymoe.experts.wire.frames import (
 )
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index, remove_index
-from stickymoe.native.libc import zero_elements
+from stickymoe.native.libc import copy_elements, zero_elements
 from stickymoe.native.pointer import Pointer, cast_pointer
 
 RETRY_DELAY_NS = 20_000_000
@@ -69,6 +70,8 @@ def free_request(exchange: Exchange, request: Request) -> None:
     if request.peer_index != LOCAL_PEER:
         remove_index(exchange.remote_requests, request.index)
         release_link(exchange, request)
+        exchange.peers[request.peer_index].pending_cost_ns -= request.size_cost_ns
+        request.size_cost_ns = 0
     request.request_id += exchange.request_capacity
     request.peer_index = LOCAL_PEER
     append_index(exchange.free_requests, request.index)
@@ -115,6 +118,7 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
         calls = exchange.frame_calls
         map_calls(exchange, calls, cast_pointer(payload, np.uint8), request.row_count)
         pack_request(exchange, request, calls)
+        record_sent_request(exchange, request)
         expected_ns = (peer.latency_ns + peer.overdue_ns) * (3 if request.is_relayed else 1)
         expected_ns += request.call_count * exchange.call_cost_ns
         # A lost packet costs two round trips, after which its frame still precedes a hedge.
@@ -129,6 +133,28 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
 
 
 @kernel
+def _create_request(exchange: Exchange, batch: ExpertBatch, peer_index: int) -> Request:
+    request: Request = exchange.requests[pop_index(exchange.free_requests)]
+    request.batch = batch
+    request.batch_generation = batch.generation
+    request.peer_index = peer_index
+    request.call_count = request.row_count = 0
+    request.is_relayed = request.is_reissued = False
+    return request
+
+
+@kernel
+def _issue_copy(exchange: Exchange, request: Request, peer_index: int) -> None:
+    """Only `request` is reissued if both are late."""
+    copy = _create_request(exchange, request.batch, peer_index)
+    copy_elements(copy.call_indices, request.call_indices, request.call_count)
+    copy.call_count, copy.row_count = request.call_count, request.row_count
+    copy.is_reissued = True
+    exchange.statistics.copied_requests += 1
+    _issue_request(exchange, copy)
+
+
+@kernel
 def _add_call(exchange: Exchange, batch: ExpertBatch, call: int) -> None:
     """Add `call` to the request for its chosen holder, which is created on first use."""
     expert = batch.calls.topk_ids[call]
@@ -138,13 +164,7 @@ def _add_call(exchange: Exchange, batch: ExpertBatch, call: int) -> None:
     if choice == LOCAL_PEER:
         target = PEER_SLOT_COUNT + expert % exchange.local_job_count
     if exchange.target_requests[target] < 0:
-        exchange.target_requests[target] = pop_index(exchange.free_requests)
-        request = exchange.requests[exchange.target_requests[target]]
-        request.batch = batch
-        request.batch_generation = batch.generation
-        request.peer_index = next_hop_index
-        request.call_count = request.row_count = 0
-        request.is_relayed = request.is_reissued = False
+        exchange.target_requests[target] = _create_request(exchange, batch, next_hop_index).index
     request = exchange.requests[exchange.target_requests[target]]
     first_call_of_row = call - call % exchange.top_k
     if request.call_count == 0 or request.call_indices[request.call_count - 1] < first_call_of_row:
@@ -181,7 +201,12 @@ def dispatch_calls(
             request = exchange.requests[exchange.target_requests[target]]
             exchange.target_requests[target] = -1
             request.excluded_peers = excluded_peers
+            copy_index = NO_PEER
+            if batch.may_copy_requests and not excluded_peers and LOCAL_PEER < target < NO_PEER:
+                copy_index = choose_copy_node(exchange, request)
             _issue_request(exchange, request)
+            if copy_index != NO_PEER and exchange.free_requests.count > 0:
+                _issue_copy(exchange, request, copy_index)
 
 
 @kernel

@@ -1,4 +1,4 @@
-"""Latency estimates, and what happens to late requests: hedging, rerouting and failure."""
+"""Timers: hedging, rerouting and failure of late requests, and probes of unused peers."""
 
 from stickymoe.experts.calls.dispatch import (
     RETRY_DELAY_NS,
@@ -7,8 +7,9 @@ from stickymoe.experts.calls.dispatch import (
     free_request,
     is_request_stale,
 )
+from stickymoe.experts.calls.node_choice import record_sent_frame
 from stickymoe.experts.calls.replica_choice import choose_replicas
-from stickymoe.experts.exchange.state import NEVER_NS, NO_PEER, Exchange, Peer, Request
+from stickymoe.experts.exchange.state import NEVER_NS, NO_PEER, Exchange, Request
 from stickymoe.experts.wire.frames import PROBE, queue_empty_frame
 from stickymoe.native.compiler import kernel
 
@@ -18,20 +19,8 @@ _MAX_OVERDUE_NS = 200_000_000
 """Limits the backoff, so that a batch has many attempts within its timeout."""
 _TIMER_RESOLUTION_NS = 1_000_000
 _PROBE_INTERVAL_NS = 200_000_000
-
-
-@kernel
-def record_latency(exchange: Exchange, peer: Peer, sample_ns: int, smoothing: int) -> None:
-    """Move the estimates of `peer` by `1 / smoothing` of their distance to `sample_ns`."""
-    # One retransmission or pause must not price a peer out for long, so outliers are clipped.
-    error_ns = min(sample_ns - peer.latency_ns, peer.latency_ns + _TIMER_RESOLUTION_NS)
-    peer.latency_ns += error_ns // smoothing
-    peer.deviation_ns += (abs(error_ns) - peer.deviation_ns) // smoothing
-    if peer.min_latency_ns == 0 or sample_ns < peer.min_latency_ns:
-        peer.min_latency_ns = sample_ns
-    peer.overdue_ns = 0
-    peer.answered_sent_ns = max(peer.answered_sent_ns, exchange.now_ns - sample_ns)
-    peer.last_response_ns = exchange.now_ns
+_CANDIDATE_PROBE_INTERVAL_NS = 50_000_000
+"""For a peer whose site is being called at another node."""
 
 
 @kernel
@@ -75,6 +64,7 @@ def _must_wait_for_peer(exchange: Exchange, request: Request) -> bool:
     """Whether a reissue could only queue a copy behind `request`, which is still in transit.
 
     A connection delivers in order, so the answer to a later frame shows that `request` is not.
+    If another node of the site is overdue too, their link is the probable cause.
     """
     batch, peer_index = request.batch, request.peer_index
     if (
@@ -84,8 +74,12 @@ def _must_wait_for_peer(exchange: Exchange, request: Request) -> bool:
         or exchange.now_ns - batch.start_ns > BATCH_TIMEOUT_NS
     ):
         return False
+    excluded_peers = 1 << peer_index
+    for index in range(1, exchange.peer_count):
+        if exchange.peers[index].overdue_ns:
+            excluded_peers |= exchange.peers[peer_index].site_peers & 1 << index
     calls, call_count = request.call_indices, request.call_count
-    return choose_replicas(exchange, batch, calls, call_count, 1 << peer_index) == NEVER_NS
+    return choose_replicas(exchange, batch, calls, call_count, excluded_peers) == NEVER_NS
 
 
 @kernel
@@ -119,11 +113,21 @@ def _check_request(exchange: Exchange, request: Request) -> int:
 
 @kernel
 def _probe_unused_peers(exchange: Exchange) -> None:
+    now_ns, called_peers = exchange.now_ns, 0
     for index in range(1, exchange.peer_count):
-        peer = exchange.peers[index]
-        if exchange.now_ns - max(peer.last_response_ns, peer.last_probe_ns) > _PROBE_INTERVAL_NS:
-            peer.last_probe_ns = exchange.now_ns
-            queue_empty_frame(exchange, exchange.channels[index], PROBE, exchange.now_ns)
+        is_called = now_ns - exchange.peers[index].last_request_ns < _CANDIDATE_PROBE_INTERVAL_NS
+        called_peers |= is_called << index
+    for index in range(1, exchange.peer_count):
+        peer, channel = exchange.peers[index], exchange.channels[index]
+        is_candidate = peer.site_peers & called_peers
+        interval_ns = _CANDIDATE_PROBE_INTERVAL_NS if is_candidate else _PROBE_INTERVAL_NS
+        if (
+            channel.is_open
+            and now_ns - max(peer.last_response_ns, peer.last_probe_ns) > interval_ns
+        ):
+            peer.last_probe_ns = now_ns
+            record_sent_frame(peer, now_ns)
+            queue_empty_frame(exchange, channel, PROBE, now_ns)
 
 
 @kernel

@@ -6,6 +6,7 @@ can be reached. Within that bound, use as few peers as possible, because each co
 
 import numpy as np
 
+from stickymoe.experts.calls.node_choice import choose_nodes
 from stickymoe.experts.exchange.state import LOCAL_PEER, NEVER_NS, NO_PEER, Exchange, ExpertBatch
 from stickymoe.native.compiler import kernel
 from stickymoe.native.pointer import Pointer
@@ -63,7 +64,8 @@ def choose_replicas(
     """
     choices = exchange.expert_choices
     holders = exchange.holders + batch.layer * exchange.num_experts
-    candidates = _price_peers(exchange, batch.allowed_peers & ~excluded_peers, not batch.is_served)
+    reachable = _price_peers(exchange, batch.allowed_peers & ~excluded_peers, not batch.is_served)
+    candidates = choose_nodes(exchange, reachable)
     for expert in range(exchange.num_experts):
         choices[expert] = _NOT_CALLED
 
@@ -71,7 +73,9 @@ def choose_replicas(
     for position in range(call_count):
         expert = batch.calls.topk_ids[call_indices[position]]
         if choices[expert] == _NOT_CALLED:
-            choices[expert] = _find_cheapest_peer(exchange, holders[expert] & candidates)
+            # The nodes of a site differ while they load an expert.
+            options = holders[expert] & candidates or holders[expert] & reachable
+            choices[expert] = _find_cheapest_peer(exchange, options)
             is_covered &= choices[expert] != NO_PEER
             if choices[expert] != NO_PEER:
                 bound_ns = max(bound_ns, exchange.peers[choices[expert]].cost_ns)

@@ -91,6 +91,9 @@ class Channel(Struct):
     last_flush_ns: int
     flush_ns: int
     """When the queued output must be written."""
+    sent_bytes: int
+    received_bytes: int
+    """Both count since Python last set them to 0."""
     input: ByteQueue
     output: ByteQueue
 

@@ -52,6 +52,8 @@ class ExpertBatch(Struct):
     """The sequence of each row of a decode batch. A sequence's rows are adjacent."""
     send_interval_ns: int
     """The batch's requests may wait until this long after their channel's previous write."""
+    may_copy_requests: bool
+    """Whether a request may go to two nodes of a site at once. The first response counts."""
     has_failed: bool
     start_ns: int
     is_served: bool
@@ -86,11 +88,13 @@ class Request(Struct):
     """Peers that refused these calls or were late with them."""
     is_relayed: bool
     is_reissued: bool
-    """Newer requests own the calls. A response still counts if it precedes all of theirs."""
+    """Other requests own the calls. A response still counts if it precedes all of theirs."""
     is_sent: bool
     link: LinkState
     reserved_ns: int
     """The request's part of `link.pending_prefill_ns`."""
+    size_cost_ns: int
+    """The estimated time to transfer and compute its rows."""
     issue_ns: int
     sent_ns: int
     hedge_ns: int
@@ -101,8 +105,14 @@ class Peer(Struct):
     connection_count: int
     channel_index: int
     """The channel of the latest request."""
+    site_peers: int
+    """The mask of the other nodes of its site that may be called."""
+    has_spare_bandwidth: bool
     latency_ns: int
+    """The mean round trip of requests and probes, without their `size_cost_ns`."""
     deviation_ns: int
+    pending_cost_ns: int
+    """The `size_cost_ns` of its unanswered requests."""
     min_latency_ns: int
     """The fastest response since Python last set this to 0."""
     overdue_ns: int
@@ -110,6 +120,10 @@ class Peer(Struct):
     last_response_ns: int
     answered_sent_ns: int
     """When the latest request or probe that the peer has answered was sent."""
+    last_sent_ns: int
+    response_due_ns: int
+    """When its next response is expected, or 0 if it has answered the latest frame."""
+    last_request_ns: int
     last_probe_ns: int
     relay_index: int
     """The peer that forwards calls to this one, or `LOCAL_PEER` for direct calls."""
@@ -152,6 +166,7 @@ class ExpertStatistics(Struct):
     """Dispatches in which a decoding sequence waited for a peer, whatever its row count."""
     served_expert_calls: int
     hedged_requests: int
+    copied_requests: int
     duplicate_responses: int
     timed_out_requests: int
     refused_requests: int

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import socket
 import sys
+from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -58,6 +59,7 @@ def _get_path_rtt_ns(session: SSL.Connection) -> int:
 @dataclass
 class _Attachment:
     node_name: str
+    site: str
     channel: Channel
     is_closed: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -96,6 +98,16 @@ class Connector:
             )
             for connection in range(self._exchange.peers[peer_index].connection_count)
         ]
+
+    def pop_byte_counts(self) -> dict[str, int]:
+        """Return by site the bytes of the busier direction, since this method's last use."""
+        sent_bytes, received_bytes = Counter[str](), Counter[str]()
+        for attachment in self._attachments.values():
+            channel = attachment.channel
+            sent_bytes[attachment.site] += channel.sent_bytes
+            received_bytes[attachment.site] += channel.received_bytes
+            channel.sent_bytes = channel.received_bytes = 0
+        return sent_bytes | received_bytes
 
     async def _authenticate_peer(self, tcp_socket: socket.socket) -> tuple[SSL.Connection, str]:
         """End the oldest handshake if too many are pending, so that idle ones block no member."""
@@ -179,7 +191,7 @@ class Connector:
             input=ByteQueue(data=np.empty(capacity, np.uint8), capacity=capacity),
             output=ByteQueue(data=np.zeros(capacity, np.uint8), capacity=capacity),
         )
-        attachment = self._attachments[index] = _Attachment(node_name, channel)
+        attachment = self._attachments[index] = _Attachment(node_name, node.site, channel)
         self._update_clock_offset(attachment)
         attach_channel(exchange, channel)
         try:

@@ -28,7 +28,10 @@ from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer, cast_pointer, get_address
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSIONS = range(3, 4)
+"""A connection uses the highest version that both nodes have. For a rolling upgrade, a release that
+changes a frame keeps the previous release's version in this range.
+"""
 
 REQUEST = np.uint8(1)
 RELAY_REQUEST = np.uint8(2)

@@ -1,7 +1,7 @@
 """Mutual TLS 1.3 handshakes for expert connections.
 
 These use pyOpenSSL because kernels must be able to call the session's library, which the standard
-`ssl` module does not expose. The ALPN protocol name carries the wire version and the model
+`ssl` module does not expose. Each ALPN protocol name carries a wire version and the model
 fingerprint, so nodes that would compute different bits cannot connect.
 """
 
@@ -12,7 +12,7 @@ from cryptography import x509
 from OpenSSL import SSL
 
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.experts.wire.frames import PROTOCOL_VERSION
+from stickymoe.experts.wire.frames import PROTOCOL_VERSIONS
 
 
 async def _wait_for_socket(fd: int, is_write: bool) -> None:
@@ -26,18 +26,22 @@ async def _wait_for_socket(fd: int, is_write: bool) -> None:
 
 
 class Handshaker:
-    def __init__(self, config: NodeConfig, fingerprint: str) -> None:
-        self._protocol = f"stickymoe-experts/{PROTOCOL_VERSION}/{fingerprint}".encode()
+    def __init__(
+        self, config: NodeConfig, fingerprint: str, versions: range = PROTOCOL_VERSIONS
+    ) -> None:
+        self._protocols = [
+            f"stickymoe-experts/{version}/{fingerprint}".encode() for version in reversed(versions)
+        ]
         context = self._context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
         context.load_verify_locations(config.ca_file)
         context.use_certificate_chain_file(config.certificate_file)
         context.use_privatekey_file(config.key_file)
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
-        context.set_alpn_protos([self._protocol])
+        context.set_alpn_protos(self._protocols)
         context.set_alpn_select_callback(
-            lambda _connection, offered: (
-                self._protocol if self._protocol in offered else SSL.NO_OVERLAPPING_PROTOCOLS
+            lambda _connection, offered: next(
+                filter(offered.__contains__, self._protocols), SSL.NO_OVERLAPPING_PROTOCOLS
             )
         )
 
@@ -61,7 +65,8 @@ class Handshaker:
             except SSL.Error as error:
                 raise ConnectionError(f"TLS handshake failed: {error}") from error
         certificate = session.get_peer_certificate(as_cryptography=True)
-        if certificate is None or session.get_alpn_proto_negotiated() != self._protocol:
-            raise ConnectionError(f"the peer does not speak {self._protocol.decode()}")
+        if certificate is None or session.get_alpn_proto_negotiated() not in self._protocols:
+            names = b", ".join(self._protocols).decode()
+            raise ConnectionError(f"the peer has another wire version or model than {names}")
         common_name = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0]
         return session, str(common_name.value)

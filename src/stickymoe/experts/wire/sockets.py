@@ -110,6 +110,7 @@ def _send_output(exchange: Exchange, channel: Channel) -> None:
         close_channel(exchange, channel)
         return
     queue.start += sent_bytes
+    channel.sent_bytes += sent_bytes
     compact_queue(queue)
     if sent_bytes < pending_bytes:
         channel.flush_ns = exchange.now_ns + _SEND_RETRY_NS
@@ -144,6 +145,7 @@ def _receive_input(exchange: Exchange, channel: Channel) -> None:
         close_channel(exchange, channel)
     else:
         queue.end += byte_count
+        channel.received_bytes += byte_count
         exchange.next_delivery_ns = 0
 
 

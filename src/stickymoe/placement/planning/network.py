@@ -1,6 +1,6 @@
 """The cost of expert calls between nearby sites, and the choice of gather sites."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -17,8 +17,6 @@ RELAY_OVERHEAD_S = 0.001
 # Paths are compared for a call between the sizes of a decode cohort and a prefill chunk.
 _REFERENCE_ROW_COUNT = 32
 _PACKET_BYTES = 1500
-# The planner gives a slow site this fraction of its share of the dialogues and expert calls.
-_SLOW_SITE_SPEED = 0.01
 
 
 @dataclass(frozen=True)
@@ -71,21 +69,14 @@ class Network:
         first_hops = self.choose_paths()[0][home].tolist()
         return {names[site]: names[hop] for site, hop in enumerate(first_hops) if hop != site}
 
-    def create_problem(
-        self,
-        popularity: FloatArray,
-        has_backup: bool,
-        queue_delays_s: FloatArray | float = 0.0,
-        slow_sites: Container[str] = (),
-    ) -> PlacementProblem:
+    def create_problem(self, popularity: FloatArray, has_backup: bool) -> PlacementProblem:
         """Return the placement problem of these sites. `has_backup`: another group has a copy."""
         model_config, sites = self.model_config, self.sites
-        speeds = np.array([_SLOW_SITE_SPEED if site.name in slow_sites else 1.0 for site in sites])
         return PlacementProblem(
             slot_limits=np.array([site.expert_slots for site in sites]),
             layer_limits=np.array([get_layer_limit(site, model_config) for site in sites]),
-            core_counts=speeds * [site.node_count * site.cores_per_node for site in sites],
-            delays_s=self.choose_paths()[1] + queue_delays_s,
+            core_counts=np.array([site.node_count * site.cores_per_node for site in sites], float),
+            delays_s=self.choose_paths()[1],
             popularity=popularity,
             num_experts_per_tok=model_config.num_experts_per_tok,
             needs_second_copy=not has_backup and count_model_copies(sites, model_config) >= 2,

@@ -31,7 +31,6 @@ class PlacementProblem:
     slot_limits: IntArray
     layer_limits: IntArray
     core_counts: FloatArray
-    """In units of a core that runs at full speed."""
     delays_s: FloatArray
     """The duration of one expert call, with shape [home, site]."""
     popularity: FloatArray

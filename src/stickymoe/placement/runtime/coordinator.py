@@ -9,6 +9,7 @@ from no coordinator of its group takes the role until it has every expert.
 import asyncio
 import logging
 import random
+import statistics
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
@@ -50,6 +51,10 @@ _MIN_MEAN_COUNT = 16
 _UNIFORM_WEIGHT = 0.05
 # The share of the calls that must move to other experts before a converged group searches again.
 _MIN_POPULARITY_DRIFT = 0.05
+# A site leaves the plan once its delay is this much above twice that of any other site.
+_MIN_EXCLUDED_DELAY_S = 0.004
+# Its delay falls when its experts have moved, so it returns only within this much of the others'.
+_MAX_RETURNING_DELAY_S = 0.0015
 _DISCOVERY_TIME_S = 1.0
 _MAX_STEP_COUNT = 200
 _ASSIGNMENT_TIMEOUT_S = 8.0
@@ -79,8 +84,7 @@ class Coordinator:
         self._unresponsive_nodes: set[str] = set()
         self._is_converged = self._had_slow_links = False
         self._encoded_popularity = b""
-        self._slow_sites: frozenset[str] = frozenset()
-        self._delayed_sites: frozenset[str] = frozenset()
+        self._delayed_site: str | None = None
 
     def record_contact(self, coordinator: str, view: GroupView) -> None:
         """Of two nodes that have both taken the role, the one with the lower name keeps it."""
@@ -93,29 +97,24 @@ class Coordinator:
         """Repair or improve the placement. Return False if the round should be retried soon."""
         if not self._has_role():
             self._live_since.clear()
-            self._delayed_sites = frozenset()
+            self._delayed_site = None
             self._planned_sites = self._logged_sites = ()
             return True
-        excluded_sites = self._choose_excluded_sites()
-        reports = await self._collect_reports(excluded_sites)
+        reports = await self._collect_reports()
         if not reports:
             return False
         sites = tuple(map(self._neighborhood.topology.get_site, reports))
         node_reports = [report for nodes in reports.values() for report in nodes.values()]
         if sites != self._neighborhood.group and self._is_starting(node_reports):
             return False
-        announced_slow_sites = self._slow_sites
-        self._delayed_sites = self._find_delayed_sites(node_reports)
-        self._slow_sites = excluded_sites | self._delayed_sites
-        if self._choose_excluded_sites() > excluded_sites:
-            return False
         sites = tuple(_apply_reported_limits(site, reports[site.name].values()) for site in sites)
         sites = self._remove_unconnected_sites(sites, node_reports)
+        sites = self._remove_delayed_site(sites, node_reports)
         reports = {site.name: reports[site.name] for site in sites}
         if not count_model_copies(sites, self._model_config):
             return True
         self._update_popularity(node_reports)
-        deviating_sites = self._delayed_sites.union(*(report.rtts_s for report in node_reports))
+        deviating_sites = {site for report in node_reports for site in report.rtts_s}
         move_count = self._choose_move_count(sites, not deviating_sites.isdisjoint(reports))
         has_backup = bool(self._neighborhood.find_backup_sites())
         problem, current, target = await asyncio.to_thread(
@@ -126,8 +125,7 @@ class Coordinator:
                 logger.info("placement search finished", extra={"sites": list(reports)})
             self._is_converged, self._planned_popularity = True, self._popularity
         masks = {node: r.served for nodes in reports.values() for node, r in nodes.items()}
-        is_complete = await self._move_experts(sites, problem, current, target, masks)
-        return is_complete and self._slow_sites == announced_slow_sites
+        return await self._move_experts(sites, problem, current, target, masks)
 
     def _has_role(self) -> bool:
         now = time.monotonic()
@@ -146,30 +144,23 @@ class Coordinator:
                 sites = remaining_sites
         return sites
 
-    def _choose_excluded_sites(self) -> frozenset[str]:
-        """Return a lone delayed site, unless the group needs its slots.
+    def _remove_delayed_site(self, sites: Group, reports: list[NodeReport]) -> Group:
+        """Omit a site whose every candidate is far slower than any other site, if the model fits.
 
         Replacing a site restores speed far sooner than a search around it (journal/hot-experts.md).
         Several delayed sites indicate overload, which fewer sites would make worse.
         """
-        names = self._delayed_sites if len(self._delayed_sites) == 1 else frozenset()
-        live_sites = self._neighborhood.get_live_sites(self._neighborhood.group)
-        stable_sites = tuple(site for site in live_sites if site.name not in names)
-        return names if count_model_copies(stable_sites, self._model_config) else frozenset()
+        self._delayed_site = _find_delayed_site(self._site_names, reports, self._delayed_site)
+        remaining_sites = tuple(site for site in sites if site.name != self._delayed_site)
+        return remaining_sites if count_model_copies(remaining_sites, self._model_config) else sites
 
-    async def _collect_reports(
-        self, excluded_sites: frozenset[str]
-    ) -> dict[str, dict[str, NodeReport]]:
+    async def _collect_reports(self) -> dict[str, dict[str, NodeReport]]:
         """Return reports by site and node, or nothing the first time that a live node is silent."""
         neighborhood = self._neighborhood
         site_nodes = {site.name: neighborhood.get_live_nodes(site) for site in neighborhood.group}
-        view = GroupView(self._encoded_popularity, self._slow_sites, self._site_names)
+        view = GroupView(self._encoded_popularity, self._site_names)
         requests = {node: view for nodes in site_nodes.values() for node in nodes}
         reports = await call_nodes(self._transport, GET_REPORT, requests)
-        # An excluded site gets the request only to learn that it is slow.
-        for site in excluded_sites:
-            for node in site_nodes.pop(site):
-                del requests[node]
         unresponsive_nodes = set(filter(neighborhood.is_alive, requests.keys() - reports.keys()))
         is_confirmed = unresponsive_nodes <= self._unresponsive_nodes
         self._unresponsive_nodes = unresponsive_nodes
@@ -178,16 +169,6 @@ class Coordinator:
             for site, nodes in site_nodes.items()
             if is_confirmed and not reports.keys().isdisjoint(nodes)
         }
-
-    def _find_delayed_sites(self, reports: list[NodeReport]) -> frozenset[str]:
-        """Return the group's sites at which a majority of its live nodes measure a queue delay.
-
-        The majority includes the nodes of an excluded site, so that excluding one adds no other.
-        """
-        group = self._neighborhood.group
-        node_count = sum(len(self._neighborhood.get_live_nodes(site)) for site in group)
-        counts = Counter(site for report in reports for site in report.queue_delays_s)
-        return frozenset(site.name for site in group if 2 * counts[site.name] > node_count)
 
     def _is_starting(self, reports: list[NodeReport]) -> bool:
         """Return whether a missing site may be starting, or unknown to a new coordinator."""
@@ -229,19 +210,14 @@ class Coordinator:
         """Return the problem and the current and target placements. Runs in a thread."""
         topology = self._neighborhood.topology
         network = Network.from_topology(topology, self._model_config, sites)
-        masks, queue_delays_s = [], []
+        masks = []
         for index, site in enumerate(sites):
             # A node that restarted or missed a step is brought in line with its fullest sibling.
             candidates = reports[site.name].values()
             report = max(candidates, key=lambda report: int.from_bytes(report.served).bit_count())
             masks.append(decode_mask(report.served, self._model_config))
             network.set_measured_rtts(index, report.rtts_s)
-            # A delay that only a minority measures is noise, and planning for it slows all homes.
-            delays_s = {name: report.queue_delays_s.get(name, 0.0) for name in self._delayed_sites}
-            queue_delays_s.append([delays_s.get(peer.name, 0.0) for peer in sites])
-        problem = network.create_problem(
-            self._popularity, has_backup, np.array(queue_delays_s), self._slow_sites
-        )
+        problem = network.create_problem(self._popularity, has_backup)
         current, seed = np.array(masks), random.getrandbits(30)
         target = replan_placement(problem, topology.policies.placement, current, move_count, seed)
         if sites != self._logged_sites:
@@ -252,7 +228,7 @@ class Coordinator:
                 "load_count": int((target & ~current).sum()),
                 "site_count": len(sites),
                 "uncovered_count": int((~current.any(0)).sum()),
-                "slow_sites": sorted(self._slow_sites),
+                "delayed_site": self._delayed_site,
             }
             logger.info("changing placement", extra=fields)
         return problem, current, target
@@ -288,6 +264,24 @@ class Coordinator:
                 return False
             encoded_masks |= assignments
         return True
+
+
+def _find_delayed_site(
+    sites: Collection[str], reports: list[NodeReport], previous_site: str | None
+) -> str | None:
+    """A site's delay is the median over its callers, because a slow caller measures all as slow."""
+    delays_s = {
+        site: statistics.median_low(
+            [r.delays_s[site] for r in reports if site in r.delays_s] or [0]
+        )
+        for site in sites
+    }
+    site = max(delays_s, key=delays_s.__getitem__)
+    delay_s = delays_s.pop(site)
+    other_delay_s = max(delays_s.values(), default=delay_s)
+    if site == previous_site:
+        return site if delay_s > other_delay_s + _MAX_RETURNING_DELAY_S else None
+    return site if delay_s > 2 * other_delay_s + _MIN_EXCLUDED_DELAY_S else None
 
 
 def _apply_reported_limits(site: Site, reports: Collection[NodeReport]) -> Site:

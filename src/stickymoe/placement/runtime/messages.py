@@ -33,7 +33,6 @@ class GroupView(msgspec.Struct, frozen=True, array_like=True):
 
     popularity: bytes
     """Empty until the group has had traffic."""
-    slow_sites: frozenset[str]
     sites: frozenset[str]
     """The coordinator's group. During a rolling restart, the receiver's may differ."""
 
@@ -45,7 +44,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True):
     served: bytes
     routing_counts: bytes
     rtts_s: dict[str, float]
-    queue_delays_s: dict[str, float]
+    delays_s: dict[str, float]
+    """The lasting latency of expert calls above the round trip."""
     unconnected_sites: frozenset[str]
     """Live sites to which the node has no expert connection."""
     expert_slots: int

@@ -25,8 +25,6 @@ class Neighborhood:
         self._node_index, self._membership = node_config.address.index, membership
         groups = partition_sites(self.topology, model_config)
         self.group = next(group for group in groups if self.site in group)
-        self._groups_by_site = {site.name: group for group in groups for site in group}
-        self._sites_by_node = {node.name: node.site for node in node_config.nodes}
         groups.remove(self.group)
         self.other_groups = sort_groups(self.topology, self.site, groups)
         self._node_names: dict[str, list[str]] = defaultdict(list)
@@ -34,24 +32,20 @@ class Neighborhood:
             self._node_names[node.site].append(node.name)
 
     def is_alive(self, node: str) -> bool:
-        """Another node counts as dead while its site is slow, if its group can replace the site."""
-        if node == self.node_name or self._membership.is_available(node):
-            return True
-        return self._membership.is_slow(node) and not self._can_replace_site(node)
+        return node == self.node_name or self._membership.is_alive(node)
 
     def get_siblings(self) -> list[str]:
         """Return the other nodes of this node's site, alive or not."""
         return [node for node in self._node_names[self.site.name] if node != self.node_name]
 
     def get_live_nodes(self, site: Site) -> list[str]:
-        """Return the live nodes of `site`, from the one with this node's index, slow ones last."""
+        """Return the live nodes of `site`, from the one with this node's index."""
         nodes = self._node_names[site.name]
         offset = self._node_index % len(nodes)
         if len(nodes) > self.site.node_count:
             # Without this term, all smaller sites would call only the first nodes of `site`.
             offset = (offset + self.group.index(self.site) * self.site.node_count) % len(nodes)
-        live_nodes = filter(self.is_alive, nodes[offset:] + nodes[:offset])
-        return sorted(live_nodes, key=self._membership.is_slow)
+        return list(filter(self.is_alive, nodes[offset:] + nodes[:offset]))
 
     def get_live_sites(self, group: Group) -> Group:
         return tuple(site for site in group if self.get_live_nodes(site))
@@ -74,17 +68,3 @@ class Neighborhood:
         site_names = sorted(site.name for site in self.group)
         nodes = (node for name in site_names for node in self._node_names[name])
         return next(filter(self._membership.is_available, nodes), None) == self.node_name
-
-    def _can_replace_site(self, slow_node: str) -> bool:
-        """A site with an available node stays: its slow nodes must follow its assignments."""
-        site_name = self._sites_by_node[slow_node]
-        available_sites = tuple(
-            site
-            for site in self._groups_by_site[site_name]
-            if any(map(self._membership.is_available, self._node_names[site.name]))
-        )
-        return (
-            self.topology.policies.placement != "striped"
-            and all(site.name != site_name for site in available_sites)
-            and count_model_copies(available_sites, self.model_config) > 0
-        )

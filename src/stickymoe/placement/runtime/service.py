@@ -6,7 +6,6 @@ import time
 from collections.abc import Awaitable, Callable
 
 import numpy as np
-from msgspec.structs import replace
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.model.config import ModelConfig
@@ -42,8 +41,6 @@ from stickymoe.transport.transport import Transport
 _REFRESHES_PER_REPLAN = 3
 _RETRY_INTERVAL_S = 0.5
 _CONNECTION_POLL_INTERVAL_S = 1.0
-# In replanning intervals.
-_SLOW_STATUS_INTERVALS = 3
 
 
 class PlacementService:
@@ -73,7 +70,6 @@ class PlacementService:
         )
         self._forecast: Forecast | None = None
         self._is_forecast_stale = True
-        self._slow_expiry_time = 0.0
         self._peer_update: asyncio.Handle | None = None
         self._refresh_event, self._replan_event = asyncio.Event(), asyncio.Event()
         self._started_event = asyncio.Event()
@@ -125,8 +121,6 @@ class PlacementService:
         if self._is_forecast_stale:
             experts, self._is_forecast_stale = self._loader.experts, False
             self._forecast = self._peer_table.compute_forecast(experts, self._popularity)
-        if self._forecast and time.monotonic() < self._slow_expiry_time:
-            return replace(self._forecast, meets_slo=False)
         return self._forecast
 
     def _handle_liveness_change(self, node: str, _is_alive: bool) -> None:
@@ -144,7 +138,7 @@ class PlacementService:
     def _update_peers(self) -> None:
         self._peer_update, self._is_forecast_stale = None, True
         self._peer_table.update_dispatcher(self._telemetry.rtts_s)
-        self._membership.set_watched_nodes(self._peer_table.peers.values())
+        self._membership.set_watched_nodes(nodes[0] for nodes in self._peer_table.peers.values())
 
     async def _monitor_connections(self) -> None:
         while True:
@@ -157,12 +151,9 @@ class PlacementService:
     async def _refresh_peers(self) -> bool:
         """Take measurements and renew the subscriptions. Return whether every peer answered."""
         previous_time, self._sample_time = self._sample_time, time.monotonic()
-        delayed_sites = set(self._telemetry.queue_delays_s)
         self._telemetry.record_sample(self._peer_table.peers, self._sample_time - previous_time)
-        if self._telemetry.queue_delays_s.keys() - delayed_sites:
-            self._replan_event.set()
-        sites = self._neighborhood.get_peer_sites()
-        nodes = [node for site in sites for node in self._peer_table.get_candidate_nodes(site)]
+        self._peer_table.rotate_candidate(self._telemetry.node_delays_s)
+        nodes = self._peer_table.list_subscribed_nodes()
         inventories = await self._exchange.exchange_inventories(nodes)
         self._update_peers()
         return len(inventories) == len(nodes)
@@ -170,9 +161,6 @@ class PlacementService:
     async def _create_report(self, coordinator: str, view: GroupView) -> NodeReport:
         await self._started_event.wait()
         self._coordinator.record_contact(coordinator, view)
-        if self._neighborhood.site.name in view.slow_sites:
-            duration_s = _SLOW_STATUS_INTERVALS * self._replan_interval_s
-            self._slow_expiry_time = time.monotonic() + duration_s
         if view.popularity:
             self._popularity = decode_counts(view.popularity, self._model_config)
         return NodeReport(
@@ -180,7 +168,7 @@ class PlacementService:
             served=encode_mask(self._loader.experts),
             routing_counts=encode_counts(self._telemetry.routing_counts),
             rtts_s=self._telemetry.rtts_s,
-            queue_delays_s=self._telemetry.queue_delays_s,
+            delays_s=self._telemetry.site_delays_s,
             unconnected_sites=self._peer_table.unconnected_sites,
             expert_slots=self._neighborhood.site.expert_slots,
             layer_limit=get_layer_limit(self._neighborhood.site, self._model_config),
