@@ -15,7 +15,6 @@ from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.dialogues.balancing.balancer import LOAD_TOPIC
 from stickymoe.dialogues.layer import DialogueLayer
-from stickymoe.kv_cache.incoming_copies import IncomingCopies
 from stickymoe.model.registry import load_model
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import TurnRequest
@@ -68,19 +67,19 @@ class StreamedTurn:
 
 class FakeCopier:
     def __init__(self, node, cluster):
-        self.incoming_copies = IncomingCopies()
         self._node, self._cluster = node, cluster
 
-    async def send_cache(self, peer, key):
-        return self._copy_cache(self._node, self._find_node(peer), key)
+    async def send_cache(self, peer, key, is_standby=False, sufficient_count=math.inf):
+        target = self._find_node(peer)
+        if target.caches.count_tokens(key) >= sufficient_count:
+            return True
+        target.caches.set_standby(key, is_standby)
+        return self._copy_cache(self._node, target, key)
 
-    async def fetch_cache(self, peer, key, is_standby=False):
-        self._node.caches.set_standby(key, is_standby)
-        return self._copy_cache(self._find_node(peer), self._node, key)
-
-    async def attach_cache(self, peer, key):
-        await self.fetch_cache(peer, key)
-        return self._find_node(peer).is_running
+    async def fetch_cache(self, peer, key):
+        if is_copied := self._copy_cache(self._find_node(peer), self._node, key):
+            self._node.caches.set_standby(key, False)
+        return is_copied
 
     def _find_node(self, name):
         return next(node for node in self._cluster.nodes if node.config.name == name)
@@ -93,7 +92,7 @@ class FakeCopier:
 
 class FakeLocalCaches:
     def __init__(self, engine):
-        self.standby_keys = set()
+        self.standby_keys = engine.standby_keys
         self.idle_times_s = {}
         self._engine = engine
 

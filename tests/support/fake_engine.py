@@ -53,12 +53,13 @@ class FakeEngine:
 
     def __init__(self):
         self.caches = ObservedCaches()
+        self.standby_keys = set()
         self.generations = []
         self.reset()
 
     def reset(self):
         self.token_limit = math.inf
-        self.pressure = 0.0
+        self.pressure = self.token_gap_s = 0.0
         self.is_memory_bound = True
         self.refusal = None
         self.failure = None
@@ -81,12 +82,20 @@ class FakeEngine:
 
     def get_load(self):
         pressures = self.pressure, self.is_memory_bound * self.pressure
-        return EngineLoad(0.0, self.running_count, 0.0, self.pressure > 1, *pressures)
+        return EngineLoad(
+            0.0,
+            self.running_count,
+            0.0,
+            self.pressure > 1,
+            *pressures,
+            token_gap_s=self.token_gap_s,
+        )
 
     async def _generate_tokens(self, request, on_tokens, generation):
         context_ids = request.prompt_token_ids.tolist()
         matches = map(operator.eq, self.caches.get(request.cache_key, []), context_ids)
         cached_count = sum(itertools.takewhile(bool, matches))
+        self.standby_keys.discard(request.cache_key)
         cache = self.caches[request.cache_key] = list(context_ids)
         reply_ids, digest = compute_reply(context_ids, request.sampling)
         if self.forced_reply is not None:

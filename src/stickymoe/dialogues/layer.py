@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable, Iterable
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
+from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.chat import ChatService
 from stickymoe.dialogues.entry.health import describe_outage
 from stickymoe.dialogues.entry.router import TurnRouter
@@ -19,7 +20,7 @@ from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.migration.cache_recovery import CacheRecovery
 from stickymoe.dialogues.migration.drain import Drainer
-from stickymoe.dialogues.migration.moved_dialogues import MovedDialogueMonitor
+from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
 from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
@@ -57,7 +58,7 @@ class DialogueLayer:
         )
         self._tasks = tasks = TaskSet()
         costs = CopyCosts(config, model.config)
-        standby = StandbyCaches(transport, self.balancer, caches, copier, costs, tasks)
+        standby = StandbyCaches(config, self.balancer, caches, copier, costs, tasks)
         self.clock = clock = ClusterClock(transport, membership)
         record_writer = RecordWriter(turn_log, transport, membership)
         self.home = Home(
@@ -65,7 +66,6 @@ class DialogueLayer:
             codec,
             engine,
             caches,
-            copier,
             turn_log,
             self.balancer,
             standby,
@@ -80,11 +80,12 @@ class DialogueLayer:
         self.purger = CachePurger(self.home, caches, watches, turn_log)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
         self.shedder = TurnShedder(config.name, membership, turn_log)
-        self._router = TurnRouter(self.home, self.balancer, self.shedder, turn_log, transport)
-        self._deleter = DialogueDeleter(self.home)
-        self._moved_dialogues = MovedDialogueMonitor(
-            config.name, self.balancer.committed_load, membership, turn_log
+        self._hints = HomeHints(transport)
+        mirror_switch = MirrorSwitch(self.home, standby, transport)
+        self._router = TurnRouter(
+            self.home, self.balancer, self._hints, mirror_switch, self.shedder, turn_log, transport
         )
+        self._deleter = DialogueDeleter(self.home)
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self._reindex_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
@@ -95,7 +96,16 @@ class DialogueLayer:
             self.service, HistoryIndex(turn_log, record_writer), self.legacy_index
         )
         self.drainer = Drainer(
-            self.home, self.balancer, engine, caches, transport, turn_log, copier, costs
+            self.home,
+            self.balancer,
+            engine,
+            caches,
+            transport,
+            turn_log,
+            copier,
+            costs,
+            standby,
+            self._hints,
         )
 
     async def run_background_tasks(self) -> None:
@@ -103,13 +113,13 @@ class DialogueLayer:
             stack.push_async_callback(self._tasks.cancel_tasks)
             tasks.create_task(self.balancer.publish_periodically())
             tasks.create_task(self._recovery.classify_caches())
-            tasks.create_task(self._moved_dialogues.detect_pauses())
-            tasks.create_task(self._moved_dialogues.remove_moved_dialogues())
+            tasks.create_task(self._hints.share_periodically())
             tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self._rebuilder.rebuild_after_recoveries())
             tasks.create_task(self.legacy_index.index_local_dialogues())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
+            tasks.create_task(self.drainer.move_dialogues_while_saturated())
 
     def describe_outage(self) -> str | None:
         return describe_outage(self._turn_log, self.balancer)
@@ -120,7 +130,7 @@ class DialogueLayer:
             raise UnavailableError(f"this node {outage}")
 
     def get_turn_counts(self) -> dict[str, int]:
-        return dict(self._router.counters)
+        return dict(self._router.counters, moved_dialogues=self.drainer.balancing_move_count)
 
     def get_status(self) -> dict[str, object]:
         return {

@@ -68,6 +68,9 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """How many leading replies of `turn_input.history` come from saved turns."""
     retry_key: str | None = None
     """See `GenerationRequest.retry_key`."""
+    replaced_home: str | None = None
+    """The live home that the callee, its mirror, replaces if it has the whole cache."""
+    entry_site: str = ""
     is_source_confirmed: bool = False
     """An earlier home has started this turn, so a deletion of `origin.source_id` cannot end it."""
     starting_after: int = 0

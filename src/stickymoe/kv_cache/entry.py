@@ -1,6 +1,5 @@
 """The state of one dialogue's cache."""
 
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -11,8 +10,6 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE
 Pool = NDArray[np.uint8]
 TokenIds = NDArray[np.int32]
 Checksums = NDArray[np.uint64]
-BlockLoader = Callable[[list[int], Callable[[int], None]], Awaitable[None]]
-"""Fills the given blocks, and reports each count of finished layers. Raises OSError."""
 
 
 def count_blocks(token_count: int) -> int:
@@ -49,8 +46,6 @@ class CacheEntry:
     version: int = 0
     is_standby: bool = False
     """A copy of another home's cache. It leaves memory once it is saved, and is discarded early."""
-    load_remote: BlockLoader | None = None
-    """Set while all of the KV is at a peer instead, until the next lease has loaded it."""
 
     @property
     def saved_token_count(self) -> int:
@@ -64,11 +59,14 @@ class CacheEntry:
     def is_resident(self) -> bool:
         return len(self.block_ids) * BLOCK_SIZE >= len(self.token_ids)
 
+    def count_common_tokens(self, token_ids: TokenIds) -> int:
+        limit = min(len(self.token_ids), len(token_ids))
+        mismatches = np.flatnonzero(self.token_ids[:limit] != token_ids[:limit])
+        return int(mismatches[0]) if len(mismatches) else limit
+
     def count_reusable_tokens(self, prompt_token_ids: TokenIds) -> int:
         """Return the length of the common prefix, which leaves one prompt token to compute."""
-        limit = max(0, min(len(self.token_ids), len(prompt_token_ids) - 1))
-        mismatches = np.flatnonzero(self.token_ids[:limit] != prompt_token_ids[:limit])
-        return int(mismatches[0]) if len(mismatches) else limit
+        return self.count_common_tokens(prompt_token_ids[:-1])
 
     def truncate_tokens(self, token_count: int) -> None:
         self.token_ids = self.token_ids[:token_count]

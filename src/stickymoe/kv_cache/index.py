@@ -34,6 +34,8 @@ _MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 1 / 16, 1 / 3
 _ABANDONED_AFTER_S = 1200
 # While a node gets no turn at all, as in an outage, idle time does not show that a dialogue ended.
 _MAX_COUNTED_PAUSE_S = 60
+# A copy that displaced a cache in use would cause more copying, or a rebuild.
+_MIN_IDLE_S_DISPLACED_BY_COPY = 300
 _MAX_DISCARDED_BLOCKS_DURING_WRITE = 16
 _STANDBY_EVICTION_FACTOR = 4
 # A ranking reads every entry on the event loop, so it selects this fraction of them as victims.
@@ -129,8 +131,7 @@ class CacheIndex:
             entry.token_ids = computed_token_ids
             entry.block_ids = lease.block_table[: count_blocks(len(computed_token_ids))].tolist()
         self.allocator.free_blocks(lease.block_table[len(entry.block_ids) :].tolist())
-        entry.last_used_s, entry.load_remote = now_s, None
-        self._last_activity_s = now_s
+        entry.last_used_s = self._last_activity_s = now_s
         if lease.is_dropped:
             self.drop(entry.key)
         else:
@@ -157,11 +158,36 @@ class CacheIndex:
             self._remove_file(entry)
             self.on_key_removed(key)
 
-    def add_remote_entry(self, entry: CacheEntry) -> None:
-        """Add an entry that is only at a peer, replacing any idle one of the same key."""
-        if entry.key not in self.leases:
-            self.drop(entry.key)
-            self._add_entry(entry)
+    def start_append(
+        self, key: str, first_block: int, block_count: int, now_s: float
+    ) -> CacheEntry | None:
+        """Cut the idle cache `key` to `first_block` saved blocks, and size its file for more.
+
+        Return None if the file lacks those blocks, or the disk has no room for `block_count`.
+        """
+        entry = self.entries.get(key) or CacheEntry(key)
+        kept_count = first_block * BLOCK_SIZE
+        if entry.saved_token_count < kept_count or (self._write and self._write.entry is entry):
+            return None
+        entry.last_used_s = now_s
+        file = entry.file or SpillFile(uuid.uuid4().hex)
+        added_bytes = max(0, self._get_file_bytes(block_count) - file.size_bytes)
+        while self.disk_used_bytes + added_bytes > self.disk_limit_bytes:
+            victim = self._find_disk_victim(now_s)
+            if not victim or _get_weighted_idle_s(victim, now_s) < _MIN_IDLE_S_DISPLACED_BY_COPY:
+                return None
+            self.discarded_token_count += len(victim.token_ids)
+            self.drop(victim.key)
+        entry.file, entry.version = file, random.getrandbits(63)
+        file.size_bytes += added_bytes
+        self.disk_used_bytes += added_bytes
+        entry.truncate_tokens(kept_count)
+        self._free_blocks(entry, first_block)
+        self._dequeue_entry(entry)
+        if entry.block_ids:
+            self._clean_entries[key] = entry
+        self._add_entry(entry)
+        return entry
 
     def add_recovered_entry(self, entry: CacheEntry) -> None:
         """Add an entry that is only on disk, replacing any other of the same key."""
@@ -343,7 +369,11 @@ def _count_held_blocks(entries: dict[str, CacheEntry]) -> int:
 
 
 def _is_abandoned(entry: CacheEntry, now_s: float) -> bool:
-    return entry.last_used_s < now_s - _ABANDONED_AFTER_S
+    return _get_weighted_idle_s(entry, now_s) > _ABANDONED_AFTER_S
+
+
+def _get_weighted_idle_s(entry: CacheEntry, now_s: float) -> float:
+    return (now_s - entry.last_used_s) * (_STANDBY_EVICTION_FACTOR if entry.is_standby else 1)
 
 
 def _get_eviction_score(entry: CacheEntry, now_s: float) -> float:

@@ -20,7 +20,6 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kv_cache.block_mask import BlockMask
 from stickymoe.kv_cache.direct_io import map_anonymous_pages
 from stickymoe.kv_cache.entry import (
-    BlockLoader,
     CacheEntry,
     CacheLease,
     Pool,
@@ -66,6 +65,7 @@ class CacheUsage(msgspec.Struct, frozen=True):
     loaded_bytes: int = 0
     failed_writes: int = 0
     failed_loads: int = 0
+    received_bytes: int = 0
 
 
 class KvCacheManager:
@@ -155,13 +155,6 @@ class KvCacheManager:
         entry = self.get_entry(key)
         return len(entry.token_ids) if entry else 0
 
-    def has_local_copy(self, key: str, token_ids: TokenIds) -> bool:
-        """Return whether memory or disk holds the KV of all `token_ids`."""
-        entry = self.get_entry(key)
-        if entry is None or entry.load_remote is not None:
-            return False
-        return np.array_equal(entry.token_ids[: len(token_ids)], token_ids)
-
     def has_primary_cache(self, key: str) -> bool:
         """Return whether `key` has tokens here, other than in a standby copy."""
         entry = self.get_entry(key)
@@ -231,13 +224,28 @@ class KvCacheManager:
         lease = self._index.leases.get(key)
         return None if lease and lease.is_dropped else self._index.entries.get(key)
 
-    def add_remote_cache(
-        self, key: str, token_ids: TokenIds, load: BlockLoader, ttl_s: float
-    ) -> None:
-        """Let a lease of `key` within `ttl_s` load its KV with `load`, unless `key` is leased."""
-        entry = CacheEntry(key, token_ids, last_used_s=time.monotonic(), load_remote=load)
-        self._index.add_remote_entry(entry)
-        asyncio.get_running_loop().call_later(ttl_s, self._drop_if_unused, entry)
+    async def append_blocks(
+        self, key: str, token_ids: TokenIds, blocks: Pool, is_standby: bool
+    ) -> bool:
+        """Store a peer's KV of the last blocks of `token_ids`, in the tier that has those before.
+
+        A new standby copy goes to disk. False: `key` is leased, lacks that prefix or has no room.
+        """
+        first_block = count_blocks(len(token_ids)) - blocks.shape[1]
+        entry = self._index.entries.get(key) or CacheEntry(key)
+        has_prefix = 0 <= first_block * BLOCK_SIZE <= entry.count_common_tokens(token_ids)
+        if key in self._index.leases or not has_prefix:
+            return False
+        self._counters["received_bytes"] += blocks.size
+        if first_block > len(entry.block_ids) or (is_standby and not entry.block_ids):
+            return await self._append_to_file(key, token_ids, blocks, is_standby)
+        kept_ids = token_ids[: first_block * BLOCK_SIZE + 1]  # A lease never reuses the last token.
+        if (lease := self.acquire(key, kept_ids, len(token_ids))) is None:
+            return False
+        self.pool[:, lease.block_table[first_block:]] = blocks
+        lease.entry.is_standby = is_standby
+        self.release(lease, token_ids)
+        return True
 
     async def read_block(self, entry: CacheEntry, block_index: int, layers: range) -> bytes:
         blocks = await self.read_blocks(entry, range(block_index, block_index + 1), layers)
@@ -259,6 +267,41 @@ class KvCacheManager:
         if used_count:
             block_id = lease.block_table[block_index]
             self._mask.zero_unused_positions(self.pool[:, block_id : block_id + 1], used_count)
+
+    async def _append_to_file(
+        self, key: str, token_ids: TokenIds, blocks: Pool, is_standby: bool
+    ) -> bool:
+        block_count = count_blocks(len(token_ids))
+        first_block = block_count - blocks.shape[1]
+        if not self._can_write():
+            return False
+        entry = self._index.start_append(key, first_block, block_count, time.monotonic())
+        if entry is None or (file := entry.file) is None:
+            return False
+        version, epoch, entry.is_standby = entry.version, self.epoch, is_standby
+        appended = SpillFile(file.name, checksums=file.checksums)
+
+        def write_file() -> None:
+            appended.checksums = self._store.write_blocks(
+                appended, first_block, blocks, range(blocks.shape[1]), token_ids.__len__
+            )
+            self._store.write_manifest(appended, key, token_ids, epoch)
+
+        try:
+            await self._watchdog.wait_for_io(self._writer.submit(write_file), blocks.size)
+            self._counters["written_bytes"] += blocks.size
+            if is_stored := entry.version == version and entry.file is file:  # No turn or drop.
+                entry.token_ids = token_ids.copy()
+                file.token_count, file.checksums = len(token_ids), appended.checksums
+            return is_stored
+        except OSError as error:
+            self._counters["failed_writes"] += 1
+            logger.warning("cannot write a copied cache", extra={"error": str(error)})
+            self._reduce_disk_limit()
+            return False
+        finally:
+            if entry.version == version and entry.file is file:
+                self._index.set_standby(key, is_standby)  # Also drops an entry without tokens.
 
     async def _copy_blocks(self, entry: CacheEntry, block_indices: range, layers: range) -> Pool:
         resident_ids = entry.block_ids[block_indices.start : block_indices.stop]
@@ -331,7 +374,7 @@ class KvCacheManager:
         self._index.free_detached_blocks(block_ids)
 
     async def _load_blocks(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
-        entry, file, first_block = lease.entry, lease.entry.file, len(lease.entry.block_ids)
+        file, first_block = lease.entry.file, len(lease.entry.block_ids)
         block_ids = lease.block_table[first_block : count_blocks(lease.num_cached_tokens)].tolist()
 
         def read_layers() -> None:
@@ -343,12 +386,9 @@ class KvCacheManager:
 
         is_intact, read = False, None
         try:
-            if entry.load_remote is not None:
-                await entry.load_remote(block_ids, on_progress)
-            else:
-                self._watchdog.raise_if_stalled()
-                read = self._readers.submit(read_layers)
-                await self._watchdog.wait_for_io(read, len(block_ids) * self._stride_bytes)
+            self._watchdog.raise_if_stalled()
+            read = self._readers.submit(read_layers)
+            await self._watchdog.wait_for_io(read, len(block_ids) * self._stride_bytes)
             self._counters["loaded_bytes"] += len(block_ids) * self._stride_bytes
             is_intact = True
         except OSError as error:
@@ -364,8 +404,10 @@ class KvCacheManager:
         return is_intact
 
     def _plan_write(self) -> SpillWrite | None:
-        can_write = not (self._is_closed or self._are_writes_paused or self.is_disk_stalled)
-        return self._index.start_write(time.monotonic()) if can_write else None
+        return self._index.start_write(time.monotonic()) if self._can_write() else None
+
+    def _can_write(self) -> bool:
+        return not (self._is_closed or self._are_writes_paused or self.is_disk_stalled)
 
     def _start_writes(self) -> None:
         if self._write_task is None and (write := self._plan_write()):
@@ -442,7 +484,3 @@ class KvCacheManager:
 
         deletion = self._writer.submit(self._store.delete_file, file)
         self._tasks.spawn_task(retry_if_failed())
-
-    def _drop_if_unused(self, entry: CacheEntry) -> None:
-        if entry.version == 0 and self.get_entry(entry.key) is entry:
-            self.drop(entry.key)

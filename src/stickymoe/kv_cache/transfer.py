@@ -1,174 +1,148 @@
 """Copies a cache to another node, paced behind all other traffic.
 
-The receiver pulls chunks and is the only writer of its leased blocks. A response that arrives
-after its call was cancelled has no destination, so it cannot overwrite reused blocks.
+The sender offers its token ids, and then sends the blocks that the receiver lacks. The receiver
+stores each chunk by itself and leases nothing in between, so no turn waits for a copy. A turn at
+either end stops the copy, and the next one resumes after its complete blocks.
 """
 
 import asyncio
 import logging
+import sys
+from collections import defaultdict
 
 import msgspec
 import numpy as np
 
 from stickymoe.errors import NotFoundError, ServiceError
-from stickymoe.kernels.kv_layout import BLOCK_SIZE
-from stickymoe.kv_cache.entry import CacheLease, TokenIds, count_blocks
-from stickymoe.kv_cache.incoming_copies import IncomingCopies
+from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
+from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
-from stickymoe.kv_cache.peer_lookup import CacheLookup, find_entry
-from stickymoe.kv_cache.snapshots import SnapshotExchange
 from stickymoe.tasks import run_pipelined
 from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
 
-_MAX_PENDING_CHUNKS = 24
-_DESCRIBE_TIMEOUT_S = 30.0
-_ATTACH_TIMEOUT_S = 8.0
+_CHUNK_BYTES = 1 << 20
+_MAX_PENDING_CHUNKS = 3
 
 
-class _Description(msgspec.Struct, array_like=True):
-    version: int
-    token_ids: bytes
-
-
-class _ChunkRequest(msgspec.Struct, array_like=True):
-    """One layer group of the block that ends at token `end_position`."""
+class _Prefix(msgspec.Struct, array_like=True):
+    """The first tokens of the sender's cache."""
 
     key: str
-    version: int
-    end_position: int
-    group_index: int
-
-    @property
-    def block_index(self) -> int:
-        return count_blocks(self.end_position) - 1
+    token_ids: bytes
+    epoch: str
+    layout_version: int = LAYOUT_VERSION
 
 
-_DESCRIBE = Method("kv_cache.describe", CacheLookup, _Description, is_bulk=True)
-# Streams without items: they have no timeout on a thin link, and cancellation stops the peer.
-_FETCH = Method("kv_cache.fetch", str, bool, is_bulk=True)
-_READ_CHUNK = Method("kv_cache.read_chunk", _ChunkRequest, bytes, is_bulk=True)
+class _Chunk(msgspec.Struct, array_like=True):
+    """`blocks` is [layer, block, bytes], and ends with the last token of `prefix`."""
+
+    prefix: _Prefix
+    blocks: memoryview
+    is_standby: bool
+
+
+_OFFER = Method("kv_cache.offer", _Prefix, int, is_bulk=True)
+_STORE = Method("kv_cache.store", _Chunk, bool, is_bulk=True)
+_REQUEST = Method("kv_cache.request", str, bool, is_bulk=True)
 
 
 class CacheTransfer:
-    """Serves this node's caches to peers, and fetches theirs."""
+    """Both ends of a copy. Its calls are streams without items, which have no timeout."""
 
     def __init__(self, manager: KvCacheManager, transport: Transport) -> None:
-        self.incoming_copies = IncomingCopies()
         self._transport = transport
         self._manager = manager
-        self._snapshots = SnapshotExchange(manager, transport)
-        transport.register(_DESCRIBE, self._describe_cache)
-        transport.register_stream(_FETCH, self._receive_cache)
-        transport.register_stream(_READ_CHUNK, self._read_chunk)
+        self._store_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        transport.register_stream(_OFFER, self._count_held_tokens)
+        transport.register_stream(_STORE, self._store_chunk)
+        transport.register_stream(_REQUEST, self._send_requested_cache)
 
-    async def send_cache(self, peer: str, key: str) -> bool:
-        """Copy the cache `key` to `peer`, and return whether `peer` now has all of it.
+    async def send_cache(
+        self, peer: str, key: str, is_standby: bool = False, sufficient_count: int = sys.maxsize
+    ) -> bool:
+        """Copy all of the cache `key` to `peer`, unless it has `sufficient_count` of its tokens.
 
-        `peer` leases `key` meanwhile. It keeps an incomplete copy, and a retry resumes from there.
+        Return False if the copy is incomplete.
         """
         try:
-            return await self._transport.call_stream(peer, _FETCH, key, lambda _: None)
+            await self._send_missing_blocks(peer, key, is_standby, sufficient_count)
+        except (ServiceError, OSError) as error:
+            logger.debug("cache copy stopped", extra={"peer": peer, "error": str(error)})
+            return False
+        return True
+
+    async def fetch_cache(self, peer: str, key: str) -> bool:
+        """Like `send_cache`, from `peer` to this node."""
+        try:
+            return await self._transport.call_stream(peer, _REQUEST, key, _ignore_item)
         except ServiceError:
             return False
 
-    async def attach_cache(self, peer: str, key: str) -> bool:
-        """Load the cache `key` from `peer` during the next turn, instead of before it.
-
-        A standby copy is extended at once instead: replacing it would lose it if `peer` failed.
-        """
-        if (entry := self._manager.get_entry(key)) is not None and entry.is_standby:
-            try:
-                async with asyncio.timeout(_ATTACH_TIMEOUT_S):
-                    return await self.fetch_cache(peer, key, is_standby=True)
-            except TimeoutError:
-                return False
-        return await self._snapshots.attach_cache(peer, key)
-
-    async def fetch_cache(self, peer: str, key: str, is_standby: bool = False) -> bool:
-        """Like `send_cache`, from `peer` to this node."""
-        try:
-            request = CacheLookup(key, epoch=self._manager.epoch)
-            description = await self._transport.call(peer, _DESCRIBE, request, _DESCRIBE_TIMEOUT_S)
-            if request.epoch != self._manager.epoch:
-                return False
-            token_ids = np.frombuffer(description.token_ids, np.int32)
-            if self._manager.has_local_copy(key, token_ids):
-                return True
-            # A cache is reused only up to the last token of a prompt, so add one.
-            prompt_token_ids = np.append(token_ids, np.int32(0))
-            lease = self._manager.acquire(key, prompt_token_ids, len(token_ids))
-            if lease is None:
-                return False
-            lease.entry.is_standby = is_standby
-            await self._fill_lease(peer, lease, description.version, token_ids)
-        except ServiceError as error:
-            logger.info("cache transfer failed", extra={"peer": peer, "error": error.message})
-            return False
-        return not lease.is_dropped
-
-    async def _receive_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
-        return await self.incoming_copies.run_copy(key, self.fetch_cache(peer, key))
-
-    async def _fill_lease(
-        self, peer: str, lease: CacheLease, version: int, token_ids: TokenIds
+    async def _send_missing_blocks(
+        self, peer: str, key: str, is_standby: bool, sufficient_count: int
     ) -> None:
-        """Fetch the missing chunks in order, then release `lease` with the complete blocks."""
         manager = self._manager
-        valid_count = lease.num_cached_tokens
+        if (entry := manager.get_entry(key)) is None or not len(entry.token_ids):
+            raise NotFoundError("this node has no cache of the key")
+        version, token_ids, epoch = entry.version, entry.token_ids, manager.epoch
+        offer = _Prefix(key, token_ids.tobytes(), epoch)
+        held_count = await self._transport.call_stream(peer, _OFFER, offer, _ignore_item)
+        if held_count >= min(len(token_ids), sufficient_count):
+            return
+        block_indices = range(held_count // BLOCK_SIZE, count_blocks(len(token_ids)))
+        step = max(1, _CHUNK_BYTES // manager.pool[:, 0].size)
+        runs = [block_indices[start : start + step] for start in range(0, len(block_indices), step)]
+        order_lock = asyncio.Lock()
 
-        async def read_chunk(request: _ChunkRequest) -> bytes:
-            return await self._transport.call_stream(peer, _READ_CHUNK, request, lambda _: None)
+        def check_source() -> None:
+            is_current = manager.get_entry(key) is entry and entry.version == version
+            if not is_current or len(entry.token_ids) < len(token_ids):
+                raise NotFoundError("the cache changed during the copy")
 
-        def store_chunk(request: _ChunkRequest, chunk: bytes) -> None:
-            nonlocal valid_count
-            if lease.is_dropped:
-                raise NotFoundError("the cache was dropped during the transfer")
-            layers = manager.layer_groups[request.group_index]
-            target = manager.pool[
-                layers.start : layers.stop, lease.block_table[request.block_index]
-            ]
-            target[:] = np.frombuffer(chunk, np.uint8).reshape(target.shape)
-            if layers.stop == len(manager.pool):
-                valid_count = request.end_position
+        async def send_chunk(run: range) -> bool:
+            async with order_lock:  # Chunks must leave in order, also if a read from disk is slow.
+                check_source()
+                blocks = await manager.read_blocks(entry, run, range(len(manager.pool)))
+                check_source()
+            prefix = _Prefix(key, token_ids[: run.stop * BLOCK_SIZE].tobytes(), epoch)
+            chunk = _Chunk(prefix, blocks.reshape(-1).data, is_standby)
+            return await self._transport.call_stream(peer, _STORE, chunk, _ignore_item)
 
-        try:
-            await manager.prefaulter.wait_until_resident()
-            if lease.needs_load and not await manager.load(lease, lambda _layer_count: None):
-                valid_count = 0
-            requests = self._plan_requests(lease, version, len(token_ids))
-            await run_pipelined(read_chunk, store_chunk, requests, _MAX_PENDING_CHUNKS)
-        finally:
-            manager.release(lease, token_ids[:valid_count])
+        def check_result(_run: range, is_stored: bool) -> None:
+            if not is_stored:
+                raise NotFoundError("the peer did not store a chunk")
 
-    def _plan_requests(
-        self, lease: CacheLease, version: int, token_count: int
-    ) -> list[_ChunkRequest]:
-        return [
-            _ChunkRequest(
-                lease.entry.key, version, min((block + 1) * BLOCK_SIZE, token_count), group
+        await run_pipelined(send_chunk, check_result, runs, _MAX_PENDING_CHUNKS)
+
+    async def _send_requested_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
+        return await self.send_cache(peer, key)
+
+    async def _count_held_tokens(self, _peer: str, prefix: _Prefix, _send: ItemCallback) -> int:
+        self._check_compatibility(prefix)
+        entry = self._manager.get_entry(prefix.key)
+        return entry.count_common_tokens(np.frombuffer(prefix.token_ids, np.int32)) if entry else 0
+
+    async def _store_chunk(self, peer: str, chunk: _Chunk, _send: ItemCallback) -> bool:
+        layer_count, _, block_bytes = self._manager.pool.shape
+        if not chunk.blocks or len(chunk.blocks) % (layer_count * block_bytes):
+            raise NotFoundError(f"a chunk of {len(chunk.blocks)} bytes has no whole blocks")
+        blocks = np.frombuffer(chunk.blocks, np.uint8).reshape(layer_count, -1, block_bytes)
+        token_ids = np.frombuffer(chunk.prefix.token_ids, np.int32)
+        async with self._store_locks[peer]:
+            self._check_compatibility(chunk.prefix)
+            return await self._manager.append_blocks(
+                chunk.prefix.key, token_ids, blocks, chunk.is_standby
             )
-            for block in range(lease.num_cached_tokens // BLOCK_SIZE, count_blocks(token_count))
-            for group in range(len(self._manager.layer_groups))
-        ]
 
-    async def _describe_cache(self, _peer: str, request: CacheLookup) -> _Description:
-        if (entry := find_entry(self._manager, request)) is None:
-            raise NotFoundError("the peer has no cache of this key")
-        return _Description(entry.version, entry.token_ids.tobytes())
+    def _check_compatibility(self, prefix: _Prefix) -> None:
+        if prefix.layout_version != LAYOUT_VERSION:
+            raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {prefix.layout_version}")
+        if prefix.epoch != self._manager.epoch:
+            raise NotFoundError(f"cache epoch is {self._manager.epoch!r}, not {prefix.epoch!r}")
 
-    async def _read_chunk(self, _peer: str, request: _ChunkRequest, _send: ItemCallback) -> bytes:
-        entry = self._manager.get_entry(request.key)
-        is_current = entry is not None and entry.version == request.version
-        if entry is None or not is_current or not 0 < request.end_position <= len(entry.token_ids):
-            raise NotFoundError("the cache changed during the transfer")
-        layers = self._manager.layer_groups[request.group_index]
-        try:
-            chunk = await self._manager.read_block(entry, request.block_index, layers)
-        except OSError as error:
-            raise NotFoundError(f"the spilled cache is unusable: {error}") from None
-        if entry.version != request.version:
-            raise NotFoundError("the cache changed while it was read from disk")
-        return chunk
+
+def _ignore_item(_item: object) -> None:
+    pass

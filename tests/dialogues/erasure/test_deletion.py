@@ -142,7 +142,7 @@ async def test_a_retired_node_drops_its_standby_copies_when_drained(tmp_path):
     async with run_dialogue_cluster(tmp_path, create_topology(4)) as cluster:
         home, standby, *_ = cluster.nodes
         await home.put_turn("d", 0)
-        assert await standby.copier.fetch_cache(home.config.name, KEY, is_standby=True)
+        assert await home.copier.send_cache(standby.config.name, KEY, is_standby=True)
         standby.dialogues.drainer.set_draining(True)
         async with asyncio.timeout(120):
             while not (await home.log.rebalance_shards([standby.site])).is_complete:

@@ -6,12 +6,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.dialogues.balancing.selection import select_standby_nodes
+from stickymoe.capacity.selection import select_standby_nodes
 from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
 from stickymoe.dialogues.messages import Redirect, TurnCall
-from stickymoe.errors import BusyError
 from stickymoe.schema import TurnInput
-from tests.dialogues.entry.test_shedding import set_slow
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import MODEL, FakeCopier, verify_history
 from tests.support.waiting import wait_until
@@ -54,21 +52,20 @@ async def test_a_copy_outlives_a_home_that_is_lost_while_extending_it(
     cluster, monkeypatch, is_deleted
 ):
     home, standby, other = await start_long_dialogue(cluster)
-    copied_token_ids, fetch_tasks = standby.engine.caches[KEY], []
+    copied_token_ids, copy_tasks = standby.engine.caches[KEY], []
 
-    async def fetch_forever(*_arguments, **_options):
-        fetch_tasks.append(asyncio.current_task())
+    async def copy_forever(*_arguments, **_options):
+        copy_tasks.append(asyncio.current_task())
         await asyncio.Future()
 
     with monkeypatch.context() as patch:
-        patch.setattr(FakeCopier, "fetch_cache", fetch_forever)
+        patch.setattr(FakeCopier, "send_cache", copy_forever)
         await home.put_turn("a", 1, message="x" * 4500)
-        await wait_until(lambda: fetch_tasks)
+        await wait_until(lambda: copy_tasks)
     if is_deleted:
         await other.client.delete_dialogue("a")
         standby.engine.caches[KEY] = copied_token_ids
     await home.stop()
-    await asyncio.wait(fetch_tasks)
     if is_deleted:
         await wait_until(lambda: not standby.engine.caches)
     else:
@@ -80,13 +77,13 @@ async def test_deletion_purges_the_copy_even_if_it_arrives_after_the_purge(clust
     await other.client.delete_dialogue("a")
     await wait_until(lambda: not standby.engine.caches and not home.engine.caches)
     home.engine.caches[KEY] = [1, 2, 3]
-    assert await standby.copier.fetch_cache(home.config.name, KEY, is_standby=True)
+    assert await home.copier.send_cache(standby.config.name, KEY, is_standby=True)
     await wait_until(lambda: not standby.engine.caches)
 
 
-def test_standby_nodes_are_at_different_sites_and_follow_disk_space():
+def test_standby_nodes_are_at_different_sites_and_follow_cores():
     small, large, diskless = create_topology(3).sites
-    large, diskless = replace(large, kv_disk_mib=1536), replace(diskless, kv_disk_mib=0)
+    large, diskless = replace(large, cores_per_node=6), replace(diskless, kv_disk_mib=0)
     sites = {"small-0": small, "small-1": small, "large-0": large, "diskless-0": diskless}
     selections = [select_standby_nodes(str(index), sites) for index in range(2000)]
     assert all({sites[node] for node in nodes} == {small, large} for nodes in selections)
@@ -94,7 +91,7 @@ def test_standby_nodes_are_at_different_sites_and_follow_disk_space():
     assert select_standby_nodes("key", {"diskless-0": diskless}) == []
 
 
-@pytest.mark.parametrize("condition_name", ["is_available", "has_standby_space"])
+@pytest.mark.parametrize("condition_name", ["is_available", "accepts_copies"])
 async def test_a_copy_waits_until_its_target_is_usable(cluster, monkeypatch, condition_name):
     home = cluster.get_node((await cluster.nodes[0].put_turn("a", 0)).home)
     with monkeypatch.context() as patch:
@@ -127,7 +124,7 @@ async def test_a_turn_that_the_standby_node_redirects_keeps_its_copy(cluster):
 
 
 async def test_a_stopping_home_provides_its_cache_before_its_report_arrives(cluster, monkeypatch):
-    home = cluster.get_node((await cluster.nodes[0].put_turn("a", 0)).home)
+    home = cluster.get_node((await cluster.nodes[0].put_turn("a", 0, message="x" * 300)).home)
     monkeypatch.setattr(home.dialogues.balancer, "set_draining", lambda _is_draining: None)
     await home.dialogues.home.finish_running_turns(0)
     event = await home.put_turn("a", 1)
@@ -141,23 +138,3 @@ async def test_a_first_turn_that_changes_its_home_reports_no_cached_tokens(clust
     call = TurnCall(KEY, 0, TurnInput(message="hello"), is_streamed=False)
     saved = await new_home.dialogues.home.run_turn(call.exclude_node(old_home.config.name), None)
     assert saved.complete.usage.cached_tokens == 0
-
-
-async def test_a_turn_ends_the_slow_copy_that_leases_its_key(cluster, monkeypatch):
-    home, standby, other = await start_long_dialogue(cluster)
-
-    async def fetch_forever(*_arguments, **_options):
-        standby.engine.refusal = BusyError("the key is leased")
-        try:
-            await asyncio.Future()
-        finally:
-            standby.engine.refusal = None
-
-    other.forecast.meets_slo = False
-    await cluster.wait_until_converged()
-    with monkeypatch.context() as patch:
-        patch.setattr(FakeCopier, "fetch_cache", fetch_forever)
-        await home.put_turn("a", 1, message="x" * 4500)
-        await wait_until(lambda: standby.engine.refusal)
-    await set_slow(cluster, home)
-    assert (await standby.put_turn("a", 2)).home == standby.site

@@ -61,9 +61,7 @@ async def test_restart_restores_idle_times_and_the_committed_load(cluster, monke
 
 
 async def test_restart_drops_the_caches_of_moved_and_deleted_dialogues(cluster, monkeypatch):
-    monkeypatch.setattr(
-        "stickymoe.dialogues.balancing.selection.select_standby_nodes", lambda *_: []
-    )
+    monkeypatch.setattr("stickymoe.capacity.selection.select_standby_nodes", lambda *_: [])
     home, entry, _ = cluster.nodes
     for dialogue_id in ("kept", "moved", "deleted"):
         await home.put_turn(dialogue_id, 0)
@@ -181,10 +179,10 @@ async def test_drain_fills_the_node_with_the_least_committed_load(cluster):
     assert await drain_node(source) == len(empty.engine.caches) == 10
 
 
-async def test_a_restarted_node_reports_its_utilization_within_seconds(cluster, monkeypatch):
+async def test_a_restarted_node_reports_its_saturation_within_seconds(cluster, monkeypatch):
     node = cluster.nodes[0]
     load = EngineLoad(0.6, 0, 0.0, is_overloaded=False, decode_utilization=0.6)
     await node.stop()
     monkeypatch.setattr(FakeEngine, "get_load", lambda _engine: load)
     await restart_node(cluster, node)
-    assert node.dialogues.balancer.report.utilization == pytest.approx(0.6)
+    assert node.dialogues.balancer.report.mean_saturation == pytest.approx(0.6 / 0.7)

@@ -47,7 +47,6 @@ async def test_a_cache_is_not_copied_from_a_peer_in_another_epoch(tmp_path):
         assert await transfer.fetch_cache(peer.name, "key")
         node.engine.start_cache_epoch("next")
         assert not await transfer.fetch_cache(peer.name, "key")
-        assert not await transfer.attach_cache(peer.name, "key")
         assert node.kv_cache.get_usage().cache_count == 0
 
 

@@ -14,7 +14,6 @@ from stickymoe.engine.parallel_prefill import client as segment_client
 from stickymoe.engine.parallel_prefill import server as segment_server
 from stickymoe.engine.parallel_prefill.messages import COMPUTE_SEGMENT, SegmentRequest
 from stickymoe.errors import InvalidRequestError, UnavailableError
-from stickymoe.kv_cache.transfer import CacheTransfer
 from tests.support.engines import (
     EXPERT_SHAPE,
     MODEL,
@@ -163,18 +162,12 @@ async def test_home_recomputes_after_lost_frames(tmp_path, monkeypatch, is_heale
     assert_matches_reference(request, result)
 
 
-@pytest.mark.parametrize("tier", ["disk", "damaged_disk", "peer"])
+@pytest.mark.parametrize("tier", ["disk", "damaged_disk"])
 async def test_segments_follow_a_cache_that_is_still_loading(tmp_path, monkeypatch, tier):
     request = create_request("key", 700)
-    async with start_splitting_engines(tmp_path, monkeypatch, timeout_s=3.0) as (home, peer, _):
+    async with start_splitting_engines(tmp_path, monkeypatch, timeout_s=3.0) as (home, _, _):
         request = create_next_request(request, await home.generate(request), 300)
         await evict_from_memory(home.kv_cache)
-        if tier == "peer":
-            transfer, _ = (CacheTransfer(node.kv_cache, node.transport) for node in (home, peer))
-            assert await transfer.send_cache(peer.name, "key")
-            home.kv_cache.drop("key")
-            assert await transfer.attach_cache(peer.name, "key")
-            peer.kv_cache.drop("key")
         if tier == "damaged_disk":
             (path,) = tmp_path.rglob("*.kv")
             path.write_bytes(bytes(path.stat().st_size))

@@ -2,14 +2,15 @@
 
 import asyncio
 import itertools
+from collections import defaultdict
 from collections.abc import Callable, Set
 
 from msgspec.structs import replace
 
+from stickymoe.capacity import moves, selection
+from stickymoe.capacity.selection import SATURATION_TIME_CONSTANT_S, LoadReport
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.dialogues.balancing import selection
 from stickymoe.dialogues.balancing.committed_load import CommittedLoad
-from stickymoe.dialogues.balancing.selection import UTILIZATION_TIME_CONSTANT_S, LoadReport
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
 from stickymoe.lru import LruCache
@@ -20,21 +21,8 @@ from stickymoe.transport.membership.service import Membership, Topic
 LOAD_TOPIC = Topic("dialogues.load", LoadReport)
 POLL_INTERVAL_S = 0.2
 POLLS_PER_REPORT = 5
-_NEAR_COHORT_GAP_S = 0.09
-_LOAD_FACTOR_PER_S = 10.0
-_MAX_LOAD_FACTOR = 1.4
 _MAX_STANDBY_CACHE_FRACTION = 0.55
 _FIRST_BRANCH_CAPACITY = 10_000
-
-
-def _get_load_factor(forecast: Forecast | None) -> float:
-    """Weight the dialogues of a home far from its experts more: its turns hold KV memory longer,
-    and less queueing takes them past the token-gap SLO.
-    """
-    if forecast is None:
-        return 1.0
-    excess_s = forecast.cohort_token_gap_s - _NEAR_COHORT_GAP_S
-    return min(1 + _LOAD_FACTOR_PER_S * max(0.0, excess_s), _MAX_LOAD_FACTOR)
 
 
 class HomeBalancer:
@@ -54,12 +42,15 @@ class HomeBalancer:
         self._membership = membership
         self._engine = engine
         self._get_forecast = get_forecast
-        self._utilization = 0.0
+        self._saturation = self._mean_saturation = selection.MIN_SATURATION
         self._is_draining = False
         self._first_branches = LruCache[str](_FIRST_BRANCH_CAPACITY)
         self._sites_by_node = {
             node.name: config.topology.get_site(node.site) for node in config.nodes
         }
+        self._site_nodes = defaultdict[str, list[str]](list)
+        for node in config.nodes:
+            self._site_nodes[node.site].append(node.name)
         self._rtts_ms = {
             node.name: config.topology.get_link(config.address.site, node.site).rtt_ms
             for node in config.nodes
@@ -69,10 +60,12 @@ class HomeBalancer:
         """Publish load changes every few polls, and a change of eligibility at once."""
         self._membership.publish(LOAD_TOPIC, self.report)
         for poll_index in itertools.count():
-            deviation = self._engine.get_load().decode_utilization - self._utilization
-            # Starts as a running mean: rising from 0, a restarted node would look idle for minutes.
-            weight = max(1 / (poll_index + 1), POLL_INTERVAL_S / UTILIZATION_TIME_CONSTANT_S)
-            self._utilization += weight * deviation
+            load = self._engine.get_load()
+            utilization = max(load.decode_utilization, load.event_loop_utilization)
+            self._saturation = selection.compute_saturation(load.token_gap_s, utilization)
+            # Starts as a running mean, or a restarted node would look idle at first.
+            weight = max(1 / (poll_index + 1), POLL_INTERVAL_S / SATURATION_TIME_CONSTANT_S)
+            self._mean_saturation += weight * (self._saturation - self._mean_saturation)
             self.committed_load.remove_expired()
             report = self._create_report()
             if poll_index % POLLS_PER_REPORT == 0 or report.eligibility != self.report.eligibility:
@@ -145,7 +138,7 @@ class HomeBalancer:
         """
         first_key = self._first_branches.get(parent_key) or key
         self._first_branches.put(parent_key, first_key)
-        has_headroom = all(self.report.eligibility) and not self.report.is_nearly_full
+        has_headroom = all(self.report.eligibility) and not self.report.is_overloaded
         if key == first_key and has_headroom and self._policy == "balanced":
             return True
         return self.select_home(key, 0, excluded_nodes) == self._config.name
@@ -158,9 +151,13 @@ class HomeBalancer:
         return None
 
     def select_drain_target(self, key: str) -> str:
-        """Fill the nodes with the least committed load. Utilization lags a drain by minutes."""
+        """Prefer the mirror, and then the least committed load. Saturation lags a drain."""
+        mirror = self.get_mirror(key, self._config.name)
+        report = self._get_report(mirror) if mirror else None
+        if mirror and report and all(report.eligibility) and report.saturation < 1:
+            return mirror
         reports = {
-            node: replace(report, utilization=0.0)
+            node: replace(report, mean_saturation=selection.MIN_SATURATION)
             for node, report in self._collect_reports({self._config.name}).items()
             if not report.is_draining
         }
@@ -168,46 +165,78 @@ class HomeBalancer:
             raise UnavailableError("every other reachable node is draining")
         return selection.select_new_home(key, self._config.name, reports, self._rtts_ms.__getitem__)
 
+    def count_due_moves(self) -> float:
+        if self._policy != "balanced" or not self._config.topology.policies.handover:
+            return 0.0
+        return moves.count_due_moves(self.report, self.committed_load.dialogue_count)
+
+    def select_move_target(self, key: str) -> str | None:
+        reports = self._collect_reports(set()) | {self._config.name: self.report}
+        return moves.select_move_target(key, self._config.name, reports, self._rtts_ms.__getitem__)
+
+    def get_mirror(self, key: str, home: str) -> str | None:
+        """Return the sibling that has a copy of the cache at `home`. Every node agrees on it."""
+        site = self._sites_by_node.get(home)
+        if site is None or not (site.kv_disk_mib and self._config.topology.policies.mirrors):
+            return None
+        return selection.select_mirror(key, home, self._site_nodes[site.name])
+
+    def find_better_mirror(
+        self, key: str, index: int, home: str, excluded_nodes: Set[str]
+    ) -> str | None:
+        """Return the mirror if it should run turn `index` instead of `home`."""
+        mirror = self.get_mirror(key, home)
+        if mirror is None or mirror in excluded_nodes or self._policy == "per_turn":
+            return None
+        home_report, report = map(self._get_report, (home, mirror))
+        if report is None:
+            return None
+        if home_report is None or home in excluded_nodes:
+            return mirror if all(report.eligibility[:2]) and not report.is_overloaded else None
+        is_better = selection.prefers_mirror(f"{key}/{index}", home_report, report)
+        return mirror if is_better and self._policy == "balanced" else None
+
     def list_standby_nodes(self, key: str) -> list[str]:
         """Return the nodes that may hold a standby copy. Every node computes the same list."""
+        if not self._config.topology.policies.standby_caches:
+            return []
         return selection.select_standby_nodes(key, self._sites_by_node)
 
-    def has_standby_space(self, node: str, token_count: int) -> bool:
-        """Return whether a copy would displace neither a turn nor an active cache at `node`."""
-        report = self._membership.get_value(LOAD_TOPIC, node)
-        size_mib = token_count * self._kv_mib_per_token
+    def accepts_copies(self, node: str) -> bool:
+        """Return whether `node` is running, and its own active caches leave space for copies."""
+        report = self._get_report(node)
         return (
             report is not None
             and not report.is_draining
             and report.cache_fraction < _MAX_STANDBY_CACHE_FRACTION
-            and report.pressure + size_mib / self._sites_by_node[node].kv_memory_mib <= 1
         )
+
+    def _get_report(self, node: str) -> LoadReport | None:
+        return self._membership.get_value(LOAD_TOPIC, node) if self.is_available(node) else None
 
     def _collect_reports(self, excluded_nodes: Set[str]) -> dict[str, LoadReport]:
         return {
             node: report
             for node in self._rtts_ms
-            if node not in excluded_nodes
-            and self.is_available(node)
-            and (report := self._membership.get_value(LOAD_TOPIC, node)) is not None
+            if node not in excluded_nodes and (report := self._get_report(node)) is not None
         }
 
     def _create_report(self) -> LoadReport:
         site = self._config.site
         forecast, load = self._get_forecast(), self._engine.get_load()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
-        committed_tokens = self.committed_load.committed_tokens * _get_load_factor(forecast)
+        committed_tokens = self.committed_load.committed_tokens
         return LoadReport(
             core_count=site.cores_per_node,
             committed_tokens_per_core=committed_tokens / site.cores_per_node,
-            utilization=self._utilization,
+            saturation=self._saturation,
+            mean_saturation=self._mean_saturation,
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
             meets_slo=is_preferred_home(forecast),
             has_expert_coverage=forecast is not None,
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,
-            pressure=max(load.pressure, selection.MIN_REPORTED_PRESSURE),
             reserving_key=load.reserving_key,
         )
 

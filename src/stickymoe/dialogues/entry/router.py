@@ -7,6 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
+from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.entry.refused_turns import RefusedTurns
 from stickymoe.dialogues.entry.shedding import TurnShedder
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
@@ -18,16 +19,15 @@ from stickymoe.dialogues.messages import (
     TextSink,
     TurnCall,
 )
+from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.dialogues.relay.rpc import TurnRelay
 from stickymoe.errors import BusyError, NotFoundError, TurnConflictError, UnavailableError
-from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent
 from stickymoe.transport.rpc.methods import PeerUnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 
-HOME_HINT_CAPACITY = 50_000
 MAX_ROUTING_ATTEMPTS = 6
 
 
@@ -36,18 +36,23 @@ class TurnRouter:
         self,
         home: Home,
         balancer: HomeBalancer,
+        hints: HomeHints,
+        mirror_switch: MirrorSwitch,
         shedder: TurnShedder,
         turn_log: TurnLog,
         transport: Transport,
     ) -> None:
-        self.counters = Counter(local_turns=0, relayed_turns=0, redirects=0, home_failures=0)
+        self.counters = Counter(
+            local_turns=0, relayed_turns=0, mirror_turns=0, redirects=0, home_failures=0
+        )
         self._node_name = transport.config.name
         self._home = home
         self._balancer = balancer
+        self._mirror_switch = mirror_switch
         self._shedder = shedder
         self._turn_log = turn_log
         self._transport = transport
-        self._home_hints = LruCache[str](HOME_HINT_CAPACITY)
+        self._home_hints = hints
         self._refused_turns = RefusedTurns(balancer)
         self._relay = TurnRelay(transport, self._serve_turn)
 
@@ -83,8 +88,9 @@ class TurnRouter:
     ) -> Saved:
         hint = self._get_cached_hint(call.key)
         has_replaced_site = False
-        for _ in range(MAX_ROUTING_ATTEMPTS):
-            node, call = await self._resolve_home(call, hint)
+        call = replace(call, entry_site=self._transport.config.address.site)
+        for attempt_index in range(MAX_ROUTING_ATTEMPTS):
+            node, call = await self._resolve_home(call, hint, may_switch=attempt_index == 0)
             try:
                 outcome = await self._call_home(node, call, stream)
             except UnavailableError as error:
@@ -104,9 +110,10 @@ class TurnRouter:
                     raise
                 outcome = Redirect(None)
             if isinstance(outcome, Saved):
-                self._home_hints.put(call.key, node)
+                self._home_hints.record_home(call.key, node)
                 self._refused_turns.record_completion(call)
                 self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
+                self.counters["mirror_turns"] += call.replaced_home is not None
                 return outcome
             self.counters["redirects"] += 1
             hint = outcome.home
@@ -117,7 +124,7 @@ class TurnRouter:
         raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
 
     def _get_cached_hint(self, key: str) -> str | None:
-        return self._node_name if self._home.is_home_of(key) else self._home_hints.get(key)
+        return self._node_name if self._home.is_home_of(key) else self._home_hints.get_home(key)
 
     async def _find_parent_home(self, call: TurnCall) -> str | None:
         if (key := call.parent_key) is None or call.excluded_nodes:
@@ -144,12 +151,24 @@ class TurnRouter:
         is_first_refusal = call.is_new_dialogue and not call.excluded_nodes
         return is_first_refusal and self._balancer.has_admitting_node({busy_node})
 
-    async def _resolve_home(self, call: TurnCall, hint: str | None) -> tuple[str, TurnCall]:
-        """Return the cached hint, the log's hint or a new home, and the call to send there."""
-        call = self._exclude_if_unavailable(replace(call, is_new_dialogue=False), hint)
+    async def _resolve_home(
+        self, call: TurnCall, hint: str | None, may_switch: bool
+    ) -> tuple[str, TurnCall]:
+        """Return the hinted home, its mirror or a new home, and the call to send there."""
+        call = self._exclude_if_unavailable(
+            replace(call, is_new_dialogue=False, replaced_home=None), hint
+        )
         if not self._balancer.can_follow_hint(hint, call.excluded_nodes):
             hint = await self._turn_log.find_home(call.key)
             call = self._exclude_if_unavailable(call, hint)
+        if hint is not None and call.index and (may_switch or hint in call.excluded_nodes):
+            mirror = self._balancer.find_better_mirror(
+                call.key, call.index, hint, call.excluded_nodes
+            )
+            if mirror is not None:
+                return mirror, call if hint in call.excluded_nodes else replace(
+                    call, replaced_home=hint
+                )
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
         if node := self._balancer.find_reserving_node(call.waiter_key, call.excluded_nodes):
@@ -178,5 +197,6 @@ class TurnRouter:
     async def _serve_turn(self, call: TurnCall, sink: EventSink) -> TurnOutcome:
         if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.
             return Redirect(None)
+        self._home_hints.record_entry_site(call.key, call.entry_site)
         async with self._shedder.guard_turn():
-            return await self._home.run_turn(call, sink)
+            return await self._mirror_switch.run_turn(call, sink)

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from typing import Protocol
 
 from stickymoe.config.node_config import NodeConfig
-from stickymoe.kv_cache.incoming_copies import IncomingCopies
 from stickymoe.model.config import ModelConfig
 
 # A nominal rate of one core. The two estimates usually differ by an order of magnitude.
@@ -34,13 +33,11 @@ class LocalCaches(Protocol):
 class CacheCopier(Protocol):
     """`kv_cache.transfer.CacheTransfer` describes the methods."""
 
-    incoming_copies: IncomingCopies
+    async def send_cache(
+        self, peer: str, key: str, is_standby: bool = ..., sufficient_count: int = ...
+    ) -> bool: ...
 
-    async def send_cache(self, peer: str, key: str) -> bool: ...
-
-    async def fetch_cache(self, peer: str, key: str, is_standby: bool = False) -> bool: ...
-
-    async def attach_cache(self, peer: str, key: str) -> bool: ...
+    async def fetch_cache(self, peer: str, key: str) -> bool: ...
 
 
 class CopyCosts:

@@ -20,7 +20,7 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
-from stickymoe.dialogues.home.cache_copies import CacheCopier, LocalCaches
+from stickymoe.dialogues.home.cache_copies import LocalCaches
 from stickymoe.dialogues.home.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.home.running_turn import RunningTurn
 from stickymoe.dialogues.home.standby import StandbyCaches
@@ -87,7 +87,6 @@ class Home:
         codec: HistoryCodec,
         engine: InferenceEngine,
         caches: LocalCaches,
-        copier: CacheCopier,
         turn_log: TurnLog,
         balancer: HomeBalancer,
         standby: StandbyCaches,
@@ -107,7 +106,6 @@ class Home:
         self._address = config.address
         self._engine = engine
         self._caches = caches
-        self._copier = copier
         self._turn_log = turn_log
         self._balancer = balancer
         self._standby = standby
@@ -135,7 +133,9 @@ class Home:
     def open_view(self, key: str) -> DialogueLog:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
 
-    async def run_turn(self, call: TurnCall, sink: EventSink | None) -> TurnOutcome:
+    async def run_turn(
+        self, call: TurnCall, sink: EventSink | None, view: DialogueLog | None = None
+    ) -> TurnOutcome:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
         arrival_ns = time.monotonic_ns()
         try:
@@ -145,12 +145,12 @@ class Home:
             if (saved := await self.read_saved_turn(call)) is None:
                 raise
             return saved
-        view, has_read_log = self.open_view(call.key), False
+        view, has_read_log = view or self.open_view(call.key), False
         may_restore_cache = True
         while True:
             if may_restore_cache and self._can_start_turn(call, view):
-                may_restore_cache, token_count = False, count_context_tokens(view.payloads)
-                await self._standby.restore_cache(call.key, token_count, call.excluded_nodes)
+                may_restore_cache = False
+                await self._standby.restore_cache(call.key, view.payloads)
             turn = self._running.get(call.key)
             is_next_index = call.index == len(view.payloads) and not view.is_deleted
             if turn is not None and self._can_join(turn, call):
@@ -198,6 +198,11 @@ class Home:
         is_standby = self._caches.count_tokens(key) > 0 and not self._caches.has_primary_cache(key)
         if not (is_standby and keeps_standby_copy):
             self._engine.drop_cache(key)
+
+    def release_to_mirror(self, key: str) -> None:
+        """Like `release`, but the cache stays as the mirror of its former mirror."""
+        self._caches.set_standby(key, True)
+        self.release(key, keeps_standby_copy=True)
 
     def schedule_release(self, key: str) -> None:
         """Call `release` after a delay, unless this node is then the home of a saved dialogue."""
@@ -270,7 +275,8 @@ class Home:
         return is_next_turn and not self._is_stopping and self._is_presumed_home(call, view)
 
     def _is_presumed_home(self, call: TurnCall, view: DialogueLog) -> bool:
-        return view.home == self._address.name or call.is_new_dialogue
+        is_replaced = view.home == call.replaced_home and view.home in call.excluded_nodes
+        return view.home == self._address.name or call.is_new_dialogue or is_replaced
 
     async def _confirm_history(
         self, call: TurnCall, view: DialogueLog, turn: RunningTurn | None = None
@@ -302,14 +308,10 @@ class Home:
                 await view.take_over()  # Raises unless two replicas have space for the turn.
             self._retain_view(call.key, view)
             return self._find_saved_turn(call, view)
-        if turn is not None and call.index == 0:
+        if turn is not None and (call.index == 0 or call.replaced_home is not None):
             turn.require_generation()  # After a refusal, the turn is free to start elsewhere.
-        lost_home = view.home if turn is None and view.home in call.excluded_nodes else None
         await view.take_over()
         self._retain_view(call.key, view)
-        # A home that is stopping, or cannot save turns, still serves its caches.
-        if lost_home is not None and view.payloads and self._balancer.is_available(lost_home):
-            await self._copier.attach_cache(lost_home, call.key)
         return self._find_saved_turn(call, view)
 
     def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> Saved | None:
@@ -422,7 +424,7 @@ class Home:
             self.release(call.key)
             raise NotFoundError(DELETED_DURING_TURN)
         self._retain_view(call.key, view)
-        self._standby.update_copy(call.key, count_context_tokens(view.payloads))
+        self._standby.update_copies(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
         saved = self._find_saved_turn(call, view)
         assert saved is not None

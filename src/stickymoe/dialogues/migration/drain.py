@@ -1,18 +1,23 @@
-"""Moves a draining node's dialogues, with their KV caches, to other homes in the background."""
+"""Moves the idle dialogues of a draining or saturated node, with their caches, to other homes."""
 
 import asyncio
 import contextlib
+import heapq
 import logging
 import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
+from functools import partial
 
 import msgspec
 
+from stickymoe.capacity.moves import MOVE_INTERVAL_S
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
+from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.storage.records import count_context_tokens
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
 from stickymoe.errors import BusyError, ContextLengthExceededError, RetryableError, ServiceError
@@ -21,6 +26,7 @@ from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import DrainStatus
 from stickymoe.tasks import contain_failure
+from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog, TurnLog
@@ -65,6 +71,8 @@ class Drainer:
         turn_log: TurnLog,
         copier: CacheCopier,
         costs: CopyCosts,
+        standby: StandbyCaches,
+        hints: HomeHints,
     ) -> None:
         self._home = home
         self._balancer = balancer
@@ -74,13 +82,15 @@ class Drainer:
         self._turn_log = turn_log
         self._copier = copier
         self._costs = costs
+        self._standby = standby
+        self._hints = hints
         self._draining = asyncio.Event()
         self._move_semaphore = asyncio.Semaphore(MAX_CONCURRENT_MOVES)
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._moving_keys: set[str] = set()
         self._recompute_deadlines_s: dict[str, float] = {}
         self._postponement_counts = Counter[str]()
-        self._moved_count = 0
+        self._moved_count = self.balancing_move_count = 0
         transport.register_stream(ADOPT, self._adopt_dialogue)
 
     def set_draining(self, is_draining: bool) -> None:
@@ -115,6 +125,38 @@ class Drainer:
                         self._engine.drop_cache(key)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
+    async def move_dialogues_while_saturated(self) -> None:
+        """Small dialogues go first: half of them hold 15% of the bytes. Nothing is recomputed."""
+        due_count = 0.0
+        while True:
+            await asyncio.sleep(get_aligned_delay_s(MOVE_INTERVAL_S))
+            due_count = min(due_count + self._balancer.count_due_moves(), MAX_CONCURRENT_MOVES)
+            if due_count >= 1 and not self._draining.is_set():
+                keys = filter(self._is_movable, self._balancer.committed_load.list_keys())
+                smallest_keys = heapq.nsmallest(int(due_count), keys, self._caches.count_tokens)
+                await asyncio.gather(*map(self._offer_dialogue, smallest_keys))
+                due_count %= 1
+
+    def _is_movable(self, key: str) -> bool:
+        return self._caches.has_primary_cache(key) and not self._home.has_running_turn(key)
+
+    async def _offer_dialogue(self, key: str) -> None:
+        target = self._balancer.select_move_target(key)
+        if target is None or not self._costs.is_copy_faster(target, self._caches.count_tokens(key)):
+            return
+        async with contain_failure("move dialogue"):
+            with contextlib.suppress(RetryableError):
+                is_copied = await self._copier.send_cache(target, key, is_standby=True)
+                if is_copied and self._is_movable(key):
+                    await self._request_adoption(key, target, recomputes_cache=False)
+                    self._hints.announce_move(key, target)
+                    self._home.release(key)
+                    self.balancing_move_count += 1
+
+    async def _request_adoption(self, key: str, target: str, recomputes_cache: bool) -> None:
+        request = AdoptRequest(key, recomputes_cache)
+        await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
+
     def _is_retired(self) -> bool:
         """A draining node that still holds shards is expected back, with its standby copies."""
         name, shards = self._transport.config.name, self._turn_log.shard_map.shards
@@ -146,16 +188,17 @@ class Drainer:
         view = self._home.open_view(key)
         await view.read()
         if view.home == self._transport.config.name and view.payloads:
-            await self._move_to_target(key, view, self._balancer.select_drain_target(key))
+            target = self._balancer.select_drain_target(key)
+            await self._move_to_target(key, view, target)
+            self._hints.announce_move(key, target)
             self._moved_count += 1
+            if self._balancer.get_mirror(key, target) == self._transport.config.name:
+                self._caches.set_standby(key, True)
         self._recompute_deadlines_s.pop(key, None)
-        self._home.release(key)
+        self._home.release(key, keeps_standby_copy=bool(view.payloads))
 
     async def _move_to_target(self, key: str, view: DialogueLog, target: str) -> None:
-        async def request_adoption(recomputes_cache: bool) -> None:
-            request = AdoptRequest(key, recomputes_cache)
-            await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
-
+        request_adoption = partial(self._request_adoption, key, target)
         has_cache = self._caches.has_primary_cache(key)
         is_copy_faster = self._costs.is_copy_faster(target, count_context_tokens(view.payloads))
         is_overdue = time.monotonic() > self._recompute_deadlines_s.get(key, math.inf)
@@ -213,6 +256,7 @@ class Drainer:
             self._home.release(request.key)
         elif not self._home.is_home_of(request.key):
             self._home.register_idle_dialogue(request.key, view)
+            self._standby.update_copies(request.key, count_context_tokens(view.payloads))
 
     async def _recompute_cache(self, key: str, view: DialogueLog) -> None:
         history_ids = self._home.codec.build_history(view.payloads)

@@ -1,0 +1,168 @@
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from stickymoe.capacity.moves import count_due_moves, select_move_target
+from stickymoe.capacity.selection import (
+    LoadReport,
+    prefers_mirror,
+    select_mirror,
+    select_new_home,
+    select_replacement_home,
+    select_standby_nodes,
+)
+from tests.support.configs import create_topology
+
+AVERAGE = LoadReport(
+    core_count=2, committed_tokens_per_core=1e6, saturation=0.7, mean_saturation=0.7
+)
+KEYS = [f"tenant/{number}" for number in range(2000)]
+
+
+def create_reports(node_count=4, **changes_by_node):
+    names = [f"n{number}" for number in range(node_count)]
+    return {name: replace(AVERAGE, **changes_by_node.get(name, {})) for name in names}
+
+
+def count_new_homes(reports, get_rtt_ms=lambda node: 2 * (node != "n0")):
+    return Counter(select_new_home(key, "n0", reports, get_rtt_ms) for key in KEYS)
+
+
+def test_entry_node_with_headroom_does_not_relay():
+    reports = create_reports(n1={"committed_tokens_per_core": 0.95e6})
+    assert set(count_new_homes(reports)) == {"n0"}
+    reports = {"n0": LoadReport(2, committed_tokens_per_core=1e5), "n1": LoadReport(2)}
+    assert set(count_new_homes(reports)) == {"n0"}
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"committed_tokens_per_core": 1.3e6},
+        {"mean_saturation": 0.9},
+        {"cache_fraction": 0.95},
+        {"meets_slo": False},
+        {"has_expert_coverage": False},
+        {"is_draining": True},
+    ],
+    ids=str,
+)
+def test_entry_node_without_headroom_spreads_new_dialogues(changes):
+    counts = count_new_homes(create_reports(n0=changes))
+    assert set(counts) == {"n1", "n2", "n3"}
+    assert max(counts.values()) < 1.2 * min(counts.values())
+
+
+def test_overflow_prefers_near_nodes_and_reaches_far_ones_when_needed():
+    get_rtt_ms = {"n0": 0, "n1": 2, "n2": 40, "n3": 50_000}.get
+    reports = create_reports(n0={"mean_saturation": 1.0})
+    assert count_new_homes(reports, get_rtt_ms)["n1"] > 0.8 * len(KEYS)
+    reports |= {"n1": reports["n0"], "n2": reports["n0"]}
+    assert set(count_new_homes(reports, get_rtt_ms)) == {"n3"}
+
+
+def test_slo_forecast_is_ignored_if_no_node_meets_it():
+    reports = dict.fromkeys(["n0", "n1"], replace(AVERAGE, meets_slo=False))
+    assert set(count_new_homes(reports)) == {"n0"}
+
+
+def test_displaced_dialogues_scatter_by_cores_and_move_minimally():
+    idle = {"committed_tokens_per_core": 0, "mean_saturation": 0}
+    reports = create_reports(10, n0=idle, n1={"core_count": 8}, n2={"meets_slo": False})
+    counts = Counter(select_replacement_home(key, reports) for key in KEYS)
+    assert set(counts) == set(reports) - {"n2"}
+    for node, count in counts.items():
+        assert 0.5 < count / (len(KEYS) * reports[node].core_count / 24) < 2
+    for key in KEYS:
+        home = select_replacement_home(key, create_reports(10))
+        assert home in ("n9", select_replacement_home(key, create_reports(9)))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_burst_of_skewed_arrivals_stays_balanced_on_stale_reports(seed):
+    rng = random.Random(seed)
+    nodes = list(create_reports(12))
+    entry_weights = [(rank + 1) ** -0.65 for rank in range(10)]
+    home_counts, entry_counts, relayed_count = Counter(), Counter(), 0
+    stale_reports = reports = dict.fromkeys(nodes, LoadReport(2))
+    for _second in range(60):
+        for entry_node in rng.choices(nodes[:10], entry_weights, k=120):
+            home = select_new_home(
+                str(rng.random()),
+                entry_node,
+                stale_reports,
+                {**dict.fromkeys(nodes, 5), entry_node: 0}.get,
+            )
+            home_counts[home] += 1
+            entry_counts[entry_node] += 1
+            relayed_count += home != entry_node
+        stale_reports = reports
+        reports = {node: LoadReport(2, home_counts[node] * 6000) for node in nodes}
+    assert max(home_counts.values()) < 1.1 * 600
+    assert relayed_count < 1.3 * sum(max(count - 600, 0) for count in entry_counts.values())
+
+
+def test_a_loaded_entry_node_prefers_its_siblings_to_idler_sites():
+    reports = create_reports(n0={"mean_saturation": 0.9}, n2={"committed_tokens_per_core": 0.9e6})
+    assert set(count_new_homes(reports, {"n0": 0, "n1": 0, "n2": 2, "n3": 2}.get)) == {"n1"}
+
+
+def test_a_node_that_misses_its_forecast_gets_dialogues_once_the_others_are_saturated():
+    reports = create_reports(n1={"meets_slo": False, "committed_tokens_per_core": 0})
+    assert "n1" not in count_new_homes(reports)
+    for node in ("n0", "n2", "n3"):
+        reports[node] = replace(reports[node], mean_saturation=1.2)
+    assert set(count_new_homes(reports)) == {"n1"}
+
+
+def test_a_displaced_dialogue_goes_to_its_standby_copy():
+    sites = dict(zip(create_reports(10), create_topology(10).sites, strict=True))
+    for key in KEYS[:200]:
+        assert (
+            select_replacement_home(key, create_reports(10)) == select_standby_nodes(key, sites)[0]
+        )
+
+
+@pytest.mark.parametrize("node_count", [2, 3, 4, 6])
+def test_mirrors_are_spread_over_all_siblings_and_pair_off(node_count):
+    nodes = list(create_reports(node_count))
+    mirrors = {key: select_mirror(key, "n0", nodes) for key in KEYS}
+    counts = Counter(mirrors.values())
+    assert set(counts) == set(nodes[1:]) and max(counts.values()) < 1.25 * min(counts.values())
+    if node_count % 2 == 0:
+        assert all(select_mirror(key, mirror, nodes) == "n0" for key, mirror in mirrors.items())
+    assert select_mirror("key", "n0", ["n0"]) is None
+
+
+@pytest.mark.parametrize(
+    ("home_changes", "mirror_changes", "expected_share"),
+    [
+        ({}, {}, 0),
+        ({"saturation": 0.75}, {}, 0),
+        ({"saturation": 0.91}, {}, 0.5),
+        ({"saturation": 1.1}, {}, 1),
+        ({"saturation": 1.1}, {"is_overloaded": True}, 0),
+        ({"saturation": 1.1}, {"is_draining": True}, 0),
+        ({"saturation": 1.1}, {"has_expert_coverage": False}, 0),
+        ({"is_overloaded": True}, {}, 1),
+        ({"is_draining": True}, {}, 1),
+    ],
+)
+def test_share_of_turns_that_run_at_the_mirror(home_changes, mirror_changes, expected_share):
+    home, mirror = replace(AVERAGE, **home_changes), replace(AVERAGE, **mirror_changes)
+    share = sum(prefers_mirror(key, home, mirror) for key in KEYS) / len(KEYS)
+    assert share == pytest.approx(expected_share, rel=0.1)
+
+
+def test_only_lasting_saturation_moves_dialogues_and_only_to_a_clearly_better_site():
+    saturated = {"saturation": 1.3, "mean_saturation": 1.3}
+    assert count_due_moves(replace(AVERAGE, saturation=2.0), 1000) == 0
+    assert count_due_moves(replace(AVERAGE, mean_saturation=2.0), 1000) == 0
+    assert 0 < count_due_moves(replace(AVERAGE, **saturated), 1000) < 10
+    reports = create_reports(n0=saturated, n2={"mean_saturation": 1.1})
+    get_rtt_ms = {"n0": 0, "n1": 0, "n2": 2, "n3": 30}.get
+    assert {select_move_target(key, "n0", reports, get_rtt_ms) for key in KEYS} == {"n3"}
+    reports["n3"] = reports["n2"]
+    assert select_move_target("key", "n0", reports, get_rtt_ms) is None

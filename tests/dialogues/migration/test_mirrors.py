@@ -1,0 +1,153 @@
+"""Mirrors at a sibling, the choice of a turn's node, and moves between sites."""
+
+import asyncio
+import math
+import random
+
+import pytest
+
+from stickymoe.errors import BusyError
+from tests.support.configs import create_topology
+from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
+from tests.support.waiting import wait_until
+
+KEY, MESSAGE = "alice/a", "x" * 1000
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with run_dialogue_cluster(tmp_path, create_topology(3, {"node_count": 2})) as running:
+        yield running
+
+
+async def start_mirrored_dialogue(cluster):
+    """Return the home, its mirror and a node of another site."""
+    home, mirror, other, *_ = cluster.nodes
+    await home.put_turn("a", 0, MESSAGE)
+    await wait_until(lambda: KEY in mirror.engine.caches)
+    return home, mirror, other
+
+
+async def set_token_gap(cluster, node, token_gap_s):
+    node.engine.token_gap_s = token_gap_s
+    expected = pytest.approx(max(token_gap_s / 0.11, 0.55), rel=0.04)
+    for observer in cluster.nodes:
+        get_report = observer.dialogues.balancer._get_report
+        await wait_until(lambda get=get_report: get(node.config.name).saturation == expected)
+
+
+def count_requests(*nodes):
+    return [len(node.engine.requests) for node in nodes]
+
+
+@pytest.mark.parametrize("entry_index", range(3))
+async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, entry_index):
+    home, mirror, _ = nodes = await start_mirrored_dialogue(cluster)
+    entry = nodes[entry_index]
+    await set_token_gap(cluster, home, 0.1)
+    assert (await entry.put_turn("a", 1, MESSAGE)).usage.cached_tokens > 1000
+    assert count_requests(home, mirror) == [1, 1]
+    assert [node.dialogues.get_status()["active_dialogues"] for node in (home, mirror)] == [0, 1]
+    await wait_until(lambda: home.caches.count_tokens(KEY) > 2000)
+
+    await set_token_gap(cluster, home, 0)
+    await entry.put_turn("a", 2)
+    assert count_requests(home, mirror) == [1, 2]
+    await set_token_gap(cluster, mirror, 0.1)
+    assert (await entry.put_turn("a", 3)).usage.cached_tokens > 2000
+    assert count_requests(home, mirror) == [2, 2]
+    await verify_history(entry, "a", 4)
+
+
+@pytest.mark.parametrize("cause", ["missing_cache", "refusal"])
+async def test_a_mirror_that_cannot_serve_at_once_leaves_the_turn_to_the_home(cluster, cause):
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    if cause == "refusal":
+        mirror.engine.refusal = BusyError("full")
+    else:
+        mirror.engine.drop_cache(KEY)
+    await set_token_gap(cluster, home, 0.1)
+    assert (await other.put_turn("a", 1)).usage.cached_tokens > 1000
+    assert count_requests(home, mirror) == [2, 0]
+
+
+async def test_a_duplicate_joins_its_turn_at_a_home_that_has_become_slow(cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.dialogues.migration.mirror_switch.RELEASE_TIMEOUT_S", 30)
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    home.engine.token_limit = 3
+    original = other.put_turn("a", 1)
+    await original.wait_for_tokens(3)
+    await set_token_gap(cluster, home, 0.1)
+    duplicate = other.put_turn("a", 1)
+    await duplicate.wait_for_tokens(3)
+    home.engine.token_limit = math.inf
+    assert (await original).reply == (await duplicate).reply
+    assert count_requests(home, mirror) == [2, 0]
+
+
+async def test_a_crashed_homes_dialogue_resumes_at_its_mirror(cluster):
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    await home.stop()
+    assert (await other.put_turn("a", 1)).usage.cached_tokens > 1000
+    assert count_requests(mirror) == [1]
+
+
+async def test_a_home_that_has_lost_its_cache_fetches_the_mirror(cluster):
+    home, mirror, _ = await start_mirrored_dialogue(cluster)
+    home.engine.drop_cache(KEY)
+    assert (await home.put_turn("a", 1)).usage.cached_tokens > 1000
+    assert count_requests(home, mirror) == [2, 0]
+
+
+async def test_a_restarted_node_keeps_its_mirrors(cluster):
+    _, mirror, _ = await start_mirrored_dialogue(cluster)
+    caches = dict(mirror.engine.caches)
+    await mirror.stop()
+    await mirror.start(caches)
+    await wait_until(lambda: mirror.caches.list_standby_keys() == [KEY])
+
+
+async def test_deletion_reaches_the_mirror(cluster):
+    *_, other = await start_mirrored_dialogue(cluster)
+    await other.client.delete_dialogue("a")
+    await wait_until(lambda: not any(node.engine.caches for node in cluster.nodes))
+
+
+async def test_a_drained_node_hands_its_dialogues_to_their_mirrors(cluster):
+    home, mirror, _ = await start_mirrored_dialogue(cluster)
+    home.dialogues.drainer.set_draining(True)
+    await wait_until(lambda: not home.dialogues.drainer.get_status().remaining_dialogues)
+    assert mirror.dialogues.home.is_home_of(KEY) and home.caches.list_standby_keys() == [KEY]
+
+
+async def test_a_slow_site_moves_idle_dialogues_and_tells_their_entry_site(cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.capacity.moves.MOVED_FRACTION", 1.0)
+    home, mirror, _ = await start_mirrored_dialogue(cluster)
+    home.engine.token_gap_s = mirror.engine.token_gap_s = 5.0
+    await wait_until(lambda: mirror.dialogues._hints.get_home(KEY) not in (None, home.config.name))
+    await wait_until(lambda: sum(KEY in node.engine.caches for node in cluster.nodes[2:]) == 2)
+    event = await mirror.put_turn("a", 1)
+    assert event.home != home.site and event.usage.cached_tokens > 1000
+    assert mirror.dialogues.get_turn_counts()["redirects"] == 0
+
+
+async def test_siblings_share_their_hints(cluster):
+    home, _, other = await start_mirrored_dialogue(cluster)
+    await other.put_turn("a", 1)
+    await wait_until(lambda: cluster.nodes[3].dialogues._hints.get_home(KEY) == home.config.name)
+
+
+@pytest.mark.parametrize("seed", range(2))
+async def test_duplicates_apply_once_while_the_faster_node_changes(cluster, monkeypatch, seed):
+    rng = random.Random(seed)
+    monkeypatch.setattr(
+        "stickymoe.capacity.selection.prefers_mirror", lambda *_: rng.random() < 0.5
+    )
+    for index in range(24):
+        entries = rng.sample(cluster.nodes, 1 + 2 * (index % 2))
+        events = await asyncio.gather(
+            *(node.put_turn("a", index, max_tokens=2) for node in entries)
+        )
+        assert len({(event.reply, event.state_digest) for event in events}) == 1
+    await verify_history(cluster.nodes[0], "a", 24)
+    assert sum(node.dialogues.get_turn_counts()["mirror_turns"] for node in cluster.nodes)
