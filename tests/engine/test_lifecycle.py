@@ -49,16 +49,37 @@ async def test_dropping_a_cache_leaves_nothing_of_a_turn_that_has_not_started(tm
         assert node.engine._executor.drafts._residuals.list_keys() == []
 
 
-async def test_turn_without_memory_is_refused_and_admitted_turns_finish(tmp_path):
-    requests = [create_request(f"key-{seed}", 900, seed=seed) for seed in range(3)]
+async def test_the_turn_that_fills_memory_is_queued_and_the_next_is_refused(tmp_path):
+    requests = [create_request(f"key-{seed}", 900, seed=seed) for seed in range(4)]
     async with start_engines(tmp_path, SMALL_MEMORY_TOPOLOGY) as (node, *_):
-        generations = [node.engine.submit(request, lambda _ids: None) for request in requests[:2]]
-        with pytest.raises(BusyError, match="912 tokens"):
-            node.engine.submit(requests[2], lambda _token_ids: None)
-        assert node.engine.get_load().running_count == 2
+        generations = [node.engine.submit(request, lambda _ids: None) for request in requests[:3]]
+        with pytest.raises(BusyError, match="KV memory"):
+            node.engine.submit(requests[3], lambda _token_ids: None)
+        load = node.engine.get_load()
+        assert (load.running_count, load.queued_count) == (3, 1)
         results = [await generation.wait() for generation in generations]
     for request, result in zip(requests, results, strict=False):
         assert_matches_reference(request, result)
+
+
+async def test_aborting_a_queued_turn_ends_it_at_once(tmp_path):
+    async with start_engines(tmp_path, SMALL_MEMORY_TOPOLOGY) as (node, *_):
+        requests = [create_request(f"key-{seed}", 900, max_tokens=100) for seed in range(3)]
+        *running, queued = [node.engine.submit(request, lambda _ids: None) for request in requests]
+        queued.abort()
+        with pytest.raises(UnavailableError, match="aborted"):
+            await queued.wait()
+        assert node.engine.get_load().running_count == len(running)
+
+
+async def test_a_node_with_a_stalled_disk_lets_turns_without_memory_move(tmp_path, monkeypatch):
+    async with start_engines(tmp_path, SMALL_MEMORY_TOPOLOGY) as (node, *_):
+        assert node.kv_cache.acquire("stalled", create_request("stalled", 2).prompt_token_ids, 2000)
+        with monkeypatch.context() as patch:
+            patch.setattr(type(node.kv_cache), "is_disk_stalled", True)
+            with pytest.raises(UnavailableError, match="disk is stalled"):
+                await node.generate(create_request("large", 900))
+            await node.generate(create_request("small", 2))
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])

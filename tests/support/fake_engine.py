@@ -10,6 +10,7 @@ from collections import UserDict
 from functools import partial
 
 from stickymoe.engine.interface import EngineLoad, GenerationResult
+from stickymoe.errors import UnavailableError
 
 
 def compute_reply(context_ids, sampling):
@@ -60,7 +61,6 @@ class FakeEngine:
     def reset(self):
         self.token_limit = math.inf
         self.pressure = self.token_gap_s = 0.0
-        self.is_memory_bound = True
         self.refusal = None
         self.failure = None
         self.forced_reply = None
@@ -81,13 +81,12 @@ class FakeEngine:
         self.caches.pop(cache_key, None)
 
     def get_load(self):
-        pressures = self.pressure, self.is_memory_bound * self.pressure
         return EngineLoad(
             0.0,
             self.running_count,
             0.0,
             self.pressure > 1,
-            *pressures,
+            self.pressure,
             token_gap_s=self.token_gap_s,
         )
 
@@ -100,8 +99,11 @@ class FakeEngine:
         reply_ids, digest = compute_reply(context_ids, request.sampling)
         if self.forced_reply is not None:
             reply_ids = list(self.forced_reply[: request.sampling.max_tokens])
+        forced_count = len(request.forced_token_ids)
+        if reply_ids[:forced_count] != list(request.forced_token_ids):
+            raise UnavailableError("the tokens sent so far differ from the recomputed reply")
         for token_index, token_id in enumerate(reply_ids):
-            while token_index >= self.token_limit:
+            while token_index >= max(self.token_limit, forced_count):
                 if self.failure is not None:
                     raise self.failure
                 await asyncio.sleep(0.005)

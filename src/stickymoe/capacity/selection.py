@@ -52,8 +52,6 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     has_expert_coverage: bool = True
     is_overloaded: bool = False
     is_draining: bool = False
-    reserving_key: str | None = None
-    """See `EngineLoad.reserving_key`."""
 
     @property
     def eligibility(self) -> tuple[bool, bool, bool]:
@@ -67,11 +65,10 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
             (self.saturation, previous.saturation),
             (self.mean_saturation, previous.mean_saturation),
         )
-        return (
-            (self.eligibility, self.is_overloaded) != (previous.eligibility, previous.is_overloaded)
-            or self.reserving_key != previous.reserving_key
-            or not all(math.isclose(*pair, rel_tol=REPORT_TOLERANCE) for pair in pairs)
-        )
+        return (self.eligibility, self.is_overloaded) != (
+            previous.eligibility,
+            previous.is_overloaded,
+        ) or not all(math.isclose(*pair, rel_tol=REPORT_TOLERANCE) for pair in pairs)
 
 
 Reports = Mapping[str, LoadReport]

@@ -3,25 +3,26 @@
 import asyncio
 import dataclasses
 import functools
+import time
 from collections.abc import Callable
 
+from stickymoe.capacity.interface import SAMPLE_INTERVAL_S, Sample
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.engine.executor import Executor
-from stickymoe.engine.generation import EngineGeneration
+from stickymoe.engine.generation import EngineGeneration, EngineParts
 from stickymoe.engine.interface import (
-    NEARLY_FULL_PRESSURE,
     EngineLoad,
     Generation,
     GenerationRequest,
     GenerationResult,
     TokenCallback,
 )
-from stickymoe.engine.load_control.admission import AdmissionController
 from stickymoe.engine.load_control.batching_policy import choose_batching
-from stickymoe.engine.load_control.costs import estimate_costs
-from stickymoe.engine.load_control.load_monitor import SAMPLE_INTERVAL_S, LoadMonitor
-from stickymoe.engine.load_control.prefill_planning import PrefillPlanner
+from stickymoe.engine.load_control.costs import TurnCosts, estimate_costs
+from stickymoe.engine.load_control.load_monitor import LoadMonitor
+from stickymoe.engine.load_control.prefill_planning import PrefillClass, PrefillPlanner
 from stickymoe.engine.load_control.prefill_split import PrefillNode
+from stickymoe.engine.load_control.reservation import Reservations
 from stickymoe.engine.load_control.speculation_policy import choose_speculation
 from stickymoe.engine.parallel_prefill.client import SegmentClient
 from stickymoe.engine.parallel_prefill.server import SegmentServer
@@ -57,7 +58,10 @@ class Engine:
         )
         workers = create_workers(model, core_count)
         self._executor = Executor(self._scheduler, workers, kv_cache.pool)
-        self._monitor = LoadMonitor(self.get_statistics, core_count, costs.prefill_position_ns)
+        token_ns = TurnCosts(model.config).estimate_prefill_s(0, 1) * 1e9
+        self._monitor = LoadMonitor(
+            self.get_statistics, core_count, costs.prefill_position_ns, token_ns
+        )
         self.segment_client = SegmentClient(
             transport, self.dispatcher, self._executor, model.config.kv_bytes_per_token
         )
@@ -76,13 +80,12 @@ class Engine:
             self._can_serve_segments,
             self.dispatcher.list_sites,
         )
-        self._admission = AdmissionController(
-            model.config,
-            core_count,
-            self._monitor,
-            planner,
-            kv_cache.get_leased_fraction,
-            kv_cache.pool.size // model.config.kv_bytes_per_token,
+        self._reservations = Reservations(
+            model.config, core_count, kv_cache.pool.shape[1], self._monitor, planner
+        )
+        self._admission = self._reservations.admission
+        self._parts = EngineParts(
+            self._executor, kv_cache, self.segment_client, self.dispatcher.list_sites
         )
         self._node_name = config.name
         self._get_forecast = get_forecast
@@ -113,22 +116,16 @@ class Engine:
         if not self.dispatcher.has_full_coverage:
             raise UnavailableError("an expert has no reachable replica")
         predecessor = self._last_tasks.get(request.cache_key)
+        self._kv_cache.mark_used(request.cache_key)
+        cached_count = self._predict_cached_tokens(request, predecessor is not None)
         try:
-            generation = EngineGeneration(
-                request,
-                on_tokens,
-                self._executor,
-                self._admission,
-                self._kv_cache,
-                self.segment_client,
-                self.dispatcher.list_sites,
-                predecessor,
-            )
+            reservation = self._reservations.reserve_turn(request, cached_count)
         except BusyError as error:
             if not self._kv_cache.is_disk_stalled:
                 raise
             # Stalled I/O keeps its KV blocks without a time limit. `busy` would keep the turn here.
             raise UnavailableError(f"{error}, and its disk is stalled") from None
+        generation = EngineGeneration(reservation, on_tokens, self._parts, predecessor)
         self._tasks.add_task(generation.task)
         self._last_tasks[request.cache_key] = generation.task
         generation.task.add_done_callback(functools.partial(self._remove_task, request.cache_key))
@@ -149,18 +146,23 @@ class Engine:
         self._executor.abort_sequences()
 
     def get_load(self) -> EngineLoad:
-        forecast = self._get_forecast()
-        sample = self._monitor.get_sample(forecast.cohort_token_gap_s if forecast else 0.0)
-        return dataclasses.replace(
-            self._admission.get_load(),
+        sample, pressure = self._get_sample(), self._admission.get_load(time.monotonic())
+        return EngineLoad(
+            utilization=self._monitor.utilization,
+            running_count=self._admission.turn_count,
+            prefill_backlog_s=self._reservations.planner.get_backlog_s(*PrefillClass),
+            is_overloaded=pressure > 1,
+            pressure=pressure,
+            decode_utilization=sample.worker_utilization,
             token_gap_s=sample.token_gap_s,
             event_loop_utilization=sample.event_loop_utilization,
             kv_fraction=self._kv_cache.get_leased_fraction(),
+            queued_count=self._admission.queue.queued_count,
         )
 
     def count_waiting_sequences(self) -> int:
-        """Count the admitted sequences that have prompt tokens not yet scheduled."""
-        return self._scheduler.prefill_sequences.count
+        """Count the admitted turns that are queued, or have prompt tokens not yet scheduled."""
+        return self._admission.queue.queued_count + self._scheduler.prefill_sequences.count
 
     def get_statistics(self) -> dict[str, int]:
         expert_statistics = self.dispatcher.exchange.statistics
@@ -172,10 +174,20 @@ class Engine:
         expert_wait_s = max(forecast.prefill_s if forecast else 0.0, self._monitor.expert_wait_s)
         return PrefillNode(self._node_name, self._monitor.prefill_speed, expert_wait_s)
 
+    def _get_sample(self) -> Sample:
+        forecast = self._get_forecast()
+        return self._monitor.get_sample(forecast.cohort_token_gap_s if forecast else 0.0)
+
+    def _predict_cached_tokens(self, request: GenerationRequest, has_predecessor: bool) -> int:
+        if has_predecessor:
+            return len(request.prompt_token_ids) - request.new_token_count
+        count = self._kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
+        if not count and (parent_key := request.parent_cache_key):
+            return self._kv_cache.count_cached_tokens(parent_key, request.get_parent_prompt())
+        return count
+
     def _can_serve_segments(self) -> bool:
-        """A segment pauses this node's own streams, so it needs room beyond that for a turn."""
-        has_room = self.get_load().pressure <= NEARLY_FULL_PRESSURE
-        return has_room and self.dispatcher.has_full_coverage
+        return self._admission.get_load(time.monotonic()) < 1 and self.dispatcher.has_full_coverage
 
     def _remove_task(self, cache_key: str, task: asyncio.Task[GenerationResult]) -> None:
         if self._last_tasks.get(cache_key) is task:
@@ -186,13 +198,12 @@ class Engine:
     async def _monitor_load(self) -> None:
         while True:
             await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
-            self._monitor.record_sample()
-            self.dispatcher.sample_link_utilization()
-            self._admission.record_sample()
+            self._monitor.record_sample(self.dispatcher.sample_link_utilization())
+            self._admission.record_sample(self._get_sample(), time.monotonic())
             forecast = self._get_forecast()
             if self._policies.pacing:
                 is_far = forecast is not None and forecast.needs_prefill_peers
-                self._scheduler.buffer_ns = choose_buffer_ns(self._admission.running_count, is_far)
+                self._scheduler.buffer_ns = choose_buffer_ns(self._admission.turn_count, is_far)
                 self._scheduler.tick_phase_ns = get_tick_phase_ns()
             speculation = choose_speculation(
                 self._policies.speculation,
@@ -205,7 +216,7 @@ class Engine:
             if self._policies.batching == "cohorts":
                 parameters = choose_batching(
                     self._model_config,
-                    self._admission.running_count,
+                    self._admission.turn_count,
                     self._monitor,
                     forecast,
                 )

@@ -6,7 +6,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections import abc
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -19,13 +19,22 @@ from stickymoe.engine.step_loop.allocation import MAX_NUM_SEQS
 from stickymoe.engine.step_loop.control import abort_sequence, add_sequence, set_kv_stream_open
 from stickymoe.engine.step_loop.gap_counters import GapCounters
 from stickymoe.engine.step_loop.pacing import UPDATE_FIELD_COUNT, collect_updates
-from stickymoe.engine.step_loop.state import FINISHED_STOPPED, RUNNING, Scheduler, Sequence, Worker
+from stickymoe.engine.step_loop.state import (
+    FINISHED_LENGTH,
+    FINISHED_STOPPED,
+    RUNNING,
+    Scheduler,
+    Sequence,
+    Worker,
+)
 from stickymoe.engine.step_loop.thread_scheduling import WORKER_THREAD_NAME, configure_threads
 from stickymoe.engine.step_loop.worker import run_worker
 from stickymoe.errors import BusyError
 from stickymoe.experts.exchange.allocation import KV_STREAM_COUNT
 from stickymoe.experts.exchange.state import NO_PEER, KvRange
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kernels.structs import Row
+from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
@@ -42,7 +51,9 @@ class RunningSequence:
     state_hashes: NDArray[np.uint64]
     block_table: NDArray[np.int32]
     kv_lengths: NDArray[np.int64]
+    prompt_length: int
     length: int
+    forced_row_count: int
     on_tokens: TokenCallback
     first_update: asyncio.Future[None]
     """Done at the first token, or at the end if there is none."""
@@ -51,6 +62,23 @@ class RunningSequence:
     segment_sites: set[str] = field(default_factory=set)
     """The sites whose expert outputs peers used for their segments of the prompt."""
     last_token_ns: int = 0
+
+    def extend_block_table(self, block_table: NDArray[np.int32]) -> None:
+        """Let the reply continue into new blocks, unless it has just reached the old ones' end."""
+        self.block_table[: len(block_table)] = block_table
+        self.state.max_length = min(len(block_table) * BLOCK_SIZE, len(self.token_ids))
+
+    def count_computed_tokens(self) -> int:
+        """Count the leading `token_ids` whose KV is complete, once `status` is done."""
+        return self.length - 1 if self.length > self.prompt_length else int(self.kv_lengths[-1])
+
+    def get_sampled_ids(self) -> list[int]:
+        """Return the tokens that belong to `state_hashes`, once `status` is done."""
+        forced_count = self.forced_row_count * (self.status.result() == FINISHED_LENGTH)
+        token_ids: list[int] = self.token_ids[
+            self.prompt_length : self.length + forced_count
+        ].tolist()
+        return token_ids
 
 
 class Executor:
@@ -101,8 +129,22 @@ class Executor:
         block_table: NDArray[np.int32],
         schedule: PrefillSchedule,
         on_tokens: TokenCallback,
+        sampled_ids: abc.Sequence[int] = (),
     ) -> RunningSequence:
-        sampling, prompt_length = request.sampling, len(request.prompt_token_ids)
+        """Continue the reply after `sampled_ids`, as far as `block_table` reaches.
+
+        Until there are any, a request with forced tokens only samples their rows, and streams none.
+        """
+        sampling, context_ids = request.sampling, request.get_context_ids(sampled_ids)
+        prompt_length, forced_row_count = len(context_ids), 0
+        max_length = min(request.max_length, len(block_table) * BLOCK_SIZE)
+        output_count = request.max_length - prompt_length
+        if request.forced_token_ids and not sampled_ids:
+            output_count = forced_row_count = prompt_length - len(request.prompt_token_ids) + 1
+            max_length = prompt_length
+        leased_block_ids = block_table
+        block_table = np.zeros(count_blocks(request.max_length), np.int32)
+        block_table[: len(leased_block_ids)] = leased_block_ids
         row_template = allocate_array(Row, 1)
         row_template[0].set_fields(
             block_table=block_table,
@@ -112,14 +154,16 @@ class Executor:
             ignore_eos=sampling.ignore_eos,
         )
         index = self._free_indices.pop()
-        output_token_ids = np.zeros(sampling.max_tokens, np.int32)
+        output_token_ids = np.zeros(output_count, np.int32)
         sequence = self._running[index] = RunningSequence(
             state=self.scheduler.sequences[index],
-            token_ids=np.concatenate([request.prompt_token_ids, output_token_ids], dtype=np.int32),
-            state_hashes=np.zeros(sampling.max_tokens, np.uint64),
+            token_ids=np.concatenate([context_ids, output_token_ids], dtype=np.int32),
+            state_hashes=np.zeros(output_count, np.uint64),
             block_table=block_table,
             kv_lengths=np.zeros(self.scheduler.decoder.num_layers, np.int64),
+            prompt_length=prompt_length,
             length=prompt_length,
+            forced_row_count=forced_row_count,
             on_tokens=on_tokens,
             first_update=asyncio.Future(),
             status=asyncio.Future(),
@@ -132,7 +176,9 @@ class Executor:
             token_ids=sequence.token_ids,
             state_hashes=sequence.state_hashes,
             prompt_length=prompt_length,
-            max_length=len(sequence.token_ids),
+            max_length=max_length,
+            forced_row_count=forced_row_count,
+            sampled_row_count=0,
             length=prompt_length,
             released_length=prompt_length,
             release_ns=0,
@@ -155,7 +201,7 @@ class Executor:
         sent_positions: range,
         received_positions: range,
         peer_index: int = NO_PEER,
-    ) -> Iterator[None]:
+    ) -> abc.Iterator[None]:
         """Exchange KV of `sequence` with a peer; by default, with the one that sends to it."""
         if not self._free_stream_indices:
             raise BusyError(f"all {KV_STREAM_COUNT} KV streams are in use")

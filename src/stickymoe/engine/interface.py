@@ -1,7 +1,7 @@
 """The types through which the turn lifecycle uses the engine."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
@@ -12,9 +12,6 @@ from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
 from stickymoe.model.sampling import SamplingParams
 
 TokenCallback = Callable[[list[int]], None]
-
-NEARLY_FULL_PRESSURE = 0.9
-"""Above this pressure, a node computes no prompt segments for peers."""
 
 
 @dataclass(frozen=True)
@@ -31,6 +28,17 @@ class GenerationRequest:
     """Limits that copy: the length of a longer match would reveal another conversation's text."""
     retry_key: str | None = None
     """Common to the attempts of a request whose `cache_key` changes with each attempt."""
+    end_user: str = ""
+    """Identifies the tenant's end user, if the request names one. Admission is fair by it."""
+    forced_token_ids: Sequence[int] = ()
+    """The reply's known first tokens. One prefill checks them; a mismatch is `UnavailableError`.
+
+    The callback then gets them like any others, and the result is the same as without them.
+    """
+
+    @property
+    def max_length(self) -> int:
+        return len(self.prompt_token_ids) + self.sampling.max_tokens
 
     @property
     def waiter_key(self) -> str:
@@ -42,19 +50,29 @@ class GenerationRequest:
         """`cache_key` is "TENANT/DIALOGUE"."""
         return self.cache_key[: max(0, self.cache_key.find("/"))]
 
+    def get_context_ids(self, sampled_ids: Sequence[int]) -> NDArray[np.int32]:
+        """Return the prompt and `sampled_ids`, or until there are any, the forced tokens' rows."""
+        reply_ids = sampled_ids or self.forced_token_ids[: self.sampling.max_tokens - 1]
+        return np.concatenate([self.prompt_token_ids, np.array(reply_ids, np.int32)])
+
     def get_parent_prompt(self) -> NDArray[np.int32]:
         """Return the prompt to look up in the parent's cache, which never covers its last token."""
         return self.prompt_token_ids[: self.parent_token_count + 1]
 
     def check_limits(self, context_limit: int, vocab_size: int) -> None:
         """Raise unless kernels, which check no index, may use every position and token id."""
-        token_count = len(self.prompt_token_ids) + self.sampling.max_tokens
-        if token_count > context_limit:
+        if (token_count := self.max_length) > context_limit:
             raise ContextLengthExceededError(
                 f"the prompt and max_tokens ({token_count} tokens) exceed "
                 f"the context limit of {context_limit} tokens"
             )
         check_token_ids(self.prompt_token_ids, vocab_size)
+        if (forced_count := len(self.forced_token_ids)) > self.sampling.max_tokens:
+            raise InvalidRequestError(
+                f"{forced_count} forced tokens exceed max_tokens={self.sampling.max_tokens}"
+            )
+        if forced_count:
+            check_token_ids(np.array(self.forced_token_ids), vocab_size)
 
 
 def check_token_ids(token_ids: NDArray[np.integer], vocab_size: int) -> None:
@@ -83,18 +101,16 @@ class EngineLoad:
     is_overloaded: bool
     """Whether admission now refuses even a short turn."""
     pressure: float = 0.0
-    """The used fraction of the scarcer resource, decode time or KV memory. Over 1 is overload."""
-    memory_pressure: float = 0.0
-    """The same for KV memory alone."""
+    """The load by which admission decides: 1 on a node that is saturated."""
     decode_utilization: float = 0.0
     """`utilization` without prefill attention, which fills all idle time during rebuilds."""
-    reserving_key: str | None = None
-    """The `waiter_key` of the starved turn for which KV memory is being kept free."""
     token_gap_s: float = 0.0
     """The recent time per token before pacing, or the forecast if the node is idle."""
     event_loop_utilization: float = 0.0
     kv_fraction: float = 0.0
     """The fraction of KV memory that admitted turns hold."""
+    queued_count: int = 0
+    """Of `running_count`, the turns that wait for prefill time or KV blocks."""
 
 
 class Generation(Protocol):
@@ -110,7 +126,7 @@ class Generation(Protocol):
 
 class InferenceEngine(Protocol):
     def submit(self, request: GenerationRequest, on_tokens: TokenCallback) -> Generation:
-        """Start a reply, or raise `BusyError`, `UnavailableError` or as `check_limits` does."""
+        """Start or queue a reply. Raises `BusyError`, `UnavailableError`, or as `check_limits`."""
 
     def drop_cache(self, cache_key: str) -> None: ...
 

@@ -90,12 +90,21 @@ class CacheIndex:
         self._ranked_victims: list[tuple[str, float]] = []
 
     def acquire(
-        self, key: str, prompt_token_ids: TokenIds, total_token_count: int, now_s: float
+        self,
+        key: str,
+        prompt_token_ids: TokenIds,
+        total_token_count: int,
+        now_s: float,
+        may_discard: bool = False,
     ) -> CacheLease | None:
-        """Return a lease, or None, with no change, if `key` is leased or there is no space."""
+        """Return a lease, or None, with no change, if `key` is leased or there is no space.
+
+        Unless `may_discard`, the many blocks that a running write is about to save are no space.
+        """
         entry = self.entries.get(key) or CacheEntry(key)
         block_count = count_blocks(total_token_count)
-        if key in self.leases or not self._has_capacity(entry, block_count):
+        own_dirty_count = len(entry.block_ids) if entry.is_dirty else 0
+        if key in self.leases or not self._has_capacity(block_count, own_dirty_count, may_discard):
             return None
         self._discount_pause(now_s)
         reserve_block_count = min(2 * block_count, self._max_reserve_block_count)
@@ -112,6 +121,16 @@ class CacheIndex:
         self.leases[key] = lease
         self.leased_block_count += len(lease.block_table)
         return lease
+
+    def extend_lease(self, lease: CacheLease, total_token_count: int, now_s: float) -> bool:
+        """Append blocks to `lease`, or return False if there is no space."""
+        added_count = count_blocks(total_token_count) - len(lease.block_table)
+        if not self._has_capacity(added_count, 0, may_discard=True):
+            return False
+        block_ids = np.array(self._allocate_blocks(added_count, now_s), np.int32)
+        lease.block_table = np.concatenate([lease.block_table, block_ids])
+        self.leased_block_count += added_count
+        return True
 
     def finish_load(self, lease: CacheLease, is_intact: bool) -> None:
         entry = lease.entry
@@ -299,12 +318,11 @@ class CacheIndex:
     def _count_reusable_blocks(self) -> int:
         return self.allocator.free_count + _count_held_blocks(self._clean_entries)
 
-    def _has_capacity(self, entry: CacheEntry, block_count: int) -> bool:
-        own_dirty_count = len(entry.block_ids) if entry.is_dirty else 0
+    def _has_capacity(self, block_count: int, own_dirty_count: int, may_discard: bool) -> bool:
         missing_count = block_count - own_dirty_count - self._count_reusable_blocks()
         if missing_count <= 0:
             return True
-        if self._write and missing_count > _MAX_DISCARDED_BLOCKS_DURING_WRITE:
+        if self._write and not may_discard and missing_count > _MAX_DISCARDED_BLOCKS_DURING_WRITE:
             return False  # a retry after the write costs less than a rebuild
         return missing_count <= _count_held_blocks(self._dirty_entries) - own_dirty_count
 

@@ -178,14 +178,26 @@ class KvCacheManager:
         self._index.set_standby(key, is_standby)
 
     def acquire(
-        self, key: str, prompt_token_ids: TokenIds, total_token_count: int
+        self,
+        key: str,
+        prompt_token_ids: TokenIds,
+        total_token_count: int,
+        may_discard: bool = False,
     ) -> CacheLease | None:
         """Reserve blocks for `total_token_count` tokens. None: no space, or `key` is leased."""
-        lease = self._index.acquire(key, prompt_token_ids, total_token_count, time.monotonic())
+        now_s = time.monotonic()
+        lease = self._index.acquire(key, prompt_token_ids, total_token_count, now_s, may_discard)
         if lease:
-            self.prefaulter.extend_resident_range(int(lease.block_table.max(initial=0)) + 1)
+            self._prefault_blocks(lease)
         self._start_writes()
         return lease
+
+    def extend_lease(self, lease: CacheLease, total_token_count: int) -> bool:
+        """Append blocks to `lease.block_table`, or return False if there is no space."""
+        is_extended = self._index.extend_lease(lease, total_token_count, time.monotonic())
+        self._prefault_blocks(lease)
+        self._start_writes()
+        return is_extended
 
     async def load(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
         """Reload a lease that `needs_load`. False: it is damaged or dropped, and has no tokens.
@@ -336,6 +348,9 @@ class KvCacheManager:
             discarded_tokens=index.discarded_token_count,
             **self._counters,
         )
+
+    def _prefault_blocks(self, lease: CacheLease) -> None:
+        self.prefaulter.extend_resident_range(int(lease.block_table.max(initial=0)) + 1)
 
     async def _start_reader_threads(self) -> None:
         """If `submit` cannot start a thread, it raises, but its read may still run later."""

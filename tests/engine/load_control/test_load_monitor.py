@@ -1,14 +1,11 @@
-import dataclasses
-
 import pytest
 
 from stickymoe.engine.load_control.load_monitor import LoadMonitor
-from stickymoe.engine.step_loop.gap_counters import GapCounters
 from stickymoe.engine.step_loop.state import EngineStatistics
 
 
 def measure_slowdown(sample_slowdowns):
-    counters = EngineStatistics().get_fields() | dataclasses.asdict(GapCounters())
+    counters = EngineStatistics().get_fields()
     counters["decode_expert_wait_ns"] = 0
     monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0)
     for slowdown in sample_slowdowns:
@@ -27,7 +24,7 @@ def test_a_lasting_slowdown_is_measured():
 
 
 def test_token_gap_is_the_pass_over_its_tokens_and_the_forecast_when_idle():
-    counters = EngineStatistics().get_fields() | dataclasses.asdict(GapCounters())
+    counters = EngineStatistics().get_fields()
     counters["decode_expert_wait_ns"] = 0
     monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0)
     assert monitor.get_sample(forecast_pass_s=0.06).token_gap_s == 0.06

@@ -143,13 +143,6 @@ class HomeBalancer:
             return True
         return self.select_home(key, 0, excluded_nodes) == self._config.name
 
-    def find_reserving_node(self, waiter_key: str, excluded_nodes: Set[str]) -> str | None:
-        """Return a node that keeps KV memory free for the starved turn `waiter_key`."""
-        for node, report in self._collect_reports(excluded_nodes).items():
-            if report.reserving_key == waiter_key and not report.is_draining:
-                return node
-        return None
-
     def select_drain_target(self, key: str) -> str:
         """Prefer the mirror, and then the least committed load. Saturation lags a drain."""
         mirror = self.get_mirror(key, self._config.name)
@@ -237,7 +230,6 @@ class HomeBalancer:
             has_expert_coverage=forecast is not None,
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,
-            reserving_key=load.reserving_key,
         )
 
     def _publish_report(self, report: LoadReport) -> None:

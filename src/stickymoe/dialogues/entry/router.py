@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
-from stickymoe.dialogues.entry.refused_turns import RefusedTurns
 from stickymoe.dialogues.entry.shedding import TurnShedder
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
@@ -53,7 +52,6 @@ class TurnRouter:
         self._turn_log = turn_log
         self._transport = transport
         self._home_hints = hints
-        self._refused_turns = RefusedTurns(balancer)
         self._relay = TurnRelay(transport, self._serve_turn)
 
     async def run_turn(
@@ -105,13 +103,11 @@ class TurnRouter:
                 failed_nodes.append(node)
                 outcome = Redirect(None)
             except BusyError:
-                self._refused_turns.record_refusal(call, node)
                 if not self._can_start_elsewhere(call, node):
                     raise
                 outcome = Redirect(None)
             if isinstance(outcome, Saved):
                 self._home_hints.record_home(call.key, node)
-                self._refused_turns.record_completion(call)
                 self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
                 self.counters["mirror_turns"] += call.replaced_home is not None
                 return outcome
@@ -171,13 +167,9 @@ class TurnRouter:
                 )
         if hint is not None and self._balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
-        if node := self._balancer.find_reserving_node(call.waiter_key, call.excluded_nodes):
+        if (node := await self._find_parent_home(call)) is None:
             call = replace(call, parent_key=None)
-        elif (node := await self._find_parent_home(call)) is None:
-            call = replace(call, parent_key=None)
-            node = self._refused_turns.find_home(call) or self._balancer.select_home(
-                call.key, call.index, call.excluded_nodes
-            )
+            node = self._balancer.select_home(call.key, call.index, call.excluded_nodes)
         return node, replace(call, is_new_dialogue=call.index == 0 and hint is None)
 
     def _exclude_if_unavailable(self, call: TurnCall, node: str | None) -> TurnCall:

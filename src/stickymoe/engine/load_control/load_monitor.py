@@ -3,11 +3,9 @@
 import time
 from collections.abc import Callable
 
-from stickymoe.capacity.interface import SAMPLE_INTERVAL_S, Sample
+from stickymoe.capacity.interface import SMOOTHING, Sample
+from stickymoe.engine.load_control.prefill_planning import MIN_BACKGROUND_SHARE
 
-__all__ = ["SAMPLE_INTERVAL_S", "LoadMonitor"]
-
-_SMOOTHING = 0.25
 _MAX_SERVING_FRACTION = 0.5
 _MIN_CALIBRATION_NS = 20_000_000
 _MAX_SLOWDOWN_RATIO = 3.0
@@ -23,9 +21,15 @@ _PASS_COUNTERS = (
 
 class LoadMonitor:
     def __init__(
-        self, get_counters: Callable[[], dict[str, int]], core_count: int, position_ns: float
+        self,
+        get_counters: Callable[[], dict[str, int]],
+        core_count: int,
+        position_ns: float,
+        token_ns: float = 0.0,
     ) -> None:
-        """`position_ns` is the cost model's time for one position of prefill attention."""
+        """The cost model's prefill takes `token_ns` per token, and `position_ns` per position."""
+        self._token_ns = token_ns
+        self._prefill_fraction = 0.0
         self._get_counters = get_counters
         self._core_count = core_count
         self._position_ns = position_ns
@@ -33,11 +37,7 @@ class LoadMonitor:
         self.utilization = 0.0
         self.decode_utilization = 0.0
         """Excludes prefill attention, which fills any idle time during a rebuild."""
-        self.event_loop_utilization = 0.0
-        self.token_gap_s = 0.0
-        """A stream's mean time per token. Decays while idle."""
-        self.slow_gap_fraction = 0.0
-        """Of the last sample's token gaps, those over the SLO."""
+        self.event_loop_utilization = self.link_utilization = 0.0
         self.pass_s = 0.0
         """The mean duration of a decode pass, which yields one or more tokens."""
         self.rows_per_sequence = self.tokens_per_pass = 1.0
@@ -55,15 +55,18 @@ class LoadMonitor:
 
     def get_sample(self, forecast_pass_s: float) -> Sample:
         """`forecast_pass_s` replaces the measured pass once no recent one remains."""
-        is_idle = self._pass_totals["decode_rows"] < _SMOOTHING
+        is_idle = self._pass_totals["decode_rows"] < SMOOTHING
+        spare_fraction = 1 - self.utilization + self._prefill_fraction
         return Sample(
             pass_s=forecast_pass_s if is_idle else self.pass_s,
             tokens_per_pass=self.tokens_per_pass,
             worker_utilization=self.decode_utilization,
             event_loop_utilization=self.event_loop_utilization,
+            link_utilization=self.link_utilization,
+            prefill_share=min(max(spare_fraction, MIN_BACKGROUND_SHARE), 1.0),
         )
 
-    def record_sample(self) -> None:
+    def record_sample(self, link_utilization: float = 0.0) -> None:
         """Call it from the event loop's thread."""
         current = self._read_counters()
         change = {name: value - self._previous[name] for name, value in current.items()}
@@ -72,31 +75,31 @@ class LoadMonitor:
         busy_ns = max(change["busy_ns"], change["process_ns"] - change["spin_ns"])
         utilization = min(1.0, busy_ns / (change["wall_ns"] * self._core_count))
         loop_utilization = change["event_loop_ns"] / change["wall_ns"]
-        self.event_loop_utilization += _SMOOTHING * (loop_utilization - self.event_loop_utilization)
-        gap_count = max(1, change["token_gaps"])
-        token_gap_s = change["token_gap_ns"] / gap_count / 1e9
-        self.slow_gap_fraction = change["slow_token_gaps"] / gap_count
-        self.utilization += _SMOOTHING * (utilization - self.utilization)
+        self.event_loop_utilization += SMOOTHING * (loop_utilization - self.event_loop_utilization)
+        self.link_utilization += SMOOTHING * (link_utilization - self.link_utilization)
+        self.utilization += SMOOTHING * (utilization - self.utilization)
         utilization -= change["prefill_attention_ns"] / (change["wall_ns"] * self._core_count)
-        self.decode_utilization += _SMOOTHING * (utilization - self.decode_utilization)
-        self.token_gap_s += _SMOOTHING * (token_gap_s - self.token_gap_s)
+        self.decode_utilization += SMOOTHING * (utilization - self.decode_utilization)
         serving_ns = change["expert_ns"] + change["send_ns"] + change["receive_ns"]
         serving_fraction = min(
             serving_ns / change["wall_ns"] / self._core_count, _MAX_SERVING_FRACTION
         )
-        self._serving_fraction += _SMOOTHING * (serving_fraction - self._serving_fraction)
+        self._serving_fraction += SMOOTHING * (serving_fraction - self._serving_fraction)
         self._record_passes(change)
         estimated_ns = change["prefill_attention_positions"] * self._position_ns
+        prefill_ns = estimated_ns + change["prefill_tokens"] * self._token_ns
+        prefill_fraction = prefill_ns / change["wall_ns"] / self.prefill_speed
+        self._prefill_fraction += SMOOTHING * (prefill_fraction - self._prefill_fraction)
         if estimated_ns > _MIN_CALIBRATION_NS:
             slowdown = change["prefill_attention_ns"] / estimated_ns
             slowdown = min(slowdown, _MAX_SLOWDOWN_RATIO * self.slowdown)
-            self.slowdown += _SMOOTHING * (slowdown - self.slowdown)
+            self.slowdown += SMOOTHING * (slowdown - self.slowdown)
 
     def _record_passes(self, change: dict[str, int]) -> None:
         """A sample may hold only a few short passes, so ratios are taken of decayed totals."""
         totals = self._pass_totals
         for name, total in totals.items():
-            totals[name] = (1 - _SMOOTHING) * total + change[name]
+            totals[name] = (1 - SMOOTHING) * total + change[name]
         if not change["decode_rows"]:
             return
         self.tokens_per_pass = 1 + totals["accepted_tokens"] / totals["decode_rows"]

@@ -14,6 +14,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+from stickymoe.capacity.interface import MAX_SHORT_PREFILL_S
 from stickymoe.engine.interface import GenerationRequest
 from stickymoe.engine.load_control.costs import TurnCosts
 from stickymoe.engine.load_control.prefill_split import (
@@ -37,11 +38,10 @@ _MAX_LEAD_S, _LEAD_LOSS_PER_DOUBLING_S, _SMALL_PROMPT_S = 1.5, 0.25, 0.03
 """An interactive prefill precedes decode by a lead that falls with the work of its whole prompt."""
 _MAX_INTERACTIVE_PREFILL_S = 0.26
 _MAX_INTERACTIVE_BACKLOG_S = 0.5
-_MAX_RATIONED_INTERACTIVE_WORK_S = 0.12
-_MAX_SHORT_PREFILL_S = 2.0
 _CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
+MIN_BACKGROUND_SHARE = sum(_CORE_SHARES.values())
 _MIN_CHUNK_ROWS = 16
-_MAX_PIPELINED_CHUNKS, _MAX_PIPELINED_RATIONED_CHUNKS = 48, 4
+_MAX_PIPELINED_CHUNKS, _MAX_THROTTLED_CHUNKS = 48, 4
 """Each chunk in flight delays other turns' expert calls, and takes a slot from their prompts."""
 
 
@@ -103,33 +103,28 @@ class PrefillPlanner:
         self._list_peers = list_peers
 
     def plan_turn(
-        self, request: GenerationRequest, num_cached_tokens: int, may_use_peers: bool
+        self,
+        request: GenerationRequest,
+        positions: range,
+        may_use_peers: bool,
+        throttles_rebuilds: bool = False,
     ) -> PrefillPlan:
-        prompt_length, has_waiting_user = len(request.prompt_token_ids), request.new_token_count > 0
+        """Plan the uncached `positions`. A throttled rebuild gets only spare time, and no peers."""
+        start, end, queue = positions.start, positions.stop, select_queue(request, positions.start)
+        if throttles_rebuilds and queue.is_rebuild:
+            plan = self.plan_range(start, end, False, queue)
+            schedule = plan.schedule._replace(max_pipelined_chunks=_MAX_THROTTLED_CHUNKS)
+            return replace(plan, schedule=schedule)
+        has_waiting_user = request.new_token_count > 0
         peers = self._list_peers() if may_use_peers and has_waiting_user else ()
         home = self._get_home()
         contention = 1 + self.get_backlog_s(PrefillClass.INTERACTIVE) / _MAX_INTERACTIVE_PREFILL_S
         home = home._replace(speed=home.speed / contention)
-        segments = split_prefill(self._costs, num_cached_tokens, prompt_length, home, peers)
-        queue = select_queue(request, num_cached_tokens)
-        plan = self.plan_range(num_cached_tokens, prompt_length, has_waiting_user, queue, segments)
+        segments = split_prefill(self._costs, start, end, home, peers)
+        plan = self.plan_range(start, end, has_waiting_user, queue, segments)
         if segments and plan.prefill_class is not PrefillClass.INTERACTIVE:
-            return self.plan_range(num_cached_tokens, prompt_length, has_waiting_user, queue)
+            return self.plan_range(start, end, has_waiting_user, queue)
         return plan
-
-    def plan_rationed_rebuild(
-        self, request: GenerationRequest, num_cached_tokens: int
-    ) -> PrefillPlan:
-        """Use no peers and, unless the rebuild is tiny, only spare time."""
-        prompt_length = len(request.prompt_token_ids)
-        work_s = self._costs.estimate_prefill_s(num_cached_tokens, prompt_length)
-        is_urgent = request.new_token_count > 0 and work_s < _MAX_RATIONED_INTERACTIVE_WORK_S
-        queue = select_queue(request, num_cached_tokens)
-        plan = self.plan_range(num_cached_tokens, prompt_length, is_urgent, queue)
-        if plan.prefill_class is PrefillClass.INTERACTIVE:
-            return plan
-        schedule = plan.schedule._replace(max_pipelined_chunks=_MAX_PIPELINED_RATIONED_CHUNKS)
-        return replace(plan, schedule=schedule)
 
     def plan_range(
         self,
@@ -169,7 +164,7 @@ class PrefillPlanner:
         plans = self._active_plans
         return sum(plan.duration_s for plan in plans if plan.prefill_class in prefill_classes)
 
-    def get_queue_backlogs_s(self, prefill_class: PrefillClass) -> defaultdict[PrefillQueue, float]:
+    def _get_backlogs_s(self, prefill_class: PrefillClass) -> defaultdict[PrefillQueue, float]:
         backlogs_s = defaultdict[PrefillQueue, float](float)
         for plan in self._active_plans:
             if plan.prefill_class is prefill_class:
@@ -184,7 +179,7 @@ class PrefillPlanner:
             and duration_s + interactive_backlog_s <= _MAX_INTERACTIVE_BACKLOG_S
         ):
             return PrefillClass.INTERACTIVE
-        return PrefillClass.SHORT if duration_s <= _MAX_SHORT_PREFILL_S else PrefillClass.LONG
+        return PrefillClass.SHORT if duration_s <= MAX_SHORT_PREFILL_S else PrefillClass.LONG
 
     def _schedule_interactive(self, positions: range, prompt_work_s: float) -> PrefillSchedule:
         """All chunks finish a layer before any starts the next, so the last one is never behind.
@@ -205,7 +200,7 @@ class PrefillPlanner:
     def _schedule_background(
         self, positions: range, duration_s: float, prefill_class: PrefillClass, queue: PrefillQueue
     ) -> PrefillSchedule:
-        backlogs_s = self.get_queue_backlogs_s(prefill_class)
+        backlogs_s = self._get_backlogs_s(prefill_class)
         core_share = _CORE_SHARES[prefill_class] / len(backlogs_s.keys() | {queue})
         delay_s = backlogs_s[queue] / core_share
         step_count = self._layer_count + len(positions) // MAX_BATCH_ROWS

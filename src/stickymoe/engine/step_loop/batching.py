@@ -203,7 +203,7 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
     while row_index < row_count:
         sequence = scheduler.sequences[batch.sequence_indices[row_index]]
         sequence.batch_count -= 1
-        if batch.stage == SAMPLE:
+        if batch.stage == SAMPLE and not sequence.forced_row_count:
             _record_sampled_pass(scheduler, batch, sequence)
         latency_ns = scheduler.exchange.now_ns - sequence.last_pass_ns
         scheduler.statistics.decode_latency_ns += batch.experts.is_decode * latency_ns
@@ -212,6 +212,10 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
             mark_updated(scheduler, sequence)
         elif batch.experts.has_failed:
             finish_sequence(scheduler, sequence, FINISHED_UNAVAILABLE)
+        elif batch.stage == SAMPLE and sequence.forced_row_count:
+            sequence.sampled_row_count += batch.experts.calls.row_count
+            if sequence.sampled_row_count == sequence.forced_row_count:
+                finish_sequence(scheduler, sequence, FINISHED_LENGTH)
         elif batch.stage == SAMPLE:
             _commit_tokens(scheduler, sequence)
         row_index = find_sequence_end(batch, row_index)

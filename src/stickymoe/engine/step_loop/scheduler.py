@@ -169,14 +169,14 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
 
 
 @kernel
-def _keep_last_row(scheduler: Scheduler, batch: Batch) -> None:
+def _keep_last_rows(scheduler: Scheduler, batch: Batch, count: int) -> None:
     record_used_peers(scheduler, batch)
-    last_row = batch.experts.calls.row_count - 1
-    hidden_size, query_bytes = scheduler.decoder.hidden_size, scheduler.decoder.query_row_bytes
-    copy_elements(batch.rows, batch.rows + last_row, 1)
-    copy_elements(batch.hidden_states, batch.hidden_states + last_row * hidden_size, hidden_size)
-    copy_elements(batch.queries, batch.queries + last_row * query_bytes, query_bytes)
-    batch.experts.calls.row_count = 1
+    first_row = batch.experts.calls.row_count - count
+    size, query_bytes = scheduler.decoder.hidden_size, scheduler.decoder.query_row_bytes
+    copy_elements(batch.rows, batch.rows + first_row, count)
+    copy_elements(batch.hidden_states, batch.hidden_states + first_row * size, count * size)
+    copy_elements(batch.queries, batch.queries + first_row * query_bytes, count * query_bytes)
+    batch.experts.calls.row_count = count
 
 
 @kernel
@@ -185,14 +185,16 @@ def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
         sequence = scheduler.sequences[batch.sequence_indices[0]]
         layer = batch.experts.layer
         sequence.kv_lengths[layer] += batch.experts.calls.row_count
-        # Once the last layer's KV is written, only the prompt's last row has any further effect.
+        # Once the last layer's KV is written, only rows that are sampled have any further effect.
         if layer == scheduler.decoder.num_layers - 1:
-            if sequence.kv_lengths[layer] == sequence.max_length:
+            if sequence.kv_lengths[layer] == sequence.max_length and not sequence.forced_row_count:
                 finish_sequence(scheduler, sequence, FINISHED_LENGTH)
-            if sequence.status != RUNNING or sequence.kv_lengths[layer] < sequence.prompt_length:
+            first_position = sequence.prompt_length - max(sequence.forced_row_count, 1)
+            count = min(sequence.kv_lengths[layer] - first_position, batch.experts.calls.row_count)
+            if sequence.status != RUNNING or count <= 0:
                 retire_batch(scheduler, batch)
                 return
-            _keep_last_row(scheduler, batch)
+            _keep_last_rows(scheduler, batch, count)
     enqueue_stage(scheduler, batch, ATTEND)
 
 

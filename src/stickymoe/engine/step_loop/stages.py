@@ -1,7 +1,11 @@
 """Runs the model's kernels for one slice of a batch. The lock is not held."""
 
 from stickymoe.engine.step_loop.state import ATTEND, PROJECT, ROUTE, Batch, Scheduler, Worker
-from stickymoe.engine.step_loop.verification import attend_branches, verify_drafts
+from stickymoe.engine.step_loop.verification import (
+    attend_branches,
+    store_forced_samples,
+    verify_drafts,
+)
 from stickymoe.kernels.experts import add_expert_sums
 from stickymoe.kernels.projections import embed_tokens, project_qkv
 from stickymoe.kernels.routing import route_rows
@@ -46,4 +50,8 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
         project_qkv(decoder, workspace, layer, rows, row_count, hidden_states, layer_kv, queries)
     else:
         sample_tokens(decoder, workspace, rows, row_count, hidden_states)
-        verify_drafts(scheduler, batch, worker)
+        sequence = scheduler.sequences[batch.sequence_indices[0]]
+        if sequence.forced_row_count:
+            store_forced_samples(sequence, rows, row_count)
+        else:
+            verify_drafts(scheduler, batch, worker)

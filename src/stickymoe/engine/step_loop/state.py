@@ -28,7 +28,10 @@ class Sequence(Struct):
     state_hashes: Pointer[np.uint64]
     prompt_length: int
     max_length: int
-    """Equal to `prompt_length` if the sequence only computes KV."""
+    """Equal to `prompt_length` if the sequence only computes KV. Otherwise Python may raise it."""
+    forced_row_count: int
+    """A sequence that only computes KV stores the samples of so many last rows after its prompt."""
+    sampled_row_count: int
     length: int
     num_scheduled_tokens: int
     kv_lengths: Pointer[np.int64]

@@ -14,6 +14,7 @@ from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
 from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
+from stickymoe.native.pointer import Pointer
 
 _ROW_COST_POSITIONS = 3000
 """A row's cost besides attention, as the context length whose attention costs the same."""
@@ -138,3 +139,13 @@ def verify_drafts(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
                 learn_from_rows(table, decoder, workspace, sequence.draft, rows, count, states)
             _write_draft(scheduler, worker, sequence, last_row)
         first_row = end_row
+
+
+@kernel
+def store_forced_samples(sequence: Sequence, rows: Pointer[Row], row_count: int) -> None:
+    """Python compares them with the forced tokens, which are the end of the sequence's prompt."""
+    for row_index in range(row_count):
+        row = rows[row_index]
+        index = row.position - (sequence.prompt_length - sequence.forced_row_count)
+        sequence.token_ids[sequence.prompt_length + index] = row.sampled_token_id
+        sequence.state_hashes[index] = row.state_hash
