@@ -74,3 +74,7 @@ def test_typer_and_click_agree_on_help_and_on_missing_arguments():
     assert "workload" in run_command("bench", "--help").stdout
     result = run_command("serve")
     assert result.returncode == 2 and "Missing argument" in result.stderr
+
+
+def test_version_option_prints_the_installed_version():
+    assert run_command("--version").stdout == f"stickymoe {metadata.version('stickymoe')}\n"

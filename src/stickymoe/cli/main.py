@@ -1,6 +1,8 @@
 """Registers the subcommands and turns usage and system errors into one line on stderr."""
 
 import sys
+from importlib import metadata
+from typing import Annotated
 
 import typer
 
@@ -44,8 +46,18 @@ app.command("export-tokenizer")(tokenizer.export_tokenizer)
 app.add_typer(keys.app, name="keys")
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"stickymoe {metadata.version('stickymoe')}")
+        raise typer.Exit
+
+
 @app.callback()
-def describe_program() -> None:
+def describe_program(
+    _version: Annotated[
+        bool, typer.Option("--version", callback=print_version, help="Print the version and exit.")
+    ] = False,
+) -> None:
     """Multi-turn chat on a mixture-of-experts model spread over edge and cloud sites."""
 
 
