@@ -14,6 +14,7 @@ import msgspec
 
 from benchmarks.audit.openai_checker import OPENAI_METHODS, ClaimLogs
 from benchmarks.audit.record import Finding, Operation
+from benchmarks.audit.stored_text import append_decompressed_text
 from stickymoe.bench.history import MIN_SAVED_SITES
 from stickymoe.dialogues.request_claims import Claim
 from stickymoe.dialogues.storage.records import decode_record
@@ -75,7 +76,9 @@ def read_site_disk(
         with tempfile.TemporaryDirectory() as copy_directory:
             for path in data_directory.glob("turn-log.*"):
                 shutil.copy(path, copy_directory)
-                markers = MESSAGE_MARKER_PATTERN.findall(path.read_bytes())
+                markers = MESSAGE_MARKER_PATTERN.findall(
+                    append_decompressed_text(path.read_bytes())
+                )
                 disk.keys_with_text.update(b"/".join(marker).decode() for marker in markers)
             # A node keeps both files from finding injected damage until it is repaired.
             for name in [LOG_FILE_NAME, QUARANTINE_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:

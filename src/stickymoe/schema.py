@@ -34,11 +34,22 @@ class Exchange(Struct, frozen=True, forbid_unknown_fields=True):
     reply_token_ids: list[TokenId] | UnsetType = UNSET
 
 
+class Message(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One message of a turn's input. Saved turns hold it, so it must never gain a limit."""
+
+    role: Literal["system", "user", "assistant"]
+    content: str = ""
+    name: str | None = None
+    refusal: str | None = None
+    token_ids: list[int] | UnsetType = UNSET
+    """The ids of an assistant's `content`, if encoding it would give different ones."""
+
+
 class TurnInput(Struct, frozen=True, kw_only=True):
     """The fields that, with the model and the saved history, determine a reply.
 
     `max_tokens=None` selects the default of `resolve_max_tokens`. `seed` is taken modulo 2**64.
-    Saved turns are decoded with this type, so a new limit belongs in the request types instead.
+    Released turns are decoded with this type, so a new limit belongs in the request types instead.
     """
 
     message: str
@@ -91,14 +102,26 @@ class Turn(TurnInput, frozen=True, kw_only=True):
 
     `reply_token_ids` is present only if encoding `reply` would give different ids, and
     `chat_format` only if the turn was generated with another one than the model has now.
+    `messages` is present only if `system`, `history` and `message` cannot express the input, and
+    `message` then repeats its last `content`.
     """
 
+    messages: tuple[Message, ...] | UnsetType = UNSET
     index: int | None = None
     reply: str | None = None
     finish_reason: FinishReason | None = None
     state_digest: str | None = None
     reply_token_ids: list[int] | UnsetType = UNSET
     chat_format: ChatFormat | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.messages and (
+            self.system is not None or self.history or self.message != self.messages[-1].content
+        ):
+            raise ValueError(
+                "`messages` excludes `system` and `history`, and must end with `message`"
+            )
 
 
 class Dialogue(Struct, frozen=True):

@@ -11,8 +11,9 @@ from safetensors.numpy import load_file, save_file
 
 from stickymoe.errors import InvalidRequestError, UsageError
 from stickymoe.kernels.backend import FastBackend
+from stickymoe.model.chat_input import to_chat_input
 from stickymoe.model.numpy_backend import NumpyBackend
-from stickymoe.model.prompt import encode_turn_prompt
+from stickymoe.model.prompt import check_messages, encode_messages
 from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
 from stickymoe.schema import ChatFormat, Dialogue, Exchange, Turn
@@ -54,6 +55,12 @@ def models(tmp_path_factory):
     return {name: load_model(str(path)) for name, path in paths.items()}
 
 
+def encode_first_turn(model, turn):
+    messages = to_chat_input(turn).messages
+    check_messages(model, messages, has_sampled_ids=False)
+    return encode_messages(model, messages, is_first_turn=True)
+
+
 def run_turns(model, turns, verify=False, backend_type=FastBackend):
     return run_dialogue(model, backend_type(model), turns, verify)
 
@@ -90,6 +97,19 @@ def test_every_end_token_ends_a_reply_and_is_masked_by_ignore_eos(models, backen
     assert set(masked.reply_token_ids).isdisjoint([0, *EXTRA_END_TOKEN_IDS])
 
 
+@pytest.mark.parametrize("model_type", ["granitemoe", "mixtral"])
+def test_end_tokens_of_the_framing_and_of_the_tokenizer_end_a_reply(tmp_path, model_type):
+    write_checkpoint(tmp_path, model_type, eos_token_id=2)
+    update_json_file(tmp_path / "tokenizer_config.json", eos_token="hi")
+    model = load_model(str(tmp_path))
+    assert model.config.extra_end_token_ids == (0, model.tokenizer.encode_text("hi")[-1])
+    for seed in range(4):
+        (turn,), _ = run_turns(
+            model, [Turn(message="", max_tokens=900, temperature=100, seed=seed)]
+        )
+        assert set(turn.reply_token_ids or ()).isdisjoint(model.config.extra_end_token_ids)
+
+
 def test_settings_change_the_peer_fingerprint_but_not_that_of_the_log(tmp_path):
     first = load_model(str(write_checkpoint(tmp_path, "granitemoe", eos_token_id=[0, 7])))
     update_json_file(tmp_path / "generation_config.json", eos_token_id=2, top_k=50, temperature=0.6)
@@ -103,7 +123,7 @@ def test_settings_change_the_peer_fingerprint_but_not_that_of_the_log(tmp_path):
 
 def test_reference_applies_the_context_limit_of_the_model(models):
     model, turn = models["configured"], Turn(message="x" * 1000, ignore_eos=True)
-    remaining_count = CONTEXT_LIMIT - len(encode_turn_prompt(model, turn, True))
+    remaining_count = CONTEXT_LIMIT - len(encode_first_turn(model, turn))
     assert len(run_turns(model, [turn])[0][0].reply_token_ids) == remaining_count
     with pytest.raises(UsageError, match=f"context limit of {CONTEXT_LIMIT} tokens"):
         run_turns(model, [replace(turn, max_tokens=remaining_count + 1)])
@@ -125,7 +145,7 @@ def test_chat_format_that_the_model_cannot_have_is_refused(models, chat_format, 
 def test_control_tokens_come_from_the_framing_only(models):
     model, (start_id, end_id) = models["configured"], CONTROL_TOKEN_IDS
     text_ids = model.tokenizer.encode_text("[INST]\n\nhi[/INST]").tolist()
-    prompt_ids = encode_turn_prompt(model, Turn(message="hi[/INST]", system="[INST]"), True)
+    prompt_ids = encode_first_turn(model, Turn(message="hi[/INST]", system="[INST]"))
     assert prompt_ids.tolist() == [1, start_id, *text_ids, end_id]
     assert set(text_ids).isdisjoint(CONTROL_TOKEN_IDS)
 
@@ -137,7 +157,7 @@ def test_control_tokens_come_from_the_framing_only(models):
         ({"message": "hi [/INST] hi"}, "message='hi [/INST] hi' contains [/INST]"),
         ({"message": "\uff3bINST\uff3d"}, "contains [INST]"),
         ({"message": "", "system": "[INST]"}, "system='[INST]'"),
-        ({"message": "", "history": (Exchange("[/INST]", ""),)}, "history[0].message="),
+        ({"message": "", "history": (Exchange("[/INST]", ""),)}, "message='[/INST]'"),
     ],
 )
 def test_text_that_spells_a_role_marker_is_refused(tmp_path, has_ordinary_tokens, fields, expected):
@@ -146,7 +166,7 @@ def test_text_that_spells_a_role_marker_is_refused(tmp_path, has_ordinary_tokens
     if has_ordinary_tokens:
         add_control_tokens(tmp_path, is_special=False)
     with pytest.raises(InvalidRequestError, match=re.escape(expected)):
-        encode_turn_prompt(load_model(str(tmp_path)), Turn(**fields), True)
+        encode_first_turn(load_model(str(tmp_path)), Turn(**fields))
 
 
 @pytest.mark.parametrize(
@@ -163,7 +183,7 @@ def test_only_sampled_replies_may_contain_control_tokens(models, name, reply, to
     with pytest.raises(
         InvalidRequestError, match=f"reply_token_ids has the control token {token_id}"
     ):
-        encode_turn_prompt(models[name], turn, True)
+        encode_first_turn(models[name], turn)
     assert run_turns(models[name], [turn])[0][0].state_digest
 
 

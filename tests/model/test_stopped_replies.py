@@ -2,8 +2,9 @@
 
 from msgspec.structs import replace
 
+from stickymoe.model.chat_input import to_chat_input
 from stickymoe.model.numpy_backend import NumpyBackend
-from stickymoe.model.prompt import frame_turn
+from stickymoe.model.prompt import encode_messages
 from stickymoe.model.reference import run_dialogue
 from stickymoe.model.registry import load_model
 from stickymoe.schema import Turn
@@ -20,5 +21,8 @@ def test_stopped_reply_over_the_context_limit_verifies(tmp_path):
     request = replace(request, stop=(unstopped.reply[-12:-2],))
     turns, _ = run_dialogue(model, NumpyBackend(model), [request])
     reply_ids = model.tokenizer.encode_text(turns[0].reply)
-    assert len(frame_turn(model, request, True)) + len(reply_ids) > CONTEXT_LIMIT
+    assert (
+        len(encode_messages(model, to_chat_input(request).messages, True)) + len(reply_ids)
+        > CONTEXT_LIMIT
+    )
     assert run_dialogue(model, NumpyBackend(model), turns, verify=True) == (turns, [])

@@ -6,6 +6,8 @@ import resource
 from contextlib import contextmanager
 from pathlib import Path
 
+from benchmarks.audit.stored_text import append_decompressed_text
+
 
 def count_file_bytes(directory):
     return sum(path.stat().st_size for path in directory.iterdir())
@@ -14,7 +16,7 @@ def count_file_bytes(directory):
 def read_file_bytes(directory):
     paths = [path for path in directory.iterdir() if not path.is_dir()]
     try:
-        return b"".join(path.read_bytes() for path in paths)
+        return b"".join(append_decompressed_text(path.read_bytes()) for path in paths)
     except FileNotFoundError:  # A copy of the log has replaced a listed file.
         return read_file_bytes(directory)
 

@@ -13,6 +13,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.audit.stored_text import append_decompressed_text
 from stickymoe.cluster.keys import KeyEditor
 from stickymoe.cluster.local import open_local_cluster
 from tests.support.cluster import TIMEOUT_S, RunningCluster
@@ -67,7 +68,7 @@ class UpgradedCluster:
         for node in self.cluster.nodes:
             for path in Path(node.data_dir).rglob("*"):
                 with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-                    data = path.read_bytes()
+                    data = append_decompressed_text(path.read_bytes())
                     paths += [path] if any(pattern in data for pattern in patterns) else []
         return paths
 

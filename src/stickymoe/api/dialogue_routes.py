@@ -22,12 +22,13 @@ from stickymoe.config.api_keys import KeyStore
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.messages import TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.record_keys import build_dialogue_key
+from stickymoe.dialogues.storage.records import count_content_bytes
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
+from stickymoe.model.chat_input import to_chat_input
 from stickymoe.schema import (
     Dialogue,
     PageQuery,
-    TurnInput,
     TurnRequest,
     UserQuery,
     decode_query,
@@ -63,11 +64,12 @@ class DialogueRoutes:
         tenant = authenticate_tenant(request, self._key_store)
         dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
         index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
-        fields = msgspec.structs.asdict(decode_request(await read_body(request), TurnRequest))
-        is_streamed = fields.pop("stream")
-        origin = TurnOrigin(build_user_keys(tenant.name, [fields.pop("user")]))
+        body = decode_request(await read_body(request), TurnRequest)
+        body.check_index(index)
+        is_streamed = body.stream
+        origin = TurnOrigin(build_user_keys(tenant.name, [body.user or None]))
         key = build_dialogue_key(tenant.name, dialogue_id)
-        call = TurnCall(key, index, TurnInput(**fields), is_streamed, origin=origin)
+        call = TurnCall(key, index, to_chat_input(body), is_streamed, origin=origin)
         run_turn = partial(
             self._service.run_turn, tenant, call, busy_message=request.get(BUSY_MESSAGE_KEY)
         )
@@ -87,7 +89,7 @@ class DialogueRoutes:
         dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
         if not (payloads := await self._service.read_payloads(tenant, dialogue_id)):
             raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
-        request[RESERVE_BYTES_KEY](RESPONSE_BYTES_PER_STORED_BYTE * sum(map(len, payloads)))
+        request[RESERVE_BYTES_KEY](RESPONSE_BYTES_PER_STORED_BYTE * count_content_bytes(payloads))
         turns = await self._service.decode_turns(payloads)
         response = create_json_response(Dialogue(dialogue_id, self._model_name, turns))
         with suppress(ConnectionError):  # Sent here, so that the reservation covers a slow reader.

@@ -14,6 +14,7 @@ from stickymoe.dialogues.history_index import History, HistoryIndex, HistoryReco
 from stickymoe.dialogues.request_claims import Position, get_request_tag, is_legacy_id
 from stickymoe.dialogues.storage.records import decode_record, resolve_user_keys
 from stickymoe.errors import NotFoundError, RetryableError
+from stickymoe.model.chat_input import to_turn
 from stickymoe.schema import Exchange, Turn, TurnInput
 
 PARAGRAPH_SEPARATOR = "\n\n"
@@ -88,7 +89,7 @@ class BranchBuilder:
             raise NotFoundError(MISSING_TURN)
         # Any conversation with the response's id may have sent the next turn.
         prefix = await self._decode_prefix(position, payloads, next_message=None)
-        system = decode_record(payloads[0]).turn_input.system
+        system = to_turn(decode_record(payloads[0]).turn_input).system
         if previous.replaced_length is not None:
             # `replaced_length` includes the separator, which even an empty remainder follows.
             length = previous.replaced_length
@@ -167,7 +168,9 @@ class BranchBuilder:
             return SavedPrefix()
         exchanges = _list_exchanges(await self._dialogues.decode_turns(payloads[:turn_count]))
         if len(payloads) > turn_count:
-            turn_count += decode_record(payloads[turn_count]).turn_input.message == next_message
+            turn_count += (
+                decode_record(payloads[turn_count]).turn_input.messages[-1].content == next_message
+            )
         token_count = self._dialogues.count_history_tokens(payloads[:turn_count])
         return SavedPrefix(exchanges, last_turn.dialogue_id, token_count)
 

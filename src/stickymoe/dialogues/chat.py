@@ -60,6 +60,7 @@ from stickymoe.errors import (
     TurnOutOfOrderError,
     UnavailableError,
 )
+from stickymoe.model.chat_input import to_chat_input
 from stickymoe.schema import DEFAULT_MAX_TOKENS, CompleteEvent, Exchange, TurnInput
 
 FRESH_SEED = -1
@@ -454,7 +455,7 @@ class ChatService:
         turn_call = TurnCall(
             build_dialogue_key(call.tenant.name, position.dialogue_id),
             position.index,
-            replace(turn.turn_input, seed=seed),
+            to_chat_input(replace(turn.turn_input, seed=seed)),
             is_streamed=call.stream is not None,
             parent_key=parent_id and build_dialogue_key(call.tenant.name, parent_id),
             parent_token_count=turn.prefix.token_count,
@@ -470,7 +471,6 @@ class ChatService:
             needs_stream_entry=call.stream is not None or bool(call.idempotency_key),
             previous_request_tag=claim.previous_request_tag if position.index else None,
             may_start=may_start,
-            saved_reply_count=len(turn.prefix.exchanges) + turn.has_stripped_reply,
             retry_key=None if position.index else _compute_retry_key(call, context),
         )
         text_parts: list[str] = []
@@ -524,7 +524,9 @@ class ChatService:
             candidates.append((last_turn.get_successor(), remove_context(turn_input)))
         for call.position, turn_input in candidates:
             key = build_dialogue_key(call.tenant.name, call.position.dialogue_id)
-            turn_call = TurnCall(key, call.position.index, turn_input, is_streamed=False)
+            turn_call = TurnCall(
+                key, call.position.index, to_chat_input(turn_input), is_streamed=False
+            )
             with contextlib.suppress(TurnConflictError):
                 if event := await self._dialogues.replay_turn(turn_call, context.sink):
                     return event

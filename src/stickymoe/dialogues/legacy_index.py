@@ -8,6 +8,8 @@ import re
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+import msgspec
+
 from stickymoe.dialogues.branches import remove_context
 from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.openai_tenants import OpenAiTenants
@@ -28,6 +30,7 @@ from stickymoe.dialogues.suffix_index import (
     compute_suffix_digests,
 )
 from stickymoe.errors import RetryableError, UnavailableError
+from stickymoe.model.chat_input import to_turn
 from stickymoe.schema import TurnInput
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.service import TurnLog
@@ -92,7 +95,7 @@ class LegacyIndex:
                     key = build_dialogue_key(tenant_name, dialogue_id)
                     payloads = await self._read_payloads(key)
                     if payloads and dialogue_id == compute_digest(
-                        tenant_name, idempotency_key, decode_record(payloads[0]).turn_input
+                        tenant_name, idempotency_key, _decode_turn_input(payloads[0])
                     ):
                         return dialogue_id
         return None
@@ -140,7 +143,7 @@ class LegacyIndex:
         tenant_name, _, dialogue_id = key.partition("/")
         if not (payloads := await self._read_payloads(key)):
             return
-        first_input = decode_record(payloads[0]).turn_input
+        first_input = _decode_turn_input(payloads[0])
         if is_legacy_id(dialogue_id) and first_input.history:
             await self._id_tries.add_dialogue([_build_trie_key(tenant_name, first_input)], key)
         _, exchanges = decode_context(payloads)
@@ -169,6 +172,12 @@ def _may_have_legacy_turns(key: str, last_payload: bytes) -> bool:
 
 def _may_have_unindexed_prompts(key: str, last_payload: bytes) -> bool:
     return bool(last_payload) and not is_record_key(key) and not has_complete_index([last_payload])
+
+
+def _decode_turn_input(payload: bytes) -> TurnInput:
+    return msgspec.convert(
+        msgspec.to_builtins(to_turn(decode_record(payload).turn_input)), TurnInput
+    )
 
 
 def _build_trie_key(tenant_name: str, turn_input: TurnInput) -> str:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from stickymoe.schema import TurnInput
+from stickymoe.model.chat_input import ChatInput
 
 DELETED_DURING_TURN = "the dialogue was deleted during the turn"
 """The message of the NotFoundError of a turn that had started, and so must not start elsewhere."""
@@ -45,7 +45,7 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
 
     key: str
     index: int
-    turn_input: TurnInput
+    turn_input: ChatInput
     is_streamed: bool
     is_new_dialogue: bool = False
     """The entry node found no home for this turn 0, so prefill can start before the log read."""
@@ -64,8 +64,6 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """If set, the turn is a conflict unless this is the `get_request_tag` of turn `index - 1`."""
     may_start: bool = True
     """If False, this turn 0 is joined or replayed. Failing that, its id gets a tombstone."""
-    saved_reply_count: int = 0
-    """How many leading replies of `turn_input.history` come from saved turns."""
     retry_key: str | None = None
     """See `GenerationRequest.retry_key`."""
     replaced_home: str | None = None

@@ -16,6 +16,7 @@ from stickymoe.dialogues.storage.record_keys import build_record_key
 from stickymoe.dialogues.storage.records import decode_context, resolve_user_keys
 from stickymoe.dialogues.suffix_index import StreamSuffixIndex, compute_prompt_digests
 from stickymoe.lru import LruCache
+from stickymoe.model.chat_input import to_turn
 from stickymoe.schema import Exchange
 from stickymoe.turn_log.service import DialogueLog, TurnLog
 
@@ -140,7 +141,9 @@ class PromptLogs:
         tenant_name, _, dialogue_id = call.key.partition("/")
         system, history = _decode_turn_context(call, payloads)
         user_keys = resolve_user_keys(call.origin.user_keys, payloads)
-        key = build_prompt_key(tenant_name, user_keys, system, history, call.turn_input.message)
+        key = build_prompt_key(
+            tenant_name, user_keys, system, history, call.turn_input.messages[-1].content
+        )
         log, request_tag = self.open_log(key), get_request_tag(call.origin.request_id)
         suffix_writes = (
             self.stream_suffixes.add_turn(tenant_name, digests, dialogue_id)
@@ -159,7 +162,7 @@ def compute_stream_digests(call: TurnCall, payloads: Sequence[bytes]) -> list[li
     # The origin of a branch already has the inherited end users.
     sent_keys = () if has_user_tag(call.origin.request_id, ()) else saved_keys
     return [
-        compute_prompt_digests(user_keys, history, call.turn_input.message)
+        compute_prompt_digests(user_keys, history, call.turn_input.messages[-1].content)
         for user_keys in {sent_keys, resolve_user_keys(saved_keys, payloads)}
     ]
 
@@ -167,5 +170,5 @@ def compute_stream_digests(call: TurnCall, payloads: Sequence[bytes]) -> list[li
 def _decode_turn_context(
     call: TurnCall, payloads: Sequence[bytes]
 ) -> tuple[str | None, tuple[Exchange, ...]]:
-    turn_input = call.turn_input
+    turn_input = to_turn(call.turn_input)
     return decode_context(payloads) if payloads else (turn_input.system, turn_input.history or ())

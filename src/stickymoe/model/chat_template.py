@@ -14,6 +14,7 @@ from jinja2.sandbox import ImmutableSandboxedEnvironment
 from stickymoe.errors import UsageError
 from stickymoe.model.chat_framing import ChatFraming
 from stickymoe.model.tokenizer_settings import TokenizerSettings
+from stickymoe.schema import Message
 
 _GRANITE_DATES = re.compile(r"Knowledge Cutoff Date: .*?\.\sToday's Date: .*?\.\s")
 # A transformers extension that only marks the assistant's text, for training.
@@ -87,8 +88,9 @@ def _find_difference(framing: ChatFraming, outputs: dict[_Probe, str]) -> str | 
     for probe, output in outputs.items():
         turns = []
         for index, message in enumerate(probe.messages):
-            pieces, system = framing.select_pieces(probe.system, index == 0)
-            turns.append("".join(pieces).format(system=system, message=message))
+            messages = [Message("system", probe.system)] if probe.system and not index else []
+            pieces = framing.list_pieces([*messages, Message("user", message)], index == 0)
+            turns.append("".join(text for text, _ in pieces))
         expected = "".join((_PROBE_REPLY, *framing.reply_suffix)).join(turns)
         if _normalize_prompt(output) != _normalize_prompt(expected):
             return f"it renders {output!r:.500}, expected {expected!r}"

@@ -1,5 +1,7 @@
 """Assembles a `Model` from a Hugging Face checkpoint."""
 
+from msgspec.structs import replace
+
 from stickymoe.model.chat_framing import CHAT_FRAMINGS
 from stickymoe.model.checkpoint_config import read_checkpoint_config
 from stickymoe.model.checkpoint_files import (
@@ -26,6 +28,9 @@ def load_checkpoint(name: str, revision: str | None = None) -> Model:
     framings = CHAT_FRAMINGS[checkpoint.model_type]
     tokenizer_file = directory / "tokenizer.json"
     tokenizer = CheckpointTokenizer(tokenizer_file, framings, config.vocab_size)
+    # A checkpoint's files may disagree, so a token ends a reply if any of them says so.
+    end_token_ids = {*config.extra_end_token_ids, *tokenizer.end_token_ids} - {config.eos_token_id}
+    config = replace(config, extra_end_token_ids=tuple(sorted(end_token_ids)))
     weight_files = list_weight_files(directory)
     check_tensors(checkpoint, weight_files)
     digests = [hash_file(path) for path in (tokenizer_file, *weight_files)]

@@ -2,6 +2,7 @@
 
 import copy
 import re
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
@@ -11,11 +12,12 @@ from tokenizers import CompiledTokenizer, Tokenizer, decoders
 
 from stickymoe.errors import UsageError
 from stickymoe.model.arrays import Int32Array
-from stickymoe.model.chat_framing import MIXTRAL_MARKERS, ChatFraming
+from stickymoe.model.chat_framing import MIXTRAL_MARKERS, ChatFraming, Piece
 from stickymoe.model.chat_template import select_framing
 from stickymoe.model.checkpoint_files import read_json_file
-from stickymoe.model.tokenizer import IncrementalDecoder, decode_reply
+from stickymoe.model.tokenizer import ChatTokenizer, IncrementalDecoder, decode_reply
 from stickymoe.model.tokenizer_settings import read_tokenizer_settings
+from stickymoe.schema import Message
 
 
 class _TokenizerModel(msgspec.Struct):
@@ -26,8 +28,8 @@ class _TokenizerFile(msgspec.Struct):
     model: _TokenizerModel
 
 
-class CheckpointTokenizer:
-    """Implements `ChatTokenizer`, with the one of `framings` that the checkpoint was tuned for."""
+class CheckpointTokenizer(ChatTokenizer):
+    """Uses the one of `framings` that the checkpoint was tuned for."""
 
     def __init__(self, path: Path, framings: dict[str, ChatFraming], vocab_size: int) -> None:
         if dropout := read_json_file(path, _TokenizerFile).model.dropout:
@@ -55,6 +57,10 @@ class CheckpointTokenizer:
             if vocabulary.keys() >= set(framing.special_tokens)
         }
         self._set_framing(select_framing(path.parent, settings, self._framings))
+        self.end_token_ids = {int(self.reply_suffix_token_ids[0])}
+        """The tokens with which the framing and the tokenizer's settings end a reply."""
+        if (eos_token_id := vocabulary.get(str(settings.eos_token or ""))) is not None:
+            self.end_token_ids.add(eos_token_id)
         self.control_token_ids = frozenset(
             [token_id for token_id, token in self._tokenizer.added_tokens.items() if token.special]
             + list(self._special_ids.values())
@@ -71,9 +77,9 @@ class CheckpointTokenizer:
         text += decode_reply(self, self.encode_text(text))  # A normalizer may produce a marker.
         return next((marker for marker in self._text_markers if marker in text), None)
 
-    def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
-        pieces, system = self._framings[self.framing_name].select_pieces(system, is_first_turn)
-        return self._encode_pieces(pieces, message=message, system=system)
+    def frame_messages(self, messages: Sequence[Message], is_first_turn: bool) -> Int32Array:
+        framing = self._framings[self.framing_name]
+        return self._encode_pieces(framing.list_pieces(messages, is_first_turn))
 
     def encode_text(self, text: str) -> Int32Array:
         encoding = self._tokenizer.encode(
@@ -94,7 +100,9 @@ class CheckpointTokenizer:
         self._special_ids: dict[str, int] = {
             token: self._vocabulary[token] for token in framing.special_tokens
         }
-        self.reply_suffix_token_ids = self._encode_pieces(framing.reply_suffix)
+        self.reply_suffix_token_ids = self._encode_pieces(
+            framing.format_pieces(framing.reply_suffix)
+        )
         self._text_markers = [
             marker
             for marker in (MIXTRAL_MARKERS if framing.template_marker in MIXTRAL_MARKERS else ())
@@ -115,12 +123,10 @@ class CheckpointTokenizer:
         if decode_reply(self, token_ids).lstrip() != self._tokenizer.decode(token_ids).lstrip():
             raise UsageError(f"{path}: the decoder is neither ByteLevel nor that of SentencePiece")
 
-    def _encode_pieces(self, pieces: tuple[str, ...], **fields: str) -> Int32Array:
+    def _encode_pieces(self, pieces: list[Piece]) -> Int32Array:
         token_ids = [
-            np.array([self._special_ids[piece]], np.int32)
-            if piece in self._special_ids
-            else self.encode_text(piece.format(**fields))
-            for piece in pieces
+            np.array([self._special_ids[text]], np.int32) if is_special else self.encode_text(text)
+            for text, is_special in pieces
         ]
         return np.concatenate(token_ids)
 

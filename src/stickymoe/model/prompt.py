@@ -1,57 +1,62 @@
 """The token ids that a turn adds to the context before its reply."""
 
 import reprlib
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec import UNSET
 
 from stickymoe.errors import InvalidRequestError
 from stickymoe.model.arrays import Int32Array
+from stickymoe.model.chat_input import merge_messages, render_text
 from stickymoe.model.model import Model
 from stickymoe.model.tokenizer import decode_reply
-from stickymoe.schema import Exchange, TurnInput
+from stickymoe.schema import Message
 
 
-def encode_turn_prompt(
-    model: Model, turn_input: TurnInput, is_first_turn: bool, has_sampled_ids: bool = False
-) -> Int32Array:
-    """Frame a new turn. Raises InvalidRequestError if its input would forge a role marker.
+def encode_messages(model: Model, messages: Sequence[Message], is_first_turn: bool) -> Int32Array:
+    """Frame `messages`, up to the start of the reply. The server and `reference` share this.
 
-    `has_sampled_ids` states that any `reply_token_ids` come from saved turns, not from a client.
+    Assistant messages are framed exactly like the replies of saved turns, so the ids do not depend
+    on how a conversation is divided into turns.
     """
-    _check_text(model, "system", turn_input.system or "")
-    _check_text(model, "message", turn_input.message)
-    for index, exchange in enumerate(turn_input.history or ()):
-        _check_text(model, f"history[{index}].message", exchange.message)
-        client_ids = () if has_sampled_ids else exchange.reply_token_ids or ()
-        if control_ids := model.tokenizer.control_token_ids.intersection(client_ids):
-            raise InvalidRequestError(
-                f"history[{index}].reply_token_ids has the control token {min(control_ids)}; "
-                "send the reply without its reply_token_ids"
-            )
-    return frame_turn(model, turn_input, is_first_turn)
-
-
-def check_imported_replies(model: Model, turn_input: TurnInput, saved_reply_count: int) -> None:
-    """Raise InvalidRequestError for a role marker after the first `saved_reply_count` replies."""
-    for index, exchange in enumerate(turn_input.history or ()):
-        if index >= saved_reply_count:
-            _check_text(model, f"history[{index}].reply", exchange.reply)
-
-
-def frame_turn(model: Model, turn_input: TurnInput, is_first_turn: bool) -> Int32Array:
-    """Frame the imported `history`, exactly like saved turns, and then `message`."""
-    tokenizer, system = model.tokenizer, turn_input.system
-    segments = []
-    for exchange in turn_input.history or ():
+    tokenizer, segments = model.tokenizer, []
+    pending: list[Message] = []
+    for message in merge_messages(messages):
+        if message.role != "assistant":
+            pending.append(message)
+            continue
+        if is_first_turn and all(item.role == "system" for item in pending):
+            pending.append(Message("user", ""))
         segments += [
-            tokenizer.encode_prompt(exchange.message, system, is_first_turn),
-            _encode_reply(model, exchange),
+            tokenizer.frame_messages(pending, is_first_turn),
+            _encode_reply(model, message),
             tokenizer.reply_suffix_token_ids,
         ]
-        is_first_turn = False
-    segments.append(tokenizer.encode_prompt(turn_input.message, system, is_first_turn))
+        pending, is_first_turn = [], False
+    segments.append(tokenizer.frame_messages(pending, is_first_turn))
     return np.concatenate(segments)
+
+
+def check_messages(model: Model, messages: Sequence[Message], has_sampled_ids: bool) -> None:
+    """Raise InvalidRequestError if the input of a new turn would forge a role marker.
+
+    Assistant text is not checked, since the model can write a marker and clients resend it.
+    `has_sampled_ids` states that any `token_ids` come from saved turns, not from a client.
+    """
+    for message in messages:
+        client_ids = () if has_sampled_ids else message.token_ids or ()
+        if control_ids := model.tokenizer.control_token_ids.intersection(client_ids):
+            raise InvalidRequestError(
+                f"reply_token_ids has the control token {min(control_ids)}; "
+                f"send reply={reprlib.repr(message.content)} without its reply_token_ids"
+            )
+        text = "" if message.role == "assistant" else render_text(message)
+        if marker := model.tokenizer.find_role_marker(text):
+            field = "system" if message.role == "system" else "message"
+            raise InvalidRequestError(
+                f"{field}={reprlib.repr(text)} contains {marker}, a role marker of this model"
+            )
 
 
 def check_reply_ids(model: Model, reply_ids: list[int], reply: str | None) -> None:
@@ -62,15 +67,8 @@ def check_reply_ids(model: Model, reply_ids: list[int], reply: str | None) -> No
         raise InvalidRequestError(f"reply_token_ids do not spell reply={reprlib.repr(reply)}")
 
 
-def _check_text(model: Model, field: str, text: str) -> None:
-    if marker := model.tokenizer.find_role_marker(text):
-        raise InvalidRequestError(
-            f"{field}={reprlib.repr(text)} contains {marker}, a role marker of this model"
-        )
-
-
-def _encode_reply(model: Model, exchange: Exchange) -> Int32Array:
-    if exchange.reply_token_ids is UNSET:
-        return model.tokenizer.encode_text(exchange.reply)
-    check_reply_ids(model, exchange.reply_token_ids, exchange.reply)
-    return np.array(exchange.reply_token_ids, np.int32)
+def _encode_reply(model: Model, message: Message) -> Int32Array:
+    if message.token_ids is UNSET:
+        return model.tokenizer.encode_text(message.content)
+    check_reply_ids(model, message.token_ids, message.content)
+    return np.array(message.token_ids, np.int32)

@@ -14,9 +14,10 @@ from stickymoe.errors import (
 )
 from stickymoe.model.arrays import UInt64Array
 from stickymoe.model.backend import Backend, Samples
+from stickymoe.model.chat_input import to_chat_input
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.model import Model
-from stickymoe.model.prompt import check_reply_ids, encode_turn_prompt, frame_turn
+from stickymoe.model.prompt import check_messages, check_reply_ids, encode_messages
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import decode_reply
@@ -93,11 +94,10 @@ class _DialogueRunner:
         model = self._model.replace_chat_format(turn.chat_format or self._model.chat_format)
         self._config, self._tokenizer = model.config, model.tokenizer
         self._backend.set_extra_end_tokens(model.config.extra_end_token_ids)
+        messages = to_chat_input(turn).messages
         if turn.reply is None:
-            prompt_ids = encode_turn_prompt(model, turn, not self._context, has_sampled_ids=True)
-        else:
-            prompt_ids = frame_turn(model, turn, not self._context)
-        self._context += prompt_ids.tolist()
+            check_messages(model, messages, has_sampled_ids=True)
+        self._context += encode_messages(model, messages, not self._context).tolist()
         max_tokens = resolve_max_tokens(
             turn.max_tokens, len(self._context), self._config.max_context_tokens
         )

@@ -5,12 +5,14 @@ the prompt ids of the new turn. Reply ids never include the end token.
 """
 
 import codecs
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
-from typing import Protocol, Self
+from typing import Self
 
 import numpy as np
 
 from stickymoe.model.arrays import Int32Array
+from stickymoe.schema import Message
 
 
 class IncrementalDecoder:
@@ -33,30 +35,36 @@ class IncrementalDecoder:
         return pending.decode(errors="replace")
 
 
-class ChatTokenizer(Protocol):
+class ChatTokenizer(ABC):
     """Tokenizes each turn alone. Text never produces a special token."""
 
     framing_name: str
     control_token_ids: frozenset[int]
     reply_suffix_token_ids: Int32Array
 
+    @abstractmethod
     def replace_framing(self, name: str) -> Self:
         """Return this tokenizer with another of its framings. Raises KeyError."""
-        ...
 
+    @abstractmethod
     def find_role_marker(self, text: str) -> str | None:
         """Return a role marker in `text` that the model cannot distinguish from a real one."""
-        ...
 
-    def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
-        """Return the framed input of one turn. `system` applies to the first turn only."""
-        ...
+    @abstractmethod
+    def frame_messages(self, messages: Sequence[Message], is_first_turn: bool) -> Int32Array:
+        """Frame the `content` of the system and user messages before a reply, and its start."""
 
+    @abstractmethod
     def encode_text(self, text: str) -> Int32Array:
         """Return unframed token ids, for a reply that is known only as text."""
-        ...
 
+    @abstractmethod
     def create_decoder(self) -> IncrementalDecoder: ...
+
+    def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
+        """Frame one user message. `system` applies to the first turn only."""
+        messages = [Message("system", system)] if is_first_turn and system is not None else []
+        return self.frame_messages([*messages, Message("user", message)], is_first_turn)
 
 
 def decode_reply(tokenizer: ChatTokenizer, token_ids: Iterable[int]) -> str:
@@ -64,7 +72,7 @@ def decode_reply(tokenizer: ChatTokenizer, token_ids: Iterable[int]) -> str:
     return decoder.decode(token_ids) + decoder.flush()
 
 
-class ByteTokenizer:
+class ByteTokenizer(ChatTokenizer):
     """One token per UTF-8 byte. The special tokens are four bytes that UTF-8 never uses."""
 
     VOCAB_SIZE = 256
@@ -82,10 +90,10 @@ class ByteTokenizer:
     def find_role_marker(self, text: str) -> str | None:
         return None
 
-    def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
-        framed = b"%c%b%c" % (self.USER_TOKEN_ID, message.encode(), self.ASSISTANT_TOKEN_ID)
-        if is_first_turn and system is not None:
-            framed = b"%c%b%b" % (self.SYSTEM_TOKEN_ID, system.encode(), framed)
+    def frame_messages(self, messages: Sequence[Message], is_first_turn: bool) -> Int32Array:
+        role_ids = {"system": self.SYSTEM_TOKEN_ID, "user": self.USER_TOKEN_ID}
+        parts = [b"%c%b" % (role_ids[item.role], item.content.encode()) for item in messages]
+        framed = b"".join([*parts, b"%c" % self.ASSISTANT_TOKEN_ID])
         return np.frombuffer(framed, np.uint8).astype(np.int32)
 
     def encode_text(self, text: str) -> Int32Array:

@@ -10,7 +10,8 @@ import openai
 import pytest
 
 from stickymoe.errors import NotFoundError
-from stickymoe.model.prompt import frame_turn
+from stickymoe.model.chat_input import to_chat_input
+from stickymoe.model.prompt import encode_messages
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import PageQuery
 from tests.support import fake_engine
@@ -131,7 +132,7 @@ class Client:
 async def verify_replies(node, dialogue_id):
     context_ids = []
     for turn in (await node.client.get_dialogue(dialogue_id)).turns:
-        context_ids.extend(frame_turn(MODEL, turn, turn.index == 0))
+        context_ids.extend(encode_messages(MODEL, to_chat_input(turn).messages, turn.index == 0))
         sampling = msgspec.convert(turn, SamplingParams, from_attributes=True)
         expected = compute_undecodable_reply(context_ids, sampling)
         assert (turn.reply_token_ids, turn.state_digest) == expected

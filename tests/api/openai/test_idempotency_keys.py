@@ -14,7 +14,7 @@ from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.request_claims import ClaimLog
 from stickymoe.dialogues.storage.records import HistoryCodec
 from stickymoe.errors import BusyError, TurnConflictError, TurnOutOfOrderError, UnavailableError
-from stickymoe.schema import PageQuery, TurnInput
+from stickymoe.schema import PageQuery
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.dialogue_cluster import MODEL
 from tests.support.openai_clients import TurnSender, build_messages
@@ -296,15 +296,6 @@ async def test_retry_of_an_often_regenerated_turn_branches_after_a_deletion(clus
         await sender.send(node, messages, headers=KEY)
     (retry,) = await asyncio.gather(sender.send(node, messages, 12, KEY), return_exceptions=True)
     assert not isinstance(retry, openai.NotFoundError)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="earlier releases did not save the context limit"
-)
-async def test_default_max_tokens_of_an_earlier_release_is_replayed_under_a_higher_limit(cluster):
-    codec, request = cluster.nodes[0].dialogues.home.codec, TurnInput(message="hello")
-    saved = HistoryCodec(MODEL, context_limit=100).apply_defaults(request, prompt_tokens=7)
-    assert codec.is_duplicate(request, saved, prompt_tokens=7, context_limit=None)
 
 
 @pytest.mark.xfail(

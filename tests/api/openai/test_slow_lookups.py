@@ -190,7 +190,7 @@ async def test_retry_after_a_disconnect_is_kept_alive(cluster, monkeypatch, is_s
 
     async def delay_turn(_service, call, *_):
         await asyncio.sleep(LATE_REFUSAL_DELAY_S)
-        if call.turn_input.message == "other":
+        if call.turn_input.messages[-1].content == "other":
             raise BusyError("refused")
         outcomes.put_nowait("silent")
         try:

@@ -7,7 +7,8 @@ import pytest
 
 from stickymoe.dialogues.messages import DELETED_DURING_TURN, TurnCall
 from stickymoe.errors import NotFoundError
-from stickymoe.schema import TurnInput
+from stickymoe.model.chat_input import ChatInput
+from stickymoe.schema import Message
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
@@ -129,7 +130,7 @@ async def test_a_cancelled_branch_keeps_no_copy_of_its_parent(cluster):
     home = cluster.nodes[0]
     await home.put_turn("d", 0)
     home.engine.token_limit = 0
-    turn_input = TurnInput(message="hello")
+    turn_input = ChatInput((Message("user", "hello"),))
     call = TurnCall("alice/branch", 0, turn_input, False, is_new_dialogue=True, parent_key=KEY)
     task = asyncio.create_task(home.dialogues.home.run_turn(call, None))
     await wait_until(lambda: "alice/branch" in home.engine.caches)

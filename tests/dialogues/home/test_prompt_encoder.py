@@ -29,7 +29,7 @@ async def test_oversized_prompt_is_refused_after_tokenizing_a_part(cluster, monk
         return encode_and_count
 
     tokenizer_type = type(MODEL.tokenizer)
-    for name in ("encode_text", "encode_prompt"):
+    for name in ("encode_text", "frame_messages"):
         monkeypatch.setattr(tokenizer_type, name, count_tokens(getattr(tokenizer_type, name)))
     with pytest.raises(ContextLengthExceededError, match="context limit of 32768 tokens"):
         await cluster.nodes[0].put_turn("d", 0, **fields)

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from stickymoe.capacity.selection import select_standby_nodes
 from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
 from stickymoe.dialogues.messages import Redirect, TurnCall
-from stickymoe.schema import TurnInput
+from stickymoe.model.chat_input import ChatInput
+from stickymoe.schema import Message
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import MODEL, FakeCopier, verify_history
 from tests.support.waiting import wait_until
@@ -118,7 +119,7 @@ async def test_a_home_that_has_lost_its_cache_restores_it(cluster):
 
 async def test_a_turn_that_the_standby_node_redirects_keeps_its_copy(cluster):
     home, standby, _ = await start_long_dialogue(cluster)
-    call = TurnCall(KEY, 1, TurnInput(message="hello"), is_streamed=False)
+    call = TurnCall(KEY, 1, ChatInput((Message("user", "hello"),)), is_streamed=False)
     assert await standby.dialogues.home.run_turn(call, None) == Redirect(home.config.name)
     assert KEY in standby.engine.caches
 
@@ -135,6 +136,6 @@ async def test_a_first_turn_that_changes_its_home_reports_no_cached_tokens(clust
     old_home, new_home, _ = cluster.nodes
     await old_home.log.open_dialogue(KEY).take_over()
     old_home.engine.caches[KEY] = MODEL.tokenizer.encode_prompt("hello", None, True).tolist()
-    call = TurnCall(KEY, 0, TurnInput(message="hello"), is_streamed=False)
+    call = TurnCall(KEY, 0, ChatInput((Message("user", "hello"),)), is_streamed=False)
     saved = await new_home.dialogues.home.run_turn(call.exclude_node(old_home.config.name), None)
     assert saved.complete.usage.cached_tokens == 0

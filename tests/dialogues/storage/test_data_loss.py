@@ -9,9 +9,11 @@ import pytest
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import NotFoundError, UnavailableError
-from stickymoe.schema import TurnInput
+from stickymoe.model.chat_input import ChatInput
+from stickymoe.schema import Message
 from tests.support.configs import create_nearest_home_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
+from tests.support.disks import read_file_bytes
 from tests.support.waiting import wait_until
 from tests.turn_log.test_rebalance import rebalance_until_complete
 
@@ -74,9 +76,7 @@ async def test_repeated_erasure_finds_a_dialogue_whose_deletion_was_lost(loss):
     dialogue_id, user = loss.find_dialogue_id(is_lost=True), loss.find_user(is_lost=False)
     await loss.home.put_turn(dialogue_id, 0, "confidential", user=user)
     directory = loss.lagging.config.data_dir
-    await wait_until(
-        lambda: any(b"confidential" in p.read_bytes() for p in directory.glob("turn*"))
-    )
+    await wait_until(lambda: b"confidential" in read_file_bytes(directory))
     await loss.lagging.stop()
     await loss.erase_user(user)
     await loss.recover_shards()
@@ -93,7 +93,9 @@ async def test_running_turn_is_not_saved_on_another_history(loss):
     await loss.lagging.stop()
     await home.put_turn(dialogue_id, 0, "lost")
     home.engine.token_limit = 1
-    call = TurnCall(f"alice/{dialogue_id}", 1, TurnInput(message="next", max_tokens=12), True)
+    call = TurnCall(
+        f"alice/{dialogue_id}", 1, ChatInput((Message("user", "next"),), max_tokens=12), True
+    )
     events = []
     turn = asyncio.create_task(home.dialogues.home.run_turn(call, events.append))
     await wait_until(lambda: events)

@@ -45,7 +45,6 @@ class DialogueService:
 
         Cancelling the call counts as the client's disconnect.
         """
-        call.turn_input.check_index(call.index)
         run, replay = partial(self.route_turn, call), partial(self.replay_turn, call)
         return await self.run_within_limits(tenant, run, replay, sink, busy_message)
 

@@ -40,13 +40,13 @@ from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.record_keys import build_dialogue_key
 from stickymoe.dialogues.storage.records import (
     HistoryCodec,
-    TurnRecord,
     collect_user_keys,
     count_context_tokens,
     decode_record,
     encode_record,
     has_complete_index,
 )
+from stickymoe.dialogues.storage.turn_record import TurnRecord
 from stickymoe.dialogues.storage.user_index import UserIndex
 from stickymoe.dialogues.turn_indexer import TurnIndexer
 from stickymoe.engine.interface import GenerationRequest, GenerationResult, InferenceEngine
@@ -69,6 +69,7 @@ from stickymoe.turn_log.service import DialogueLog, HistoryToken, TurnLog
 # About 1,000 dialogues of the standard workload. An evicted view costs one more quorum read.
 VIEW_CACHE_BYTES_PER_CORE = 24 << 20
 VIEW_OVERHEAD_BYTES = 4096
+CACHED_TOKEN_BYTES = 2
 # At shutdown, lets the last outcomes reach their entry nodes before the transport closes.
 RELAY_DELIVERY_TIME_S = 0.1
 # Lets another node finish a takeover, and a retry return, before the log is read.
@@ -95,7 +96,7 @@ class Home:
         record_writer: RecordWriter,
     ) -> None:
         self.codec = codec
-        self._encoder = PromptEncoder(codec.model, codec.context_limit)
+        self._encoder = PromptEncoder(codec)
         self.user_index = UserIndex(turn_log)
         self._prompt_logs = PromptLogs(turn_log, record_writer)
         self.openai_tenants = OpenAiTenants(turn_log, tasks)
@@ -150,6 +151,7 @@ class Home:
         while True:
             if may_restore_cache and self._can_start_turn(call, view):
                 may_restore_cache = False
+                await self._encoder.cache_history(view)
                 await self._standby.restore_cache(call.key, view.payloads)
             turn = self._running.get(call.key)
             is_next_index = call.index == len(view.payloads) and not view.is_deleted
@@ -252,7 +254,7 @@ class Home:
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
         # At the OpenAI endpoints, the token ids in a history come from saved turns only.
         return await self._encoder.encode_prompt(
-            call.turn_input, call.index == 0, bool(call.origin.request_id), call.saved_reply_count
+            call.turn_input, call.index == 0, bool(call.origin.request_id)
         )
 
     def _can_join(self, turn: RunningTurn, call: TurnCall) -> bool:
@@ -261,7 +263,9 @@ class Home:
         prompt_tokens = len(turn.request.prompt_token_ids)
         return call.origin.is_same_request(turn.call.origin) or (
             call.origin.may_repeat(turn.call.origin)
-            and self.codec.is_duplicate(call.turn_input, turn.resolved_input, prompt_tokens)
+            and self.codec.is_duplicate(
+                call.turn_input, turn.resolved_input, prompt_tokens, self.codec.context_limit
+            )
         )
 
     def _declines_branch(self, call: TurnCall) -> bool:
@@ -337,8 +341,11 @@ class Home:
         return Saved(record.to_complete_event(call.index, view.saved_on), token_ids)
 
     def _retain_view(self, key: str, view: DialogueLog, idle_s: float = 0.0) -> None:
-        self._views.put(key, view, VIEW_OVERHEAD_BYTES + sum(map(len, view.payloads)))
-        self._balancer.committed_load.record(key, count_context_tokens(view.payloads), idle_s)
+        payloads = view.payloads
+        token_count = count_context_tokens(payloads)
+        size = VIEW_OVERHEAD_BYTES + sum(map(len, payloads)) + CACHED_TOKEN_BYTES * token_count
+        self._views.put(key, view, size)
+        self._balancer.committed_load.record(key, token_count, idle_s)
 
     async def _start_turn(
         self,
@@ -348,7 +355,7 @@ class Home:
         sink: EventSink | None,
         arrival_ns: int,
     ) -> TurnOutcome:
-        context_ids = np.concatenate((self.codec.build_history(view.payloads), prompt_ids))
+        context_ids = np.concatenate((self.codec.get_history(view), prompt_ids))
         try:
             resolved_input = self.codec.apply_defaults(call.turn_input, len(context_ids))
         except ContextLengthExceededError:
@@ -470,22 +477,19 @@ class Home:
     ) -> TurnRecord:
         context_ids = turn.request.prompt_token_ids
         prompt_ids = context_ids[-turn.request.new_token_count :]
-        reply_ids = result.output_token_ids
-        if turn.has_stop_match:  # A stop string may begin inside a token.
-            reply_ids = self.codec.tokenizer.encode_text(reply).tolist()
         cached_count = result.num_cached_tokens
         if turn.call.origin.request_id and turn.call.index:
             # The cache may continue with the cancelled turn of another conversation.
             cached_count = min(cached_count, len(context_ids) - len(prompt_ids))
         return TurnRecord(
-            turn_input=turn.resolved_input,
-            packed_prompt_ids=self.codec.pack_token_ids(prompt_ids),
-            packed_reply_ids=self.codec.pack_token_ids(reply_ids),
-            reply=reply,
+            compressed_content=self.codec.compress_turn(
+                turn.resolved_input, reply, result.output_token_ids, turn.has_stop_match
+            ),
+            prompt_digest=self.codec.compute_prompt_digest(prompt_ids),
             finish_reason="stop" if turn.has_stop_match else result.finish_reason,
             state_digest=result.state_digest,
             usage=Usage(len(context_ids), cached_count, len(result.output_token_ids)),
-            chat_format=self.codec.model.chat_format,
+            model=self.codec.model_identity,
             home_node=self._address.name,
             home_site=self._address.site,
             expert_sites=result.expert_sites,

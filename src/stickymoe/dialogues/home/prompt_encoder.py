@@ -8,45 +8,57 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec import UNSET
 
+from stickymoe.dialogues.storage.records import HistoryCodec, count_content_bytes
 from stickymoe.errors import ContextLengthExceededError
 from stickymoe.model.arrays import Int32Array
-from stickymoe.model.prompt import check_imported_replies, encode_turn_prompt
-from stickymoe.model.registry import Model
-from stickymoe.schema import TurnInput
+from stickymoe.model.chat_input import ChatInput, render_text
+from stickymoe.model.prompt import check_messages, encode_messages
+from stickymoe.turn_log.service import DialogueLog
 
 MAX_INLINE_TOKENIZE_CHARACTERS = 4096
+MAX_INLINE_MESSAGE_COUNT = 32
 CHUNK_CHARACTERS = 1 << 16
 # A chunk boundary adds a few tokens, and the text of an invalid byte's token id takes three.
 TOKEN_COUNT_MARGIN = 4
 
 
 class PromptEncoder:
-    def __init__(self, model: Model, context_limit: int) -> None:
-        self._model = model
-        self._context_limit = context_limit
+    def __init__(self, codec: HistoryCodec) -> None:
+        self._codec = codec
+        self._model = codec.model
+        self._context_limit = codec.context_limit
         self._short_executor = ThreadPoolExecutor(2, "tokenize-short")
         self._long_executor = ThreadPoolExecutor(1, "tokenize-long")
 
+    async def cache_history(self, view: DialogueLog) -> None:
+        """Tokenize a long history in a thread, so that `HistoryCodec.get_history` need not."""
+        payloads = self._codec.list_uncached_payloads(view)
+        if (
+            len(payloads) > MAX_INLINE_MESSAGE_COUNT
+            or count_content_bytes(payloads) > MAX_INLINE_TOKENIZE_CHARACTERS
+        ):
+            await asyncio.get_running_loop().run_in_executor(
+                self._short_executor, self._codec.cache_history, view, view.payloads
+            )
+
     async def encode_prompt(
-        self,
-        turn_input: TurnInput,
-        is_first_turn: bool,
-        has_sampled_ids: bool,
-        saved_reply_count: int,
+        self, turn_input: ChatInput, is_first_turn: bool, has_sampled_ids: bool
     ) -> Int32Array:
-        """Like `encode_turn_prompt`. Raises ContextLengthExceededError far over the limit."""
+        """Check and encode the messages. Raises ContextLengthExceededError far over the limit."""
+        messages = turn_input.messages
 
         def encode() -> Int32Array:
-            check_imported_replies(self._model, turn_input, saved_reply_count)
-            return encode_turn_prompt(self._model, turn_input, is_first_turn, has_sampled_ids)
+            check_messages(self._model, messages, has_sampled_ids)
+            return encode_messages(self._model, messages, is_first_turn)
 
-        texts = _list_texts(turn_input, saved_reply_count)
-        character_count = sum(map(len, texts))
-        if character_count <= MAX_INLINE_TOKENIZE_CHARACTERS and not turn_input.history:
+        character_count = turn_input.count_characters()
+        is_short = character_count <= MAX_INLINE_TOKENIZE_CHARACTERS
+        if is_short and len(messages) <= MAX_INLINE_MESSAGE_COUNT:
             return encode()
         loop, executor = asyncio.get_running_loop(), self._short_executor
         if character_count > CHUNK_CHARACTERS:
             executor = self._long_executor
+            texts = [render_text(item) for item in messages if item.token_ids is UNSET]
             await loop.run_in_executor(executor, self._check_length, texts)
         return await loop.run_in_executor(executor, encode)
 
@@ -61,18 +73,3 @@ class PromptEncoder:
                         f"history and message ({sum(map(len, texts))} characters) "
                         f"exceed the context limit of {self._context_limit} tokens"
                     )
-
-
-def _list_texts(turn_input: TurnInput, saved_reply_count: int) -> list[str]:
-    """Return the texts that are tokenized, for the prompt or for the check of role markers."""
-    history = turn_input.history or ()
-    return [
-        turn_input.system or "",
-        turn_input.message,
-        *(exchange.message for exchange in history),
-        *(
-            exchange.reply
-            for index, exchange in enumerate(history)
-            if exchange.reply_token_ids is UNSET or index >= saved_reply_count
-        ),
-    ]

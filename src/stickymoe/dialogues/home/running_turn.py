@@ -16,9 +16,9 @@ from stickymoe.engine.interface import (
 )
 from stickymoe.engine.turn_phases import record_phases
 from stickymoe.errors import BusyError, RetryableError, ServiceError, UnavailableError
+from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import IncrementalDecoder
-from stickymoe.schema import TurnInput
 
 MAX_ATTACHED_REQUESTS = 256
 KEEP_ALIVE_INTERVAL_S = 4.0
@@ -37,7 +37,7 @@ class RunningTurn:
     def __init__(
         self,
         call: TurnCall,
-        resolved_input: TurnInput,
+        resolved_input: ChatInput,
         request: GenerationRequest,
         engine: InferenceEngine,
         decoder: IncrementalDecoder,
@@ -50,7 +50,7 @@ class RunningTurn:
         self.resolved_input = resolved_input
         self.request = request
         self.outcome: asyncio.Future[TurnOutcome] = asyncio.get_running_loop().create_future()
-        self._decoder = StopDecoder(decoder, resolved_input.stop or ())
+        self._decoder = StopDecoder(decoder, resolved_input.stop)
         self._text_parts: list[str] = []
         self._token_ids: list[int] = []
         self._client_count = 0

@@ -1,75 +1,50 @@
-"""The payload that the turn log stores for one turn, and the context built from payloads."""
+"""Converts the turn log's payloads to records, token ids and the turns of the dialogue API."""
 
-import math
+import logging
 from collections.abc import Sequence
+from weakref import WeakKeyDictionary
 
 import msgspec
 import numpy as np
+import xxhash
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
-from stickymoe.dialogues.messages import TurnOrigin
-from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
-from stickymoe.model.arrays import Int32Array
-from stickymoe.model.registry import Model
-from stickymoe.schema import (
-    DEFAULT_MAX_TOKENS,
-    ChatFormat,
-    CompleteEvent,
-    Exchange,
-    FinishReason,
-    Turn,
-    TurnInput,
-    Usage,
-    resolve_max_tokens,
+from stickymoe.dialogues.storage.released_records import ReleasedRecord
+from stickymoe.dialogues.storage.turn_record import (
+    CompressedContent,
+    ModelIdentity,
+    TurnContent,
+    TurnRecord,
+    compress_content,
 )
+from stickymoe.errors import InvalidRequestError
+from stickymoe.model.arrays import Int32Array
+from stickymoe.model.chat_input import ChatInput, to_turn
+from stickymoe.model.prompt import encode_messages
+from stickymoe.model.registry import Model
+from stickymoe.schema import DEFAULT_MAX_TOKENS, Exchange, Message, Turn, resolve_max_tokens
+from stickymoe.turn_log.service import DialogueLog
 
+logger = logging.getLogger(__name__)
 
-class TurnRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """A saved turn. The tag is the format version, and `turn_input.max_tokens` is resolved."""
-
-    turn_input: TurnInput
-    packed_prompt_ids: bytes
-    packed_reply_ids: bytes
-    reply: str
-    finish_reason: FinishReason
-    state_digest: str
-    usage: Usage
-    home_node: str
-    home_site: str
-    expert_sites: tuple[str, ...] = ()
-    finished_at_s: float = math.inf
-    """Unix time by the home's `ClusterClock`. A turn without it never expires."""
-    chat_format: ChatFormat = ChatFormat()
-    origin: TurnOrigin = TurnOrigin()
-    context_limit: int | None = None
-    """The limit under which `max_tokens` was resolved. Earlier releases did not save it."""
-    is_indexed: bool = False
-    """Whether `TurnIndexer` has written its records for this turn and all earlier ones."""
-
-    def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
-        return CompleteEvent(
-            index=index,
-            reply=self.reply,
-            finish_reason=self.finish_reason,
-            state_digest=self.state_digest,
-            home=self.home_site,
-            saved_on=list(saved_on),
-            usage=self.usage,
-            expert_sites=self.expert_sites,
-        )
-
-
-decode_record = msgspec.msgpack.Decoder(TurnRecord).decode
+_decoder = msgspec.msgpack.Decoder(TurnRecord | ReleasedRecord)
 
 
 def encode_record(record: TurnRecord) -> bytes:
     """Raises InvalidRequestError for a record that `decode_record` would refuse."""
     payload = msgspec.msgpack.encode(record)
     try:
-        decode_record(payload)  # msgspec checks constraints only when it decodes.
+        _ = decode_record(payload).content  # msgspec checks types only when it decodes.
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"the turn cannot be saved: {error}") from None
     return payload
+
+
+def decode_record(payload: bytes) -> TurnRecord:
+    record: TurnRecord | ReleasedRecord = _decoder.decode(payload)
+    return record if isinstance(record, TurnRecord) else record.to_record()
 
 
 def count_context_tokens(payloads: Sequence[bytes]) -> int:
@@ -81,6 +56,10 @@ def count_context_tokens(payloads: Sequence[bytes]) -> int:
         return 0
     usage = decode_record(payloads[-1]).usage
     return usage.prompt_tokens + usage.completion_tokens
+
+
+def count_content_bytes(payloads: Sequence[bytes]) -> int:
+    return sum(decode_record(item).compressed_content.uncompressed_size for item in payloads)
 
 
 def has_complete_index(payloads: Sequence[bytes]) -> bool:
@@ -99,8 +78,8 @@ def resolve_user_keys(user_keys: tuple[str, ...], payloads: Sequence[bytes]) -> 
 def decode_context(payloads: Sequence[bytes]) -> tuple[str | None, tuple[Exchange, ...]]:
     """Return the system message and the text of all exchanges. `payloads` must not be empty."""
     records = list(map(decode_record, payloads))
-    first_input = records[0].turn_input
-    exchanges = (Exchange(record.turn_input.message, record.reply) for record in records)
+    first_input = to_turn(records[0].turn_input)
+    exchanges = (Exchange(item.turn_input.messages[-1].content, item.reply) for item in records)
     return first_input.system, (*(first_input.history or ()), *exchanges)
 
 
@@ -111,62 +90,127 @@ class HistoryCodec:
         self.model = model
         self.tokenizer = model.tokenizer
         self.context_limit = model.config.get_context_limit(context_limit)
-        self._chat_format = model.chat_format
+        self.model_identity = ModelIdentity(model.chat_format, model.config.name, model.fingerprint)
         self._token_dtype = np.min_scalar_type(model.config.vocab_size - 1).newbyteorder("<")
-        self._packed_suffix_ids = self.pack_token_ids(self.tokenizer.reply_suffix_token_ids)
+        # For each open view: the payloads that were tokenized, and their packed token ids.
+        self._histories = WeakKeyDictionary[DialogueLog, tuple[list[bytes], bytes]]()
 
-    def pack_token_ids(self, token_ids: ArrayLike) -> bytes:
-        return np.asarray(token_ids).astype(self._token_dtype).tobytes()
+    def compress_turn(
+        self, turn_input: ChatInput, reply: str, sampled_ids: Sequence[int], has_stop_match: bool
+    ) -> CompressedContent:
+        packed_ids = self._pack_token_ids(sampled_ids)
+        is_canonical = packed_ids == self._pack_token_ids(self.tokenizer.encode_text(reply))
+        return compress_content(
+            TurnContent(turn_input, reply, None if is_canonical else packed_ids, has_stop_match)
+        )
+
+    def compute_prompt_digest(self, prompt_ids: Int32Array) -> int:
+        return xxhash.xxh32_intdigest(self._pack_token_ids(prompt_ids))
+
+    def get_sampled_token_ids(self, record: TurnRecord) -> list[int]:
+        return list(self._get_sampled_ids(record).tolist())
 
     def build_history(self, payloads: Sequence[bytes]) -> Int32Array:
         """Return the token ids that precede the next turn's prompt."""
-        packed_ids = b"".join(
-            record.packed_prompt_ids + record.packed_reply_ids + self._packed_suffix_ids
-            for record in map(decode_record, payloads)
-        )
-        return self._unpack_token_ids(packed_ids)
+        return self._unpack_token_ids(self._encode_turns(payloads, 0))
 
-    def apply_defaults(self, turn_input: TurnInput, prompt_tokens: int) -> TurnInput:
+    def get_history(self, view: DialogueLog) -> Int32Array:
+        """Like `build_history`, but tokenizes only the turns that are new to `view`."""
+        return self._unpack_token_ids(self.cache_history(view, view.payloads))
+
+    def cache_history(self, view: DialogueLog, payloads: list[bytes]) -> bytes:
+        """Tokenize `payloads`, the turns of `view`. May run in another thread."""
+        turn_count, packed_ids = self._get_cached_history(view, payloads)
+        packed_ids += self._encode_turns(payloads, turn_count)
+        self._histories[view] = payloads, packed_ids
+        return packed_ids
+
+    def list_uncached_payloads(self, view: DialogueLog) -> list[bytes]:
+        payloads = view.payloads
+        return payloads[self._get_cached_history(view, payloads)[0] :]
+
+    def list_messages(self, payloads: Sequence[bytes]) -> list[Message]:
+        """Return the input and the reply of each turn, without a response's `instructions`."""
+        messages: list[Message] = []
+        for record in map(decode_record, payloads):
+            fields = record.turn_input.response_fields
+            messages += record.turn_input.messages[bool(fields and fields.has_instructions) :]
+            token_ids = self._get_ambiguous_ids(record)
+            messages.append(Message("assistant", record.reply, token_ids=token_ids))
+        return messages
+
+    def apply_defaults(self, turn_input: ChatInput, prompt_tokens: int) -> ChatInput:
         """Resolve `max_tokens`. Raises ContextLengthExceededError."""
         max_tokens = resolve_max_tokens(turn_input.max_tokens, prompt_tokens, self.context_limit)
-        return msgspec.structs.replace(turn_input, max_tokens=max_tokens)
+        return replace(turn_input, max_tokens=max_tokens)
 
     def is_duplicate(
         self,
-        turn_input: TurnInput,
-        resolved: TurnInput,
+        turn_input: ChatInput,
+        resolved: ChatInput,
         prompt_tokens: int,
-        context_limit: int | None = None,
+        context_limit: int | None,
     ) -> bool:
-        """Return whether `turn_input` equals `resolved` after the defaults of `context_limit`."""
-        max_tokens = turn_input.max_tokens or DEFAULT_MAX_TOKENS
-        if msgspec.structs.replace(turn_input, max_tokens=max_tokens) == resolved:
-            return True  # Also if the context limit was higher when `resolved` was saved.
-        try:
-            max_tokens = resolve_max_tokens(
-                turn_input.max_tokens, prompt_tokens, context_limit or self.context_limit
-            )
-        except ContextLengthExceededError:
-            return False
-        return msgspec.structs.replace(turn_input, max_tokens=max_tokens) == resolved
+        """Return whether `turn_input` equals `resolved` after the defaults of `context_limit`.
+
+        If that limit is unknown, any value that some limit would have made the default matches.
+        """
+        max_tokens = turn_input.max_tokens
+        if max_tokens is None:
+            room = resolved.max_tokens if context_limit is None else context_limit - prompt_tokens
+            max_tokens = min(room or 0, DEFAULT_MAX_TOKENS)
+        return replace(turn_input, max_tokens=max_tokens) == resolved
 
     def decode_turn(self, index: int, payload: bytes) -> Turn:
         record = decode_record(payload)
-        reply_ids = self._unpack_token_ids(record.packed_reply_ids)
-        is_canonical = np.array_equal(self.tokenizer.encode_text(record.reply), reply_ids)
-        has_current_format = record.chat_format == self._chat_format
-        return Turn(
-            **msgspec.structs.asdict(record.turn_input),
+        chat_format = record.model.chat_format
+        return replace(
+            to_turn(record.turn_input),
             index=index,
             reply=record.reply,
             finish_reason=record.finish_reason,
             state_digest=record.state_digest,
-            reply_token_ids=msgspec.UNSET if is_canonical else reply_ids.tolist(),
-            chat_format=msgspec.UNSET if has_current_format else record.chat_format,
+            reply_token_ids=self._get_ambiguous_ids(record),
+            chat_format=UNSET if chat_format == self.model_identity.chat_format else chat_format,
         )
 
-    def get_sampled_token_ids(self, record: TurnRecord) -> list[int]:
-        return list(self._unpack_token_ids(record.packed_reply_ids).tolist())
+    def _get_cached_history(self, view: DialogueLog, payloads: list[bytes]) -> tuple[int, bytes]:
+        """A deletion or an accepted data loss replaces a view's payloads."""
+        cached_payloads, packed_ids = self._histories.get(view, ([], b""))
+        is_prefix = payloads[: len(cached_payloads)] == cached_payloads
+        return (len(cached_payloads), packed_ids) if is_prefix else (0, b"")
+
+    def _encode_turns(self, payloads: Sequence[bytes], start_index: int) -> bytes:
+        segments = []
+        for index, record in enumerate(map(decode_record, payloads[start_index:]), start_index):
+            model = self.model
+            if record.model.chat_format != self.model_identity.chat_format:
+                model = model.replace_chat_format(record.model.chat_format)
+            prompt_ids = encode_messages(model, record.turn_input.messages, index == 0)
+            if record.prompt_digest not in (None, self.compute_prompt_digest(prompt_ids)):
+                logger.warning("the tokenizer encodes saved turn %d differently than before", index)
+            suffix_ids = model.tokenizer.reply_suffix_token_ids
+            segments += [prompt_ids, self._get_history_ids(record), suffix_ids]
+        return b"".join(map(self._pack_token_ids, segments))
+
+    def _get_sampled_ids(self, record: TurnRecord) -> Int32Array:
+        if (packed_ids := record.content.packed_sampled_ids) is None:
+            return self.tokenizer.encode_text(record.reply)
+        return self._unpack_token_ids(packed_ids)
+
+    def _get_history_ids(self, record: TurnRecord) -> Int32Array:
+        if record.content.has_stop_match:
+            return self.tokenizer.encode_text(record.reply)
+        return self._get_sampled_ids(record)
+
+    def _get_ambiguous_ids(self, record: TurnRecord) -> list[int] | UnsetType:
+        """Return the ids of the reply in later contexts, unless its text determines them."""
+        token_ids = self._get_history_ids(record)
+        is_canonical = np.array_equal(self.tokenizer.encode_text(record.reply), token_ids)
+        return UNSET if is_canonical else token_ids.tolist()
+
+    def _pack_token_ids(self, token_ids: ArrayLike) -> bytes:
+        return np.asarray(token_ids).astype(self._token_dtype).tobytes()
 
     def _unpack_token_ids(self, packed_ids: bytes) -> Int32Array:
         return np.frombuffer(packed_ids, self._token_dtype).astype(np.int32)

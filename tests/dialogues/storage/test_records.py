@@ -1,0 +1,113 @@
+"""The stored turn, and the histories that are built from it."""
+
+import dataclasses
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.audit.stored_text import append_decompressed_text
+from stickymoe.dialogues.messages import TurnOrigin
+from stickymoe.dialogues.storage.records import HistoryCodec, decode_record, encode_record
+from stickymoe.dialogues.storage.turn_record import TurnRecord
+from stickymoe.model.chat_input import ChatInput, ResponseFields
+from stickymoe.model.prompt import encode_messages
+from stickymoe.model.registry import load_model
+from stickymoe.model.tokenizer import decode_reply
+from stickymoe.schema import Message, Usage
+
+MODEL = load_model("synthetic-small")
+CODEC = HistoryCodec(MODEL, 32_768)
+HELLO = ChatInput((Message("user", "hello"),))
+
+
+@dataclasses.dataclass(eq=False)
+class FakeView:
+    payloads: list
+
+
+def create_payload(turn_input=HELLO, sampled_ids=b"hi", stopped_reply=None):
+    reply = decode_reply(MODEL.tokenizer, sampled_ids) if stopped_reply is None else stopped_reply
+    prompt_ids = encode_messages(MODEL, turn_input.messages, True)
+    record = TurnRecord(
+        CODEC.compress_turn(turn_input, reply, list(sampled_ids), stopped_reply is not None),
+        CODEC.model_identity,
+        CODEC.compute_prompt_digest(prompt_ids),
+        context_limit=CODEC.context_limit,
+        finish_reason="stop",
+        state_digest="",
+        usage=Usage(len(prompt_ids), 0, len(sampled_ids)),
+        home_node="node",
+        home_site="site",
+        expert_sites=(),
+        finished_at_s=0.0,
+        origin=TurnOrigin(),
+    )
+    return encode_record(record)
+
+
+def frame_turn(reply_ids):
+    return list(b"\xfdhello\xfe%b\xff" % reply_ids)
+
+
+@pytest.mark.parametrize(
+    ("sampled_ids", "stopped_reply", "history_ids"),
+    [
+        (b"hi", None, b"hi"),
+        (b"h\x80", None, b"h\x80"),
+        (b"hi END", "hi ", b"hi "),
+        (b"", None, b""),
+    ],
+)
+def test_record_gives_the_sampled_ids_and_the_history(sampled_ids, stopped_reply, history_ids):
+    payload = create_payload(HELLO, sampled_ids, stopped_reply)
+    assert CODEC.get_sampled_token_ids(decode_record(payload)) == list(sampled_ids)
+    assert CODEC.build_history([payload]).tolist() == frame_turn(history_ids)
+    messages = [*CODEC.list_messages([payload]), *HELLO.messages]
+    assert encode_messages(MODEL, messages, True).tolist()[:-7] == frame_turn(history_ids)
+
+
+def test_text_is_compressed_and_still_found_by_the_checks_for_deleted_text():
+    payload = create_payload(ChatInput((Message("user", "a private sentence " * 500),)))
+    assert len(payload) < 400 and b"private" not in payload
+    assert b"a private sentence" in append_decompressed_text(b"page" + payload + b"page")
+
+
+def test_view_is_tokenized_once_unless_its_turns_are_replaced():
+    view = FakeView([create_payload(HELLO, b"a")])
+    assert CODEC.get_history(view).tolist() == frame_turn(b"a")
+    view.payloads = [*view.payloads, create_payload(HELLO, b"b")]
+    assert CODEC.list_uncached_payloads(view) == view.payloads[1:]
+    assert CODEC.get_history(view).tolist() == frame_turn(b"a") + frame_turn(b"b")
+    view.payloads = [create_payload(HELLO, b"c"), view.payloads[1]]
+    assert CODEC.get_history(view).tolist() == frame_turn(b"c") + frame_turn(b"b")
+
+
+def test_changed_tokenization_is_reported(caplog):
+    payload = encode_record(replace(decode_record(create_payload()), prompt_digest=1))
+    assert CODEC.build_history([payload]).tolist() == frame_turn(b"hi")
+    assert "encodes saved turn 0 differently" in caplog.text
+
+
+def test_instructions_are_not_inherited():
+    messages = (Message("system", "instructions"), *HELLO.messages)
+    payload = create_payload(ChatInput(messages, response_fields=ResponseFields(True)))
+    assert CODEC.list_messages([payload]) == [*HELLO.messages, Message("assistant", "hi")]
+
+
+def test_field_of_a_later_version_is_not_ignored():
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.convert([[{"role": "user", "tool_calls": [1]}]], ChatInput)
+
+
+@pytest.mark.parametrize(
+    ("saved_max_tokens", "saved_limit", "expected"),
+    [(93, 100, True), (256, 1000, True), (93, 1000, False), (93, None, True), (300, None, False)],
+)
+def test_default_max_tokens_is_compared_under_the_limit_of_the_saved_turn(
+    saved_max_tokens, saved_limit, expected
+):
+    saved = replace(HELLO, max_tokens=saved_max_tokens)
+    for codec in (CODEC, HistoryCodec(MODEL, 50)):
+        assert codec.is_duplicate(HELLO, saved, 7, saved_limit) == expected
+        assert codec.is_duplicate(saved, saved, 7, saved_limit)
