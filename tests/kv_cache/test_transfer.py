@@ -78,6 +78,13 @@ async def test_a_drop_at_the_target_ends_its_copy_and_leaves_nothing(tmp_path, i
         assert target.get_usage().cache_count == 0 and not list((tmp_path / "target").iterdir())
 
 
+async def test_a_short_last_chunk_does_not_overtake_the_others(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.transfer._CHUNK_BYTES", 35 * SMALL_BLOCK_BYTES)
+    async with start_pair(tmp_path) as (transfer, _, target):
+        assert await transfer.send_cache(TARGET, "a")
+        assert await run_turn(target, "a", TOKEN_IDS) == 9000
+
+
 async def test_send_reports_failures(tmp_path):
     async with start_pair(tmp_path) as (transfer, source, target):
         assert not await transfer.send_cache(TARGET, "absent")

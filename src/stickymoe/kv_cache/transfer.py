@@ -5,10 +5,8 @@ stores each chunk by itself and leases nothing in between, so no turn waits for 
 either end stops the copy, and the next one resumes after its complete blocks.
 """
 
-import asyncio
 import logging
 import sys
-from collections import defaultdict
 
 import msgspec
 import numpy as np
@@ -17,14 +15,12 @@ from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
 from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
-from stickymoe.tasks import run_pipelined
 from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
 
-_CHUNK_BYTES = 1 << 20
-_MAX_PENDING_CHUNKS = 3
+_CHUNK_BYTES = 2 << 20
 
 
 class _Prefix(msgspec.Struct, array_like=True):
@@ -55,7 +51,6 @@ class CacheTransfer:
     def __init__(self, manager: KvCacheManager, transport: Transport) -> None:
         self._transport = transport
         self._manager = manager
-        self._store_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         transport.register_stream(_OFFER, self._count_held_tokens)
         transport.register_stream(_STORE, self._store_chunk)
         transport.register_stream(_REQUEST, self._send_requested_cache)
@@ -94,28 +89,22 @@ class CacheTransfer:
             return
         block_indices = range(held_count // BLOCK_SIZE, count_blocks(len(token_ids)))
         step = max(1, _CHUNK_BYTES // manager.pool[:, 0].size)
-        runs = [block_indices[start : start + step] for start in range(0, len(block_indices), step)]
-        order_lock = asyncio.Lock()
 
         def check_source() -> None:
             is_current = manager.get_entry(key) is entry and entry.version == version
             if not is_current or len(entry.token_ids) < len(token_ids):
                 raise NotFoundError("the cache changed during the copy")
 
-        async def send_chunk(run: range) -> bool:
-            async with order_lock:  # Chunks must leave in order, also if a read from disk is slow.
-                check_source()
-                blocks = await manager.read_blocks(entry, run, range(len(manager.pool)))
-                check_source()
+        # One at a time: the fragments of concurrent calls alternate, so a short one would overtake.
+        for start in range(0, len(block_indices), step):
+            run = block_indices[start : start + step]
+            check_source()
+            blocks = await manager.read_blocks(entry, run, range(len(manager.pool)))
+            check_source()
             prefix = _Prefix(key, token_ids[: run.stop * BLOCK_SIZE].tobytes(), epoch)
             chunk = _Chunk(prefix, blocks.reshape(-1).data, is_standby)
-            return await self._transport.call_stream(peer, _STORE, chunk, _ignore_item)
-
-        def check_result(_run: range, is_stored: bool) -> None:
-            if not is_stored:
+            if not await self._transport.call_stream(peer, _STORE, chunk, _ignore_item):
                 raise NotFoundError("the peer did not store a chunk")
-
-        await run_pipelined(send_chunk, check_result, runs, _MAX_PENDING_CHUNKS)
 
     async def _send_requested_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
         return await self.send_cache(peer, key)
@@ -125,17 +114,16 @@ class CacheTransfer:
         entry = self._manager.get_entry(prefix.key)
         return entry.count_common_tokens(np.frombuffer(prefix.token_ids, np.int32)) if entry else 0
 
-    async def _store_chunk(self, peer: str, chunk: _Chunk, _send: ItemCallback) -> bool:
+    async def _store_chunk(self, _peer: str, chunk: _Chunk, _send: ItemCallback) -> bool:
         layer_count, _, block_bytes = self._manager.pool.shape
         if not chunk.blocks or len(chunk.blocks) % (layer_count * block_bytes):
             raise NotFoundError(f"a chunk of {len(chunk.blocks)} bytes has no whole blocks")
         blocks = np.frombuffer(chunk.blocks, np.uint8).reshape(layer_count, -1, block_bytes)
         token_ids = np.frombuffer(chunk.prefix.token_ids, np.int32)
-        async with self._store_locks[peer]:
-            self._check_compatibility(chunk.prefix)
-            return await self._manager.append_blocks(
-                chunk.prefix.key, token_ids, blocks, chunk.is_standby
-            )
+        self._check_compatibility(chunk.prefix)
+        return await self._manager.append_blocks(
+            chunk.prefix.key, token_ids, blocks, chunk.is_standby
+        )
 
     def _check_compatibility(self, prefix: _Prefix) -> None:
         if prefix.layout_version != LAYOUT_VERSION:
