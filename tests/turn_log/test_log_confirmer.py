@@ -31,7 +31,7 @@ async def create_cluster(tmp_path, monkeypatch):
     clusters = []
 
     async def create_cluster(text, keys=KEYS, site_count=3, node_count=1):
-        topology = create_topology(site_count, {"node_count": node_count})
+        topology = create_topology(site_count, {"node_count": node_count}, log_replicas=3)
         clusters.append(LogCluster(create_node_configs(tmp_path / str(len(clusters)), topology)))
         await start_cluster(cluster := clusters[-1])
         await append_to_all_replicas(cluster, text, keys)

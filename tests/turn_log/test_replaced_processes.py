@@ -66,7 +66,7 @@ async def test_restarted_peer_raises_no_fence_while_the_address_is_silent(cluste
 
 
 async def test_restored_node_gets_the_map_although_its_old_peers_are_gone(tmp_path):
-    cluster = LogCluster(create_node_configs(tmp_path, create_topology(site_count=6)))
+    cluster = LogCluster(create_node_configs(tmp_path, create_topology(6, log_replicas=3)))
     old_nodes, new_nodes = cluster.nodes[:3], cluster.nodes[3:]
     restored = old_nodes[0]
     try:

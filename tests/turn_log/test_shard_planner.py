@@ -3,6 +3,7 @@
 import random
 import zlib
 from collections import Counter
+from itertools import permutations
 from pathlib import Path
 
 import msgspec
@@ -58,7 +59,7 @@ def apply_all_steps(shard_map, targets, lost=()):
     while planned := plan_next_map(shard_map, targets, lost, create_ready_reports(shard_map, lost)):
         assert planned.version == shard_map.version + 1
         assert planned.log_index < 100
-        assert count_distinct(planned, "site") == {3}
+        assert count_distinct(planned, "site") == {shard_map.replica_count}
         for shard, replicas in planned.shards.items():
             added = set(replicas.members) - set(shard_map.shards[shard].members)
             assert len(added) <= 1
@@ -77,6 +78,49 @@ def test_first_map_uses_distinct_zones_and_is_stable(scenario):
     assert count_shards(shard_map).keys() == nodes.keys()
     assert shard_map == create_shard_map(dict(reversed(nodes.items())))
     assert apply_all_steps(shard_map, nodes) == (shard_map, 0)
+
+
+def count_mean_peers(shard_map):
+    pairs = {pair for item in shard_map.shards.values() for pair in permutations(item.members, 2)}
+    return len(pairs) / len(shard_map.locations)
+
+
+@pytest.mark.parametrize("scenario", ["one-metro", "two-metros", "dunmere"])
+def test_five_replicas_are_at_five_sites(scenario):
+    nodes = load_nodes(scenario)
+    shard_map = create_shard_map(nodes, replica_count=5)
+
+    assert count_distinct(shard_map, "site") == {5}
+    assert count_distinct(shard_map, "zone") == {
+        min(5, len({item.zone for item in nodes.values()}))
+    }
+    assert count_shards(shard_map).keys() == nodes.keys()
+    assert apply_all_steps(shard_map, nodes) == (shard_map, 0)
+
+
+def test_five_replicas_add_no_peers_in_a_large_cluster():
+    nodes = load_nodes("dunmere")
+    assert count_mean_peers(create_shard_map(nodes, replica_count=5)) <= count_mean_peers(
+        create_shard_map(nodes)
+    )
+
+
+def test_replica_groups_survive_site_changes():
+    nodes = load_nodes("dunmere")
+    initial_nodes = {node: item for node, item in nodes.items() if item.site != "edge-a1"}
+    lost = {node for node, item in nodes.items() if item.site in ("edge-a2", "edge-b1")}
+    targets = {node: item for node, item in nodes.items() if node not in lost}
+    first_map = create_shard_map(initial_nodes, replica_count=5)
+    check_lost_nodes(first_map, lost)
+
+    shard_map, _ = apply_all_steps(first_map, targets, lost)
+
+    assert lost and shard_map.locations == targets
+    assert (
+        len({frozenset(item.members) for item in shard_map.shards.values()})
+        <= shard_map.shard_count // 4
+    )
+    assert max(loads := count_shards(shard_map).values()) - min(loads) <= 8
 
 
 def test_first_map_and_key_hash_are_frozen():

@@ -2,6 +2,7 @@
 
 import pytest
 
+import tests.turn_log.simulation.quorum_races  # noqa: F401
 from tests.turn_log.simulation.membership_races import MEMBERSHIP_RACES, SteppedCluster
 from tests.turn_log.simulation.mutations import MUTATIONS
 from tests.turn_log.simulation.races import RACES, ScriptedCluster
@@ -9,12 +10,12 @@ from tests.turn_log.simulation.schedule import run_schedule
 from tests.turn_log.simulation.search import find_violation
 
 SCRIPTED_MUTATIONS = {mutation: race for race in RACES for mutation in RACES[race]}
-MEMBERSHIP_MUTATIONS = {
-    mutation: (race, violation)
-    for race, (violation, mutations) in MEMBERSHIP_RACES.items()
+MEMBERSHIP_MUTATIONS = [
+    (mutation, race)
+    for race, (_, mutations, _) in MEMBERSHIP_RACES.items()
     for mutation in mutations
-}
-RANDOM_MUTATIONS = sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS - MEMBERSHIP_MUTATIONS.keys())
+]
+RANDOM_MUTATIONS = sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS - dict(MEMBERSHIP_MUTATIONS).keys())
 
 
 @pytest.mark.parametrize("first_seed", range(0, 300, 50))
@@ -46,6 +47,13 @@ def test_schedules_with_paged_reads_have_no_violation(first_seed):
         assert not counts["confirmations"], f"seed={seed}"
 
 
+@pytest.mark.parametrize("first_seed", range(500, 600, 25))
+def test_schedules_with_five_replicas_have_no_violation(first_seed):
+    for seed in range(first_seed, first_seed + 25):
+        violation, _ = find_violation(seed, has_damage=seed % 5 == 0, replica_count=5)
+        assert violation is None, f"seed={seed}"
+
+
 def test_schedule_is_deterministic():
     assert run_schedule(0) == run_schedule(0) != run_schedule(1)
 
@@ -65,15 +73,16 @@ def test_scripted_race_fails_without_its_rule(mutation):
 
 @pytest.mark.parametrize("race", MEMBERSHIP_RACES)
 def test_membership_race_has_no_violation(race):
+    _, _, replica_count = MEMBERSHIP_RACES[race]
     for seed in range(20):
-        SteppedCluster(seed).run_script(race)
+        SteppedCluster(seed, replica_count).run_script(race)
 
 
-@pytest.mark.parametrize("mutation", MEMBERSHIP_MUTATIONS)
-def test_membership_race_fails_without_its_rule(mutation):
-    race, violation = MEMBERSHIP_MUTATIONS[mutation]
+@pytest.mark.parametrize(("mutation", "race"), MEMBERSHIP_MUTATIONS)
+def test_membership_race_fails_without_its_rule(mutation, race):
+    violation, _, replica_count = MEMBERSHIP_RACES[race]
     with MUTATIONS[mutation], pytest.raises(AssertionError, match=violation):
-        SteppedCluster().run_script(race)
+        SteppedCluster(0, replica_count).run_script(race)
 
 
 @pytest.mark.parametrize("mutation", RANDOM_MUTATIONS)

@@ -17,6 +17,8 @@ from stickymoe.errors import UsageError
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
 
 MIN_SITE_COUNT = 3
+# One site more than replicas, so that a lost site can be replaced.
+FIVE_REPLICA_SITE_COUNT = 6
 DEFAULT_MODEL = "synthetic-small"
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("one-metro.toml")
 
@@ -88,6 +90,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # is permanent; set it where a policy or the disk requires it: journal/retention.md.
     retention_days: Annotated[float, Meta(gt=0, le=36_500)] | None = None
     log_shards: Literal[16, 32, 64, 128, 256, 512, 1024] = 1024
+    log_replicas: Literal[3, 5] | None = None
     policies: Policies = msgspec.field(default_factory=Policies)
 
     def __post_init__(self) -> None:
@@ -97,6 +100,10 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     def get_site(self, name: str) -> Site:
         return self._sites_by_name[name]
+
+    def get_log_replicas(self) -> int:
+        """Return the replica count of a new shard map. An existing map keeps its own."""
+        return self.log_replicas or (5 if len(self.sites) >= FIVE_REPLICA_SITE_COUNT else 3)
 
     def get_link(self, site_a: str, site_b: str) -> Link:
         """Return the link between two site names. A site pair overrides its zones."""
@@ -117,9 +124,9 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return {frozenset(rule.between): rule for rule in self.links}
 
     def _check_sites(self) -> None:
-        if len(self.sites) < MIN_SITE_COUNT:
+        if len(self.sites) < (min_count := self.log_replicas or MIN_SITE_COUNT):
             raise ValueError(
-                f"the turn log needs at least {MIN_SITE_COUNT} sites, "
+                f"the turn log needs at least {min_count} sites, "
                 f"but `sites` lists {len(self.sites)}"
             )
         seen_names: set[str] = set()

@@ -62,11 +62,13 @@ class RecordWriter:
 
     def _select_writer(self, key: str) -> str:
         config, is_available = self._transport.config, self._membership.is_available
-        members = list(filter(is_available, self._turn_log.shard_map.get_members(key)))
-        if len(members) > 1:
-            # A write here needs only the two nearest replicas, so skip a much more distant one.
+        replicas = self._turn_log.shard_map.get_replicas(key)
+        members = list(filter(is_available, replicas.members))
+        if len(members) >= replicas.quorum_size:
+            # A write here needs only the nearest quorum, so skip a much more distant one.
             rtts_s = {member: self._membership.get_rtt_s(member) for member in members}
-            max_rtt_s = MAX_WRITER_RTT_RATIO * sorted(rtts_s.values())[1] + RTT_TOLERANCE_S
+            quorum_rtt_s = sorted(rtts_s.values())[replicas.quorum_size - 1]
+            max_rtt_s = MAX_WRITER_RTT_RATIO * quorum_rtt_s + RTT_TOLERANCE_S
             return next(member for member in members if rtts_s[member] <= max_rtt_s)
         peers = (node.name for node in config.nodes if node.site != config.address.site)
         return next(filter(is_available, peers), config.name)

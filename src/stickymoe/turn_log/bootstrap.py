@@ -16,7 +16,7 @@ from stickymoe.errors import ServiceError, UsageError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import ExchangeMaps
-from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.node_environment import METHODS
 from stickymoe.turn_log.service import TurnLog, _get_locations
@@ -50,7 +50,10 @@ async def create_missing_shard_map(transport: Transport, turn_log: TurnLog) -> N
             if await exchange_maps(name, UNKNOWN_SHARD_MAP) != UNKNOWN_SHARD_MAP:
                 break
         else:
-            shard_map = create_shard_map(_get_locations(config), config.topology.log_shards)
+            topology = config.topology
+            shard_map = create_shard_map(
+                _get_locations(config), topology.log_shards, topology.get_log_replicas()
+            )
             shard_map = replace(shard_map, cluster_id=cluster_id)
             await asyncio.gather(*(exchange_maps(name, shard_map) for name in names))
         await asyncio.sleep(POLL_INTERVAL_S)
@@ -87,7 +90,7 @@ class ClusterIdChecker:
                 )
             elif own_id in sites_by_id:
                 return
-            elif any(len(sites) >= QUORUM_SIZE for sites in sites_by_id.values()):
+            elif any(len(sites) > 1 for sites in sites_by_id.values()):
                 raise UsageError(
                     f"the turn log in {config.data_dir} has cluster_id={own_id:x}, unlike those "
                     "of the other sites: the logs began at different starts on empty disks. To "

@@ -16,7 +16,6 @@ from stickymoe.errors import ServiceError, UnavailableError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.records import Record
-from stickymoe.turn_log.core.shard_map import QUORUM_SIZE
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import LogSummary, UnconfirmedLogError
 from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S
@@ -77,7 +76,7 @@ class LogConfirmer:
                 sites_with_data = {item.site for item in comparisons if item.has_data}
                 if not sites_with_data:
                     return log_file.confirm_file()
-                if len(sites_with_data) >= QUORUM_SIZE:
+                if len(sites_with_data) > 1:
                     self._initial_summary = None
                     return await asyncio.to_thread(log_file.reject_file)
             if poll_count % POLLS_PER_WARNING == 0:

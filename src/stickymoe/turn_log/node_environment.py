@@ -31,13 +31,12 @@ from stickymoe.turn_log.core.messages import (
     ReplicaReport,
     Request,
     ResponseT,
-    Vote,
     VoteRequest,
 )
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.process_order import ProcessOrder, read_boot_clock
 from stickymoe.turn_log.read_queue import ReadQueue
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
@@ -187,7 +186,7 @@ class NodeEnvironment:
             nodes.update(new_calls)
             calls.update(new_calls)
             while calls and not is_sufficient(responses):
-                if _is_futile([requests[nodes[call]] for call in calls], responses):
+                if self._is_futile([requests[nodes[call]] for call in calls], responses):
                     break
                 _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
 
@@ -209,11 +208,12 @@ class NodeEnvironment:
                     call.get_loop().call_later(CALL_TIMEOUT_S, call.cancel)
         return list(responses)
 
-
-def _is_futile(pending: list[Request[Any]], responses: list[Any]) -> bool:
-    """A small call is awaited even without a possible quorum: its vote may name a newer map."""
-    vote_count = sum(isinstance(vote, Vote) and vote.generation is not None for vote in responses)
-    return vote_count + len(pending) < QUORUM_SIZE and all(map(_is_transfer, pending))
+    def _is_futile(self, pending: list[Request[Any]], responses: list[Any]) -> bool:
+        """A small call is awaited even without a possible quorum: it may find a newer map."""
+        if not all(map(_is_transfer, pending)):
+            return False
+        vote_count = sum(vote.generation is not None for vote in responses)
+        return vote_count + len(pending) <= self.shard_map.replica_count // 2
 
 
 def _is_transfer(request: Request[Any]) -> TypeGuard[VoteRequest]:

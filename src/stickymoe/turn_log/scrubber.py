@@ -161,15 +161,19 @@ class Scrubber:
         """Return the peers from which the damaged shards would have to catch up."""
         worker = self._worker
         shards = await worker.run_between_batches(worker.find_damaged_shards)
-        replica_sets = (worker.status.shard_map.shards.get(shard, NO_REPLICAS) for shard in shards)
-        name = self._environment.name
-        peers = {node for item in replica_sets if name in item.holders for node in item.sources}
-        requests = dict.fromkeys(peers - {name}, GetReport())
-        responses = await self._environment.broadcast(requests, lambda _: False)
-        responses = [report for report in responses if report.write_error is None]
-        if len(responses) < len(requests):
-            raise UnavailableError(f"{len(responses)} of {len(requests)} peers can write")
-        return set(requests)
+        name, all_shards = self._environment.name, worker.status.shard_map.shards
+        held = {shard: all_shards.get(shard, NO_REPLICAS) for shard in shards}
+        held = {shard: replicas for shard, replicas in held.items() if name in replicas.holders}
+        peers = {node for replicas in held.values() for node in replicas.sources} - {name}
+        responses = await self._environment.broadcast(
+            dict.fromkeys(peers, GetReport()), lambda _: False
+        )
+        reports = {report.node: report for report in responses if report.write_error is None}
+        for shard, replicas in held.items():
+            voters = {node for node, report in reports.items() if report.has_intact_voter(shard)}
+            if not replicas.can_catch_up(voters, {name, *reports}):
+                raise UnavailableError(f"{len(reports)} of {len(peers)} peers can write")
+        return set(reports)
 
     async def _remove_orphaned_entries(self) -> None:
         def replace_file(store: SqliteStore) -> Steps:

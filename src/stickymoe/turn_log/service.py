@@ -103,7 +103,7 @@ class DialogueLog:
 
     @property
     def saved_on(self) -> list[str]:
-        """Two sites that have confirmed having all of `payloads` on disk."""
+        """A quorum of sites that have confirmed having all of `payloads` on disk."""
         return self._get_snapshot().saved_on
 
     @property
@@ -113,7 +113,7 @@ class DialogueLog:
 
     @property
     def has_full_replica(self) -> bool:
-        """Whether the last votes showed a full disk. `take_over` needs two that are not."""
+        """Whether the last votes showed a full disk. `take_over` needs a quorum without."""
         return bool(self._proposer.full_replicas)
 
     def get_history_token(self) -> HistoryToken:
@@ -210,7 +210,10 @@ class TurnLog:
         def create_initial_map() -> ShardMap:
             if is_joining:
                 return UNKNOWN_SHARD_MAP
-            return create_shard_map(_get_locations(config), config.topology.log_shards)
+            topology = config.topology
+            return create_shard_map(
+                _get_locations(config), topology.log_shards, topology.get_log_replicas()
+            )
 
         self._transport = transport
         self._membership = membership

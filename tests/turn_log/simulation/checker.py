@@ -1,6 +1,6 @@
 """The safety properties of one key, checked against clients' results and replicas' disks."""
 
-from itertools import combinations
+from itertools import combinations, starmap
 
 from stickymoe.turn_log.core.fences import NO_GENERATION
 from stickymoe.turn_log.core.messages import Accept, ExchangeMaps
@@ -29,6 +29,7 @@ class KeyChecker:
         self.decided = []
         self.is_deleted = False
         self._network = network
+        self._quorum_size = network.replica_count // 2 + 1
         self._histories = {}
         self._homes = {None}
         self._is_delete_requested = False
@@ -74,7 +75,7 @@ class KeyChecker:
         assert self._is_delete_requested or not proposer.is_deleted, "deleted without a request"
         if payloads:
             assert self._histories[payloads[-1]] == payloads[:-1], "turn saved on another history"
-            assert len(set(proposer.saved_on)) == 2, "saved on fewer than two sites"
+            assert len(set(proposer.saved_on)) >= self._quorum_size, "saved on too few sites"
         self.decided = max(self.decided, payloads, key=len)
         self.is_deleted |= proposer.is_deleted
         self.check_voters()
@@ -90,7 +91,7 @@ class KeyChecker:
             self.check_voters()
 
     def check_voters(self):
-        """Any two replicas that can vote together must know each decision and used ballot."""
+        """Any quorum of replicas that can vote together must know each decision and used ballot."""
         voters = [
             (process, state)
             for process in self._network.list_processes()
@@ -100,9 +101,10 @@ class KeyChecker:
             )
             and not process.replica.is_fenced
         ]
-        for pair in combinations(voters, 2):
-            logs = [process.store.durable_image.get_log(self.key) for process, _ in pair]
-            if can_vote_together(*pair) and not any(head.is_purged for head, _ in logs):
+        for quorum in combinations(voters, self._quorum_size):
+            logs = [process.store.durable_image.get_log(self.key) for process, _ in quorum]
+            can_vote = all(starmap(can_vote_together, combinations(quorum, 2)))
+            if can_vote and not any(head.is_purged for head, _ in logs):
                 assert not self.is_deleted, "a quorum lacks the tombstone"
                 _, entries = max(logs, key=lambda log: log[0].rank)
                 recovered = get_payloads(entries)[: len(self.decided)]
@@ -119,7 +121,7 @@ class KeyChecker:
         self._highest_ballot, self._has_lost_data = NO_BALLOT, True
 
     def check_convergence(self):
-        """After repair, the three members and no other nodes store the decided log."""
+        """After repair, the members and no other nodes store the decided log."""
         for name, process in self._network.processes.items():
             head, entries = process.store.durable_image.get_log(self.key)
             is_member = name in process.shard_map.get_members(self.key)

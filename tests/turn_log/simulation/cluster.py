@@ -33,25 +33,25 @@ def create_locations(nodes):
 
 
 @cache
-def create_sparse_map(initial_nodes, keys):
+def create_sparse_map(initial_nodes, keys, replica_count):
     """Return the real first map, reduced to the shards in use."""
-    shard_map = create_shard_map(create_locations(initial_nodes))
+    shard_map = create_shard_map(create_locations(initial_nodes), replica_count=replica_count)
     shards = sorted(map(get_shard, (*keys, shard_map.log_key)))
     return replace(shard_map, shards={shard: shard_map.shards[shard] for shard in shards})
 
 
 class SimulatedCluster:
-    def __init__(self, seed, keys, initial_nodes=("a", "b", "c"), later_nodes=()):
+    def __init__(self, seed, keys, initial_nodes=("a", "b", "c"), later_nodes=(), replica_count=3):
         self.rng = random.Random(seed)
         self.scheduler = Scheduler()
-        self.network = Network(self.scheduler, self.rng)
+        self.network = Network(self.scheduler, self.rng, replica_count)
         self.processes = self.network.processes
         self.nodes = [*initial_nodes, *later_nodes]
         self.checkers = [KeyChecker(key, self.network) for key in keys]
         self.repair_interval_ms = 1000
         self.syncs_in_background = True
         self.salvage_count = 0
-        first_map = create_sparse_map(initial_nodes, keys)
+        first_map = create_sparse_map(initial_nodes, keys, replica_count)
         # Per node: the empty disk first, and the image for the next start last.
         self.disk_images = {
             node: [DiskImage(first_map if node in initial_nodes else UNKNOWN_SHARD_MAP, {})]

@@ -40,13 +40,13 @@ KEYS = ("key", "other key")
 REQUEST_TIME_MS = 8
 REPLACE_C = RebalanceGoal(create_locations("abd"), retiring={"c"})
 
-# Each race, the violation that it shows, and the mutations that cause it.
+# Each race, the violation that it shows, the mutations that cause it, and its replica count.
 MEMBERSHIP_RACES = {}
 
 
-def register_race(*mutations, violation="saved turn"):
+def register_race(*mutations, violation="saved turn", replica_count=3):
     def register_function(race):
-        MEMBERSHIP_RACES[race] = violation, mutations
+        MEMBERSHIP_RACES[race] = violation, mutations, replica_count
         return race
 
     return register_function
@@ -55,8 +55,8 @@ def register_race(*mutations, violation="saved turn"):
 class SteppedCluster(SimulatedCluster):
     """Runs no sync but those of the script. Afterwards, all nodes restart and must recover."""
 
-    def __init__(self, seed=0):
-        super().__init__(seed, KEYS, later_nodes=("d", "e"))
+    def __init__(self, seed=0, replica_count=3):
+        super().__init__(seed, KEYS, tuple("abcfg"[:replica_count]), ("d", "e"), replica_count)
         self.checker = self.checkers[0]
         self.hold_messages = self.network.hold_messages
 
@@ -500,7 +500,7 @@ async def wipe_source_during_seal(cluster):
     await cluster.sync_node("d", "b")
 
 
-@register_race("finish_with_one_seal", "count_earlier_reports")
+@register_race("finish_with_one_seal_less", "count_earlier_reports")
 async def wipe_only_sealed_member(cluster):
     with cluster.hold_messages(ExchangeMaps, "d"):
         await cluster.enter_transitional_epoch("bc")

@@ -26,6 +26,7 @@ from stickymoe.turn_log.core.process_starts import ProcessStarts
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
 from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.core.shard_map import ReplicaSet
 from stickymoe.turn_log.core.shard_planner import _StepPlanner
 from stickymoe.turn_log.core.shard_state import Role, ShardState
 from tests.turn_log.simulation import memory_store
@@ -37,7 +38,6 @@ MUTATIONS = {
     "recover_without_partial_voters": patch.object(data_loss, "CATCH_UP_ROLES", [Role.CATCHING_UP]),
     "merge_diverged_log": patch.object(divergence, "check_suffix", lambda *_: None),
     "vote_with_diverged_log": patch.object(divergence, "check_shorter_log", lambda *_: None),
-    "finish_with_one_seal": patch.object(shard_planner, "QUORUM_SIZE", 1),
 }
 
 
@@ -108,10 +108,9 @@ def trust_nonempty_disk(original, self, name, incarnation, store):
             state.role = Role.VOTER
 
 
-@register_mutation(ShardState, "get_awaited_sources")
-def catch_up_from_one_peer(original, self):
-    missing = original(self)
-    return missing if len(missing) > 1 or self.role is not Role.CATCHING_UP else set()
+@register_mutation(ReplicaSet, "can_catch_up")
+def catch_up_from_one_peer(original, self, voters, copies):
+    return len(copies) > 1
 
 
 @register_mutation(Replica, "_register_peer")
@@ -444,16 +443,6 @@ def ignore_epochs_in_votes(original, first, second):
     return original(first, replace(second, epoch=first.epoch))
 
 
-@register_mutation(ShardState, "get_awaited_sources")
-def skip_outgoing_source(original, self):
-    return original(self) - ({self.replicas.outgoing} if self.role is Role.CATCHING_UP else set())
-
-
-@register_mutation(ShardState, "get_awaited_sources")
-def skip_newcomer_source(original, self):
-    return original(self) - set(self.replicas.joining)
-
-
 @register_mutation(ShardState, "record_sync")
 def seal_from_restarted_source(original, self, node, source, missing):
     original(self, node, replace(source, role=Role.VOTER), missing)
@@ -517,6 +506,55 @@ def exempt_restarted_newcomer(original, self):
     original(self)
     if self._name in self.replicas.joining:
         self.role = Role.NEWCOMER
+
+
+@register_mutation(_StepPlanner, "_finish_replacement")
+def finish_with_one_seal_less(original, self, replicas, reports):
+    seals = [report for report in reports.values() if report.is_ready]
+    return original(self, replicas, reports | dict(enumerate(seals[:1])))
+
+
+@register_mutation(ReplicaSet, "can_catch_up")
+def count_abstaining_sources(original, self, voters, copies):
+    return original(self, voters, copies) or len(copies) > self.quorum_size
+
+
+@register_mutation(ReplicaSet, "can_catch_up")
+def catch_up_from_too_few_voters(original, self, voters, copies):
+    return original(self, voters, copies) or len(voters) >= self.quorum_size - 1
+
+
+@register_mutation(ReplicaSet, "can_catch_up")
+def catch_up_from_all_sources(original, self, voters, copies):
+    return original(self, set(), copies)
+
+
+@register_mutation(ReplicaSet, "can_catch_up")
+def skip_outgoing_source(original, self, voters, copies):
+    return original(replace(self, outgoing=None), voters, copies)
+
+
+@register_mutation(ReplicaSet, "can_catch_up")
+def skip_newcomer_source(original, self, voters, copies):
+    return original(replace(self, members=self.old_members), voters, copies)
+
+
+@register_mutation(ShardState, "get_useful_sources")
+def merge_each_source_once(original, self):
+    return self.get_awaited_sources()
+
+
+@register_mutation(quorum, "find_quorum")
+def compare_fences_with_first_vote_only(original, votes, size):
+    first, *others = [vote for vote in votes if vote.generation is not None] or [None]
+    others = [vote for vote in others if quorum.can_pair_votes(first, vote)]
+    return (first, *others[: size - 1]) if len(others) >= size - 1 else original(votes, size)
+
+
+@register_mutation(Proposer, "_try_learn")
+def skip_only_one_holder(original, self, votes, ballot):
+    self._skipped_members = frozenset()
+    return original(self, votes, ballot)
 
 
 @register_mutation(_StepPlanner, "_finish_replacement")
@@ -632,7 +670,7 @@ def use_only_stored_map(original, self, shard_map):
 
 @register_mutation(Proposer, "_send_to_members")
 def always_read_from_all_members(original, self, request):
-    self._skipped_member = None
+    self._skipped_members = frozenset()
     return original(self, request)
 
 
@@ -640,7 +678,7 @@ def always_read_from_all_members(original, self, request):
 async def skip_holder_only_beside_full_vote(original, self, votes, ballot):
     is_learned = await original(self, votes, ballot)
     if not any(vote.is_full for vote in votes):
-        self._sole_holder = None
+        self._sole_holders = frozenset()
     return is_learned
 
 

@@ -36,9 +36,10 @@ class Network:
     which safety must not depend.
     """
 
-    def __init__(self, scheduler, rng):
+    def __init__(self, scheduler, rng, replica_count=3):
         self.scheduler = scheduler
         self.rng = rng
+        self.replica_count = replica_count
         self.processes = {}
         self.old_processes = {}
         self.request_counts = Counter()

@@ -1,6 +1,6 @@
 """One seeded schedule: clients, faults and operators, and then checks of liveness and repair.
 
-Each seed enables its own subset of the faults, at its own rates. At most one node at a time has
+Each seed enables its own subset of the faults, at its own rates. At most a minority at a time has
 lost writes, which is the protocol's only assumption. Odd seeds compare no uptimes, as if all clocks
 were wrong. An old process that is catching up can then take over, which counts as lost writes.
 """
@@ -31,9 +31,9 @@ from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
 FAULT_PHASE_MS = 1500
 
 
-def run_schedule(seed, has_damage=False, has_small_pages=False):
+def run_schedule(seed, has_damage=False, has_small_pages=False, replica_count=3):
     """Return counts of what happened. Raises AssertionError on a violation."""
-    schedule = Schedule(seed, has_damage)
+    schedule = Schedule(seed, has_damage, replica_count)
     page_limits = patch.multiple(ranges, MAX_VOTE_BYTES=1, READ_PAGE_BYTES=1)
     head_limit = patch.object(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 0)
     with (
@@ -45,13 +45,15 @@ def run_schedule(seed, has_damage=False, has_small_pages=False):
 
 
 class Schedule:
-    def __init__(self, seed, has_damage):
+    def __init__(self, seed, has_damage, replica_count):
+        self.replica_count = replica_count
         self.has_damage = has_damage
         rng = self.rng = random.Random(f"schedule-{seed}")
         self.has_operators = rng.random() < 0.3
         keys = tuple(f"key-{index}" for index in range(rng.choice([1, 3, 8])))
-        initial_nodes = tuple("abcd"[: rng.choice([3, 3, 4])])
-        self.cluster = SimulatedCluster(seed, keys, initial_nodes, ("e",) * self.has_operators)
+        initial_nodes = tuple("abcdfg"[: replica_count + rng.choice([0, 0, 1])])
+        later_nodes = ("e",) * self.has_operators
+        self.cluster = SimulatedCluster(seed, keys, initial_nodes, later_nodes, replica_count)
         self.scheduler = self.cluster.scheduler
         self.cluster.network.checks_process_order = self.has_clocks = seed % 2 == 0
         self.counts = Counter()
@@ -62,7 +64,7 @@ class Schedule:
         self.cancellation_rate = rng.choice([0, 0.3])
         self.crash_after_vote_rate = rng.choice([0, 0.03, 0.2])
         self.is_fault_phase = True
-        self.node_with_lost_writes = None
+        self.nodes_with_lost_writes = []
         self.goals = dict.fromkeys(self.homes, self.cluster.create_goal())
         self.disk_states = defaultdict(lambda: DiskState.HEALTHY)
 
@@ -130,7 +132,7 @@ class Schedule:
         ]
         for node, state in blocked:
             has_claim = state.trust.has_claim(state.generation)
-            assert node == self.node_with_lost_writes or not has_claim, "a last directory waits"
+            assert node in self.nodes_with_lost_writes or not has_claim, "a last directory waits"
         if blocked:
             self.counts["confirmations"] += 1
             await self.cluster.rebalance_shards(self.cluster.create_goal(accept_data_loss=True))
@@ -145,7 +147,7 @@ class Schedule:
         for node in cluster.nodes:
             cluster.crash_node(node)
         self._restart_cluster(None)
-        await self.scheduler.sleep(CALL_TIMEOUT_MS)
+        await self.scheduler.sleep(CALL_TIMEOUT_MS * (self.replica_count - 2))
         await self._confirm_replaced_directories()
         if self.has_operators:
             goal = cluster.create_goal(**{self.rng.choice(["retiring", "lost"]): self.homes[0]})
@@ -157,20 +159,22 @@ class Schedule:
         await cluster.wait_until_caught_up()
 
     async def _check_availability(self):
-        """Crash one node during its catch-up. The others must keep serving."""
-        node, client = self.rng.sample(self.cluster.nodes, 2)
-        self.cluster.crash_node(node)
-        self._start_node(node)
-        await self.scheduler.sleep(self.rng.random() * 3)
-        self.cluster.crash_node(node)
+        """Crash a minority, each during its catch-up. The others must keep serving."""
+        *nodes, client = self.rng.sample(self.cluster.nodes, self.replica_count // 2 + 1)
+        for node in nodes:
+            self.cluster.crash_node(node)
+            self._start_node(node)
+            await self.scheduler.sleep(self.rng.random() * 3)
+            self.cluster.crash_node(node)
         for checker in self.cluster.checkers:
             proposer = Proposer(self.cluster.processes[client], checker.key)
             try:
                 await checker.run_take_over(proposer, client)
                 await checker.run_append(proposer)
             except UnavailableError:
-                raise AssertionError("unavailable with one node down") from None
-        self._start_node(node)
+                raise AssertionError("unavailable with a minority down") from None
+        for node in nodes:
+            self._start_node(node)
 
     async def _check_full_disks(self):
         """With no space for a payload on any disk, a restart, a read and a deletion still work."""
@@ -239,7 +243,7 @@ class Schedule:
     def _change_goals(self, _):
         """Give some operators any command but the data-loss one. Lost nodes keep running."""
         rng, nodes = self.rng, self.cluster.nodes
-        excluded = rng.sample(nodes, rng.choice([0, 1, 1, len(nodes) - 3]))
+        excluded = rng.sample(nodes, rng.choice([0, 1, 1, len(nodes) - self.replica_count]))
         lost_count = rng.randint(0, len(excluded))
         goal = self.cluster.create_goal(excluded[lost_count:], excluded[:lost_count])
         self.goals.update(dict.fromkeys(self.homes[: rng.choice([1, 3, 3])], goal))
@@ -268,7 +272,7 @@ class Schedule:
         if node in self.cluster.network.old_processes:  # The other disk may have later writes.
             if not self._may_lose_writes(node):
                 return
-            self.node_with_lost_writes = node
+            self._record_lost_writes(node)
         self.cluster.crash_node(node)
         downtime_ms = self.rng.random() * self.rng.choice([1, 1, 1, 1, CALL_TIMEOUT_MS])
         self.scheduler.call_later(downtime_ms, self._start_node, node)
@@ -279,19 +283,24 @@ class Schedule:
             self._restart_node(node)
 
     def _may_lose_writes(self, node):
-        previous = self.node_with_lost_writes
-        if previous in (None, node):
-            return True
-        old = self.cluster.network.old_processes.get(previous)
+        others = [other for other in self.nodes_with_lost_writes if other != node]
+        return sum(not self._has_recovered(other) for other in others) < self.replica_count // 2
+
+    def _record_lost_writes(self, node):
+        others = [other for other in self.nodes_with_lost_writes if other != node]
+        self.nodes_with_lost_writes = [*itertools.filterfalse(self._has_recovered, others), node]
+
+    def _has_recovered(self, node):
+        old = self.cluster.network.old_processes.get(node)
         is_old_catching_up = old and old.replica.catching_up and not old.replica.is_fenced
-        return self.cluster.is_caught_up(previous) and (self.has_clocks or not is_old_catching_up)
+        return self.cluster.is_caught_up(node) and (self.has_clocks or not is_old_catching_up)
 
     def _damage_entries(self, node):
         """Make one entry of each key unreadable, without notifying the running replica."""
         process = self.cluster.processes.get(node)
         if process is None or not self._may_lose_writes(node):
             return
-        self.node_with_lost_writes = node
+        self._record_lost_writes(node)
         for key in process.store.durable_image.logs:
             if length := process.store.get_head(key).length:
                 process.store.damage_entry(key, self.rng.randrange(length))
@@ -303,7 +312,7 @@ class Schedule:
         if not self._may_lose_writes(node):
             return
         self._restart_node(node)
-        self.node_with_lost_writes = node
+        self._record_lost_writes(node)
         images = self.cluster.disk_images[node]
         images.append(self.rng.choice([images[0], self.rng.choice(images)]))
         if len(images) % 2:

@@ -7,10 +7,10 @@ from tests.turn_log.simulation.mutations import MUTATIONS
 from tests.turn_log.simulation.schedule import run_schedule
 
 
-def find_violation(seed, mutation=None, has_damage=False, has_small_pages=False):
+def find_violation(seed, mutation=None, has_damage=False, has_small_pages=False, replica_count=3):
     """Return (the violated property or None, event counts)."""
     with MUTATIONS[mutation] if mutation else nullcontext():
         try:
-            return None, run_schedule(seed, has_damage, has_small_pages)
+            return None, run_schedule(seed, has_damage, has_small_pages, replica_count)
         except (AssertionError, ValueError) as error:  # ValueError: the log lost a map version.
             return str(error), Counter()

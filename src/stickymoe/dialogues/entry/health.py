@@ -1,7 +1,6 @@
 """Decides whether a node can serve its clients, for `/health` and the node's state."""
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
-from stickymoe.turn_log.core.shard_map import QUORUM_SIZE
 from stickymoe.turn_log.service import TurnLog
 
 # A few unavailable shards fail at every node, so they must not empty a load balancer's pool.
@@ -13,7 +12,8 @@ def describe_outage(turn_log: TurnLog, balancer: HomeBalancer) -> str | None:
     live_nodes = filter(balancer.is_alive, turn_log.shard_map.locations)
     voting_masks = {node: ~turn_log.abstentions.get_shard_mask(node) for node in live_nodes}
     reachable_count = sum(
-        sum(voting_masks.get(node, 0) >> shard & 1 for node in replicas.members) >= QUORUM_SIZE
+        sum(voting_masks.get(node, 0) >> shard & 1 for node in replicas.members)
+        >= replicas.quorum_size
         for shard, replicas in turn_log.shard_map.shards.items()
     )
     shard_count = turn_log.shard_map.shard_count

@@ -7,7 +7,6 @@ from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import ReplicaReport
 from stickymoe.turn_log.core.shard_allocator import ShardAllocator
 from stickymoe.turn_log.core.shard_map import (
-    REPLICA_COUNT,
     Location,
     ReplicaSet,
     ShardMap,
@@ -20,7 +19,7 @@ RECOVERY_VERSION_STEP = 100_000
 
 
 def check_lost_nodes(shard_map: ShardMap, lost: Collection[str]) -> None:
-    """Raise UsageError if two of the `lost` nodes may have saved a turn together."""
+    """Raise UsageError if a quorum of the `lost` nodes may have saved a turn together."""
     for replicas in shard_map.shards.values():
         if lost_quorum := _find_lost_quorum(replicas, lost):
             raise UsageError(
@@ -61,7 +60,7 @@ def plan_recovery_map(
     if recover_all_shards and not lost:  # Equal commands must give new members equal versions.
         version = max(version, time_us)
     locations = {**current.locations, **targets}
-    allocator = ShardAllocator(targets, locations, current.shards.values())
+    allocator = ShardAllocator(targets, locations, current.shards.values(), current.replica_count)
     shards = current.shards | {
         shard: _remove_lost_nodes(current.shards[shard], lost, allocator, version)
         for shard in blocked_shards
@@ -71,7 +70,7 @@ def plan_recovery_map(
 
 def _find_lost_quorum(replicas: ReplicaSet, lost: Collection[str]) -> list[str]:
     for voters in (replicas.members, replicas.old_members):
-        if len(lost_voters := [node for node in voters if node in lost]) > 1:
+        if len(lost_voters := [node for node in voters if node in lost]) >= replicas.quorum_size:
             return lost_voters
     return []
 
@@ -80,13 +79,18 @@ def find_awaited_lost_nodes(
     shard: int, replicas: ReplicaSet, lost: Collection[str], reports: Mapping[str, ReplicaReport]
 ) -> list[str]:
     """A damaged replica must catch up too, after its salvage."""
-    lost_sources = [node for node in replicas.sources if node in lost]
-    needs_catch_up = lost_sources and any(
-        reports[node].shards[shard].role in CATCH_UP_ROLES
-        or (shard in reports[node].damaged_shards and node not in lost)
-        for node in reports.keys() & replicas.sources
+    sources = {node: reports[node] for node in reports.keys() & replicas.sources}
+    abstaining = {
+        node
+        for node, report in sources.items()
+        if report.shards[shard].role in CATCH_UP_ROLES
+        or (shard in report.damaged_shards and node not in lost)
+    }
+    is_blocked = abstaining and any(
+        len(exclude_nodes(members, {*lost, *abstaining})) < replicas.quorum_size
+        for members in replicas.memberships
     )
-    return lost_sources if needs_catch_up else []
+    return [node for node in replicas.sources if node in lost] if is_blocked else []
 
 
 def _needs_confirmation(
@@ -105,7 +109,7 @@ def _remove_lost_nodes(
     """
     has_learner = replicas.learner is not None and replicas.learner not in lost
     members = exclude_nodes(replicas.planned_members if has_learner else replicas.members, lost)
-    while len(members) < REPLICA_COUNT:
+    while len(members) < len(replicas.members):
         members = (*members, allocator.select_node(members))
         allocator.add_load(members[-1], 1)
     extra_sources = exclude_nodes(replicas.sources, [*members, *lost])

@@ -5,7 +5,6 @@ from contextlib import suppress
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.messages import ListShard
-from stickymoe.turn_log.core.shard_map import QUORUM_SIZE
 
 
 async def list_shard_keys(environment: Environment, shard: int) -> set[str]:
@@ -21,6 +20,6 @@ async def list_shard_keys(environment: Environment, shard: int) -> set[str]:
                     break
                 after_key, _ = page.heads[-1]
             voter_count += 1
-        if voter_count == QUORUM_SIZE:
+        if voter_count == replicas.quorum_size:
             return keys
     raise UnavailableError(f"no quorum among the turn log replicas {list(replicas.members)}")

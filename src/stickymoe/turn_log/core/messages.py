@@ -7,7 +7,7 @@ import msgspec
 from stickymoe.turn_log.core.fences import Fences, Generation
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Ballot, Entry, Head, Record
 from stickymoe.turn_log.core.shard_map import ShardMap
-from stickymoe.turn_log.core.shard_state import ShardReport
+from stickymoe.turn_log.core.shard_state import Role, ShardReport
 
 ResponseT = TypeVar("ResponseT")
 
@@ -194,6 +194,10 @@ class ReplicaReport(Record, frozen=True):
     damaged_shards: set[int] = msgspec.field(default_factory=set)
     directory_id: int | None = None
     """None in a report of 21ed652, whose learners claim no directory."""
+
+    def has_intact_voter(self, shard: int) -> bool:
+        is_voter = shard in self.shards and self.shards[shard].role is Role.VOTER
+        return is_voter and shard not in self.damaged_shards
 
 
 class GetReport(Request[ReplicaReport], frozen=True):

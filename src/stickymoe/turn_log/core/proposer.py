@@ -9,7 +9,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.entry_reader import EntryReader, HistoryLostError
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.messages import Accept, Prepare, Purge, Read, VoteRequest
-from stickymoe.turn_log.core.quorum import Quorum, find_quorum, is_decided, request_votes
+from stickymoe.turn_log.core.quorum import Quorum, is_decided, request_votes
 from stickymoe.turn_log.core.records import (
     NO_BALLOT,
     TOMBSTONE,
@@ -43,9 +43,9 @@ class Proposer:
         self.reset_count = 0  # How often a data loss has invalidated `entries`.
         self.reader = EntryReader(environment, key, self.recovery_epoch)
         self._has_quorum = False
-        # The only holder of an entry that fits on no other disk. The next attempt reads the others.
-        self._sole_holder: str | None = None
-        self._skipped_member: str | None = None
+        # The minority with an entry that fits on no other disk. The next attempt reads the others.
+        self._sole_holders: frozenset[str] = frozenset()
+        self._skipped_members: frozenset[str] = frozenset()
         self._environment = environment
         self._key = key
         self._needs_space = needs_space
@@ -93,7 +93,7 @@ class Proposer:
                 break
             if attempt > 1:
                 await self._environment.back_off(min(attempt, MAX_ATTEMPTS))
-            self._skipped_member, self._sole_holder = self._sole_holder, None
+            self._skipped_members, self._sole_holders = self._sole_holders, frozenset()
             try:
                 if self.recovery_epoch != self.get_current_recovery_epoch():
                     raise HistoryLostError
@@ -175,7 +175,7 @@ class Proposer:
         self.home = max(heads, key=lambda head: head.home_ballot).home
         latest = max(quorum, key=lambda vote: vote.head.rank)
         if latest.head.digest == get_last_digest(self.entries):
-            if heads[0].digest == heads[1].digest:
+            if all(head.digest == latest.head.digest for head in heads):
                 self.saved_on = self._quorum_sites
             return True
         self._ballot = None
@@ -184,7 +184,8 @@ class Proposer:
         if is_decided(quorum) or await self._try_accept(ballot or latest.head.accepted, entries):
             return await self._try_adopt(entries)
         if not self._has_quorum:  # A disk without `is_full` may still lack space for this entry.
-            self._sole_holder = latest.node
+            holders = self._skipped_members | {latest.node}
+            self._sole_holders = holders if len(holders) < len(quorum) else frozenset([latest.node])
         return False
 
     async def _try_accept(
@@ -228,19 +229,18 @@ class Proposer:
 
     async def _send_to_members(self, request: VoteRequest) -> Quorum | None:
         members = self._environment.shard_map.get_members(self._key)
-        members = exclude_nodes(members, [self._skipped_member])
+        members = exclude_nodes(members, self._skipped_members)
         return await self._send_requests(dict.fromkeys(members, request))
 
     async def _send_requests(self, requests: dict[str, VoteRequest]) -> Quorum | None:
         shard_map = self._environment.shard_map
-        epoch = shard_map.get_replicas(self._key).epoch
+        replicas = shard_map.get_replicas(self._key)
         requests = {
             node: replace(request, recovery_epoch=self.recovery_epoch)
             for node, request in requests.items()
         }
-        votes = await request_votes(self._environment, epoch, requests)
+        votes, quorum = await request_votes(self._environment, replicas, requests)
         self.full_replicas = sorted(vote.node for vote in votes if vote.is_full)
-        quorum = find_quorum(votes)
         self._has_quorum = quorum is not None
         if quorum is not None:
             self._quorum_sites = [shard_map.locations[vote.node].site for vote in quorum]

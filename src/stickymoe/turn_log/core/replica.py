@@ -87,7 +87,7 @@ class Replica:
         self.needs_confirmation = any(
             self.shards[shard].trust.needs_confirmation for shard in self.catching_up
         )
-        awaited = (state.get_awaited_sources() for state in self.shards.values())
+        awaited = (state.get_useful_sources() for state in self.shards.values())
         self._awaited_peers = set[str]().union(*awaited)
 
     def _commit_fences(self) -> None:

@@ -3,7 +3,7 @@
 import functools
 import itertools
 import zlib
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 
 import msgspec
 from msgspec.structs import replace
@@ -14,8 +14,6 @@ from stickymoe.turn_log.core.records import Record
 
 BUCKET_COUNT = 1 << 16
 DEFAULT_SHARD_COUNT = 1024
-REPLICA_COUNT = 3
-QUORUM_SIZE = 2
 NO_EPOCH = -1
 SHARD_MAP_KEY = "#shard-map"
 # A coordinator reads a whole log, so the map then continues in a new one.
@@ -50,7 +48,7 @@ class Location(Record, frozen=True):
 class ReplicaSet(Record, frozen=True):
     """The nodes of one shard. Only `members` vote; they are at distinct sites.
 
-    Replacing C with D takes three steps:
+    With three members, replacing C with D takes these steps. With five, "two" becomes "three".
 
         members  learner  outgoing  joining  epoch
         A B C    D        C                  old           D copies the shard while C still votes
@@ -72,12 +70,16 @@ class ReplicaSet(Record, frozen=True):
     """The last recovery epoch that has had a voter. An earlier copy is no survivor's."""
 
     @property
+    def quorum_size(self) -> int:
+        return len(self.members) // 2 + 1
+
+    @property
     def is_transitional(self) -> bool:
         return self.outgoing is not None and self.outgoing not in self.members
 
     @property
     def sources(self) -> tuple[str, ...]:
-        """The nodes that may hold an acknowledged write. Catch-up reads from all of them."""
+        """The nodes that may hold an acknowledged write. Catch-up reads from them."""
         if self.outgoing is None or self.outgoing in self.members:
             return self.members
         return (*self.members, self.outgoing)
@@ -91,8 +93,23 @@ class ReplicaSet(Record, frozen=True):
         return exclude_nodes(self.sources, self.joining)
 
     @property
+    def memberships(self) -> tuple[tuple[str, ...], ...]:
+        """The sets of nodes whose quorums may have acknowledged a write that no seal covers."""
+        return (self.members, self.old_members) if self.is_transitional else (self.members,)
+
+    @property
     def planned_members(self) -> tuple[str, ...]:
         return exclude_nodes(self.holders, [self.outgoing])
+
+    def can_catch_up(self, voters: Set[str], copies: Set[str]) -> bool:
+        """Return whether `copies`, of which `voters` vote, have every acknowledged write.
+
+        A member that does not vote may have lost writes, so it counts only among all members.
+        """
+        return all(
+            len(voters & set(members)) >= self.quorum_size or copies >= set(members)
+            for members in self.memberships
+        )
 
     def get_join_version(self, node: str) -> int:
         return self.fences.get(node, NO_GENERATION).join_version
@@ -121,6 +138,10 @@ class ShardMap(Record, frozen=True):
     @property
     def log_index(self) -> int:
         return self.version - self.log_start_version
+
+    @property
+    def replica_count(self) -> int:
+        return len(next(iter(self.shards.values()), NO_REPLICAS).members)
 
     def get_recovery_version(self) -> int:
         """Return the last version that accepted a data loss in any shard, or 0."""

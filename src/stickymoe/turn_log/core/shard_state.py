@@ -1,13 +1,14 @@
 """When one process may vote on one shard. journal/turn-log-fencing.md has the counterexamples.
 
 A process cannot tell that its disk is old, or that another process has run under its name. So it
-abstains until it has merged the shard from all the other sources. It registers its generation at
-a source before it reads from it. Take a write that an earlier process and that source both
-acknowledge: the source either had it before the registration, and it is merged, or names the
-higher generation in its vote, and the two votes form no quorum.
+abstains until it has merged the shard from a quorum of other voters, or from all the other members.
+It registers its generation at a source before it reads from it. Every quorum with an earlier
+process then includes such a source: it either had the write before the registration, and the write
+is merged, or it names the higher generation in its vote, and the votes form no quorum.
 
 A transitional epoch ends the old membership in the same way. A source that serves a sync in that
-epoch casts no more votes in the previous one, so two old members have all of its writes.
+epoch casts no more votes in the previous one, so a quorum of old members has all of its
+writes.
 """
 
 import enum
@@ -20,7 +21,7 @@ from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
 from stickymoe.turn_log.core.fences import NO_GENERATION, Fences, Generation, merge_fences
 from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
 from stickymoe.turn_log.core.records import Head, Record, merge_heads
-from stickymoe.turn_log.core.shard_map import QUORUM_SIZE, ReplicaSet
+from stickymoe.turn_log.core.shard_map import ReplicaSet
 
 
 class Role(enum.IntEnum):
@@ -67,6 +68,7 @@ class ShardState:
         self._name = name
         self._incarnation = incarnation
         self._merged_sources: set[str] = set()
+        self._merged_voters: set[str] = set()
         self._missing_heads: dict[str, Head] = {}
         self._overflows: dict[str, KeyFilter] = {}  # By the source that has those keys.
         stored_join_version = fences.get(name, self.generation).join_version
@@ -133,7 +135,7 @@ class ShardState:
 
     def record_trust(self, node: str, source: ShardReport) -> bool:
         """Return whether `source` is the current report of an awaited source."""
-        if node not in self.get_awaited_sources() or not self._is_current_sync(node, source):
+        if node not in self.get_useful_sources() or not self._is_current_sync(node, source):
             return False
         other_sources = set(self.replicas.sources) - {self._name}
         self.trust.record_source(node, source.trust, other_sources, self.is_recovery_merged)
@@ -149,6 +151,8 @@ class ShardState:
         elif self.role is Role.CATCHING_UP or (source.role is Role.VOTER and not missing):
             self._record_missing_keys(node, missing)
             self._merged_sources.add(node)
+            if source.role is Role.VOTER:
+                self._merged_voters.add(node)
             self._advance_role()
             if self.role in _VOTING_ROLES:
                 self.trust.caught_up_epoch = self.replicas.recovery_epoch
@@ -174,6 +178,14 @@ class ShardState:
             return set()
         sources = self.replicas.old_members if self._is_sealing() else self.replicas.sources
         return set(sources) - self._merged_sources - {self._name}
+
+    def get_useful_sources(self) -> set[str]:
+        """Add the sources that did not vote when they were merged: they may replace a dead one."""
+        awaited = self.get_awaited_sources()
+        other_sources = set(self.replicas.sources) - {self._name}
+        if self.role is Role.CATCHING_UP and len(other_sources) > self.replicas.quorum_size:
+            return awaited | (other_sources - self._merged_voters)
+        return awaited
 
     def _record_missing_keys(self, node: str, missing: MissingKeys) -> None:
         for key, head in missing.heads.items():
@@ -222,10 +234,11 @@ class ShardState:
         self._restart_syncs()
 
     def _restart_syncs(self) -> None:
-        self._merged_sources, self.is_ready = set(), False
+        self._merged_sources, self._merged_voters, self.is_ready = set(), set(), False
 
     def _discard_syncs(self, superseded_nodes: set[str]) -> None:
         self._merged_sources -= superseded_nodes
+        self._merged_voters -= superseded_nodes
 
     def _is_current_sync(self, node: str, source: ShardReport) -> bool:
         is_registered = source.fences.get(self._name, NO_GENERATION) == self.generation
@@ -241,12 +254,14 @@ class ShardState:
     def _advance_role(self) -> None:
         if self._is_sealing():
             merged = {self._name, *self._merged_sources}.intersection(self.replicas.old_members)
-            if len(merged) >= QUORUM_SIZE:
+            if len(merged) >= self.replicas.quorum_size:
                 self.role, self.is_ready = Role.VOTER, True
         elif self.role is Role.LEARNER:
-            self.is_ready = len(self._merged_sources) >= QUORUM_SIZE
+            self.is_ready = len(self._merged_sources) >= self.replicas.quorum_size
         # After the seal, which any later epoch proves, one voter has all that a newcomer lacks.
-        elif self.role is Role.NEWCOMER or not self.get_awaited_sources():
+        elif self.role is Role.NEWCOMER or self.replicas.can_catch_up(
+            self._merged_voters, {self._name, *self._merged_sources}
+        ):
             if not self.trust.has_claim(self.generation):
                 return self._claim_directory()  # Every source stores it before the first vote.
             self.role = Role.PARTIAL_VOTER if self._missing_heads or self._overflows else Role.VOTER

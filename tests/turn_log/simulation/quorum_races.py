@@ -1,0 +1,136 @@
+"""Scripted schedules with five replicas: a, b, c, f and g. d replaces c, and e runs the clients."""
+
+from contextlib import suppress
+from functools import partial
+
+from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.messages import ExchangeMaps
+from stickymoe.turn_log.core.reconfiguration import RebalanceGoal
+from tests.turn_log.simulation import membership_races
+from tests.turn_log.simulation.cluster import create_locations
+from tests.turn_log.simulation.memory_store import DiskState
+
+REPLACE_C = RebalanceGoal(create_locations("abdfg"), retiring={"c"})
+
+register_race = partial(membership_races.register_race, replica_count=5)
+
+
+def restore_images(cluster, images):
+    for node, image in images.items():
+        cluster.crash_node(node)
+        cluster.disk_images[node].append(image)
+        cluster.start_node(node)
+
+
+def take_snapshots(cluster, nodes):
+    return {node: cluster.processes[node].store.durable_image for node in nodes}
+
+
+def order_votes(process, nodes):
+    """Let `process` wait for all votes, and see them in the order of `nodes`."""
+    broadcast = process.broadcast
+
+    async def broadcast_in_order(requests, _is_sufficient):
+        votes = await broadcast(requests, lambda _: False)
+        return sorted(votes, key=lambda vote: nodes.index(vote.node))
+
+    process.broadcast = broadcast_in_order
+
+
+@register_race("catch_up_from_all_sources", violation="unavailable")
+async def restart_each_node_during_outage(cluster):
+    await cluster.save_turn_on("abc")
+    cluster.crash_node("c")
+    for node in "abfg":
+        cluster.restart_node(node)
+        await cluster.sync_node(node, "abcfg".replace(node, ""))
+        await cluster.assert_available()
+
+
+@register_race("count_abstaining_sources", "catch_up_from_too_few_voters")
+async def restore_two_nodes_in_place(cluster):
+    snapshots = take_snapshots(cluster, "ab")
+    await cluster.save_turn_on("abc")
+    restore_images(cluster, snapshots)
+    await cluster.sync_node("a", "bfgbfg")
+
+
+@register_race("merge_each_source_once", violation="unavailable")
+async def lose_last_source_after_merge_of_starting_node(cluster):
+    for node in "ab":
+        cluster.restart_node(node)
+    await cluster.sync_node("a", "bcf")
+    await cluster.sync_node("b", "cfg")
+    cluster.crash_node("g")
+    await cluster.sync_node("a", "bcf")
+    with cluster.restrict_votes("acf"):
+        await cluster.assert_available()
+
+
+@register_race("compare_fences_with_first_vote_only", violation="stale read")
+async def clone_two_nodes_beside_their_old_processes(cluster):
+    """The clones register only at each other, f and g, so c knows of neither."""
+    for node in "ab":
+        cluster.detach_process(node)
+        cluster.start_node(node)
+        await cluster.sync_node(node, "cfg" if node == "a" else "afg")
+    await cluster.save_turn_on("abg")
+    cluster.network.old_routes = {("e", "a"), ("e", "b")}
+    order_votes(cluster.processes["e"], "cbfag")
+    for voters in ("abc", "bcf"):
+        with cluster.restrict_votes(voters), suppress(UnavailableError):
+            await cluster.checker.run_read(cluster.create_proposer())
+
+
+async def _enter_transitional_epoch(cluster, saving_nodes):
+    await cluster.advance_map(REPLACE_C)
+    await cluster.sync_node("d", "abf")
+    await cluster.save_turn_on(saving_nodes)
+    await cluster.advance_map(REPLACE_C)
+
+
+@register_race()
+async def wipe_two_members_before_seal(cluster):
+    await _enter_transitional_epoch(cluster, "abc")
+    for node in "ab":
+        cluster.restart_node(node, image_index=0)
+    await cluster.sync_node("d", "fg")
+    await cluster.sync_node("a", "dfgbdfgb")
+
+
+@register_race("finish_with_one_seal_less")
+async def wipe_two_sealed_members(cluster):
+    with cluster.hold_messages(ExchangeMaps, "d"):
+        await _enter_transitional_epoch(cluster, "abc")
+        for node in "ab":
+            await cluster.sync_node(node, "fg")
+        await cluster.advance_map(REPLACE_C)
+    for node in "ab":
+        cluster.restart_node(node, image_index=0)
+    await cluster.sync_node("d", "f")
+    await cluster.sync_node("a", "dfgdfg")
+
+
+@register_race()
+async def replace_two_lost_nodes_with_a_restart(cluster):
+    await cluster.save_turn_on("abc")
+    cluster.crash_node("a")
+    cluster.restart_node("f")
+    await cluster.sync_node("f", "bcg")
+    cluster.crash_node("b")
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(cluster.create_goal(lost="ab"))
+    await cluster.assert_available()
+
+
+@register_race("skip_only_one_holder", violation="unavailable")
+async def accept_turn_that_fits_on_two_disks(cluster):
+    home = cluster.create_proposer()
+    await cluster.checker.run_take_over(home, "e")
+    for node in "cfg":
+        cluster.processes[node].store.disk_state = DiskState.NO_PAYLOAD_SPACE
+    with suppress(UnavailableError):
+        await cluster.checker.run_append(home)
+    order_votes(cluster.processes["e"], "abcfg")
+    await cluster.assert_available()
+    await cluster.checker.run_delete(home)
