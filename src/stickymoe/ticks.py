@@ -1,7 +1,7 @@
 """The instants at which a node does its periodic work.
 
 An event loop that shares its CPU with a worker wakes with cold caches, which costs more than most
-callbacks do. Paced tokens, heartbeats and samples are therefore scheduled on one grid. Its phase is
+callbacks do. Tokens, heartbeats and samples are therefore scheduled on one grid. Its phase is
 random: if all nodes sent at once, tokens would queue at a proxy or client that they share. See
 journal/event-loop.md.
 """
@@ -10,6 +10,10 @@ import random
 import time
 
 TICK_NS = 62_500_000
+MAX_BUFFERED_TOKENS = 12
+"""An entry node releases several tokens at once while a reply's jitter buffer holds more."""
+MEAN_RELEASE_GAP_NS = 115_000_000
+"""The time per token while it holds fewer, from which a home estimates the buffer's level."""
 
 _PHASE_NS = random.randrange(TICK_NS)
 

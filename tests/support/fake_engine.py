@@ -61,6 +61,7 @@ class FakeEngine:
     def reset(self):
         self.token_limit = math.inf
         self.pressure = self.token_gap_s = 0.0
+        self.is_paced = False
         self.refusal = None
         self.failure = None
         self.forced_reply = None

@@ -212,7 +212,7 @@ async def test_close_ends_calls_that_wait_for_bandwidth(transports):
     outcomes = asyncio.gather(*calls, return_exceptions=True)
     await asyncio.sleep(0.2)
     await client.close()
-    assert [type(outcome) for outcome in await outcomes] == [PeerUnavailableError] * 2
+    assert [isinstance(outcome, PeerUnavailableError) for outcome in await outcomes] == [True] * 2
 
 
 async def test_idle_connections_close_and_reopen(transports, monkeypatch):

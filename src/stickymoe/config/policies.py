@@ -38,7 +38,7 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # its own connection: journal/hot-experts.md.
     lossy_link_connections: Annotated[int, msgspec.Meta(ge=1, le=MAX_CONNECTIONS_PER_PEER)] = 8
     # Without it each prefill puts a gap into every stream of a busy home. Turn it off to send each
-    # token at once: journal/batching.md.
+    # token at once: journal/token-pacing.md.
     pacing: bool = True
     # Without it long messages have later first tokens. Turn it off to save a copy of the context
     # per peer where traffic between sites is costly: journal/parallel-prefill.md.

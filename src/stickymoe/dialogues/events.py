@@ -24,6 +24,8 @@ class Tokens(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=2):
 
     offset: int
     token_ids: list[int]
+    is_paced: bool = False
+    """If False, the client gets these and all earlier tokens at once."""
 
 
 class Saved(msgspec.Struct, frozen=True, array_like=True, tag=3):

@@ -1,7 +1,6 @@
 """The engine of one node: assembles admission, the step loop and expert dispatch."""
 
 import asyncio
-import dataclasses
 import functools
 import time
 from collections.abc import Callable
@@ -166,8 +165,11 @@ class Engine:
 
     def get_statistics(self) -> dict[str, int]:
         expert_statistics = self.dispatcher.exchange.statistics
-        counters = self._scheduler.statistics.get_fields() | expert_statistics.get_fields()
-        return counters | dataclasses.asdict(self._executor.gap_counters)
+        return self._scheduler.statistics.get_fields() | expert_statistics.get_fields()
+
+    @property
+    def is_paced(self) -> bool:
+        return self._scheduler.buffer_ns > 0
 
     def _get_prefill_node(self) -> PrefillNode:
         forecast = self._get_forecast()
@@ -210,7 +212,7 @@ class Engine:
                 self._model_config,
                 self._monitor,
                 forecast,
-                is_paced=self._scheduler.buffer_ns > 0,
+                is_paced=self.is_paced,
             )
             self._scheduler.drafter.set_fields(**speculation._asdict())
             if self._policies.batching == "cohorts":

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import os
 import threading
-import time
 from collections import abc
 from dataclasses import dataclass, field
 
@@ -17,7 +16,6 @@ from stickymoe.engine.load_control.prefill_planning import PrefillSchedule
 from stickymoe.engine.speculation.draft_pool import DraftPool
 from stickymoe.engine.step_loop.allocation import MAX_NUM_SEQS
 from stickymoe.engine.step_loop.control import abort_sequence, add_sequence, set_kv_stream_open
-from stickymoe.engine.step_loop.gap_counters import GapCounters
 from stickymoe.engine.step_loop.pacing import UPDATE_FIELD_COUNT, collect_updates
 from stickymoe.engine.step_loop.state import (
     FINISHED_LENGTH,
@@ -61,7 +59,6 @@ class RunningSequence:
     used_peers: int = 0
     segment_sites: set[str] = field(default_factory=set)
     """The sites whose expert outputs peers used for their segments of the prompt."""
-    last_token_ns: int = 0
 
     def extend_block_table(self, block_table: NDArray[np.int32]) -> None:
         """Let the reply continue into new blocks, unless it has just reached the old ones' end."""
@@ -91,7 +88,6 @@ class Executor:
     ) -> None:
         self.scheduler = scheduler
         scheduler.worker_count = len(workers)
-        self.gap_counters = GapCounters()
         self._kv_pool = kv_pool
         self._free_stream_indices = list(range(KV_STREAM_COUNT))
         self.drafts = DraftPool(scheduler.drafter, scheduler.decoder, len(workers))
@@ -241,7 +237,6 @@ class Executor:
     def _publish_updates(self) -> None:
         os.eventfd_read(self._update_fd)
         update_count = collect_updates(self.scheduler, self._updates_pointer)
-        now_ns = time.monotonic_ns()
         for index, length, status in self._updates[:update_count].tolist():
             sequence = self._running[index]
             token_ids = sequence.token_ids[sequence.length : length - (status == FINISHED_STOPPED)]
@@ -254,9 +249,6 @@ class Executor:
                 self._free_indices.append(index)
                 sequence.status.set_result(status)
             if len(token_ids):
-                if sequence.last_token_ns:
-                    self.gap_counters.record_tokens(len(token_ids), now_ns - sequence.last_token_ns)
-                sequence.last_token_ns = now_ns
                 try:
                     sequence.on_tokens(token_ids.tolist())
                 except Exception:

@@ -133,4 +133,8 @@ class InferenceEngine(Protocol):
     def get_load(self) -> EngineLoad: ...
 
     def get_statistics(self) -> dict[str, int]:
-        """Return the fields of `EngineStatistics`, `ExpertStatistics` and `GapCounters`."""
+        """Return the fields of `EngineStatistics` and `ExpertStatistics`."""
+
+    @property
+    def is_paced(self) -> bool:
+        """Whether tokens come in batches, which need a jitter buffer at their entry node."""

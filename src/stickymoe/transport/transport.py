@@ -93,9 +93,13 @@ class Transport:
         self,
         method: Method[RequestT, ResponseT],
         handler: Callable[[str, RequestT, ItemCallback], Awaitable[ResponseT]],
+        cancel_delay_s: float = 0.0,
     ) -> None:
-        """Serve `handler(peer_name, request, send_item)`. It is cancelled if the caller leaves."""
-        self._handlers.calls[method.name] = Registration(method, handler, is_stream=True)
+        """Serve `handler(peer_name, request, send_item)`.
+
+        It is cancelled with its caller, or `cancel_delay_s` after the loss of its connection.
+        """
+        self._handlers.calls[method.name] = Registration(method, handler, True, cancel_delay_s)
 
     def register_notification(
         self, method: Method[RequestT, None], handler: Callable[[str, RequestT], None]

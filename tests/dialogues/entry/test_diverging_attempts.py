@@ -14,7 +14,7 @@ async def test_a_stream_fails_if_its_next_home_does_not_repeat_its_text(cluster,
     turn = entry.put_turn("d", 1, max_tokens=13)
     await turn.wait_for_tokens(5)
     await home.stop()
-    with pytest.raises(UnavailableError, match="differs"):
+    with pytest.raises(UnavailableError, match="differ"):
         await turn
     assert "".join(event.text for event in turn.events) == "a wro"
     assert (await entry.put_turn("d", 1, max_tokens=13)).reply == correct_reply.decode()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from stickymoe.engine.step_loop.pacing import (
-    TICK_NS,
+    BATCH_INTERVAL_NS,
     choose_buffer_ns,
     collect_updates,
     is_pass_urgent,
@@ -22,9 +22,12 @@ from stickymoe.native.atomic import create_lock
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
+from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS
+
+BUFFER_NS = choose_buffer_ns(99, is_far=False)
 
 
-def create_scheduler(buffer_ns=10 * TICK_NS):
+def create_scheduler(buffer_ns=BUFFER_NS):
     return Scheduler(
         exchange=Exchange(statistics=ExpertStatistics(), lock=create_lock()),
         sequences=allocate_array(Sequence, 1),
@@ -43,32 +46,44 @@ def collect_after_update(scheduler, **fields):
     return tuple(updates[1:]) if collect_updates(scheduler, get_pointer(updates)) else None
 
 
-def test_buffer_delays_neither_the_first_token_nor_the_end():
+def delay_clock(scheduler):
+    """Make the next batch and the buffer's end lie far in the future of the real clock."""
+    scheduler.exchange.now_ns = time.monotonic_ns() + 10**12
+    scheduler.sequences[0].underflow_ns = scheduler.exchange.now_ns + BUFFER_NS
+
+
+def test_batches_delay_neither_the_first_token_nor_the_end():
     scheduler = create_scheduler()
+    delay_clock(scheduler)
     assert collect_after_update(scheduler, length=1) == (1, RUNNING)
-    assert collect_after_update(scheduler, length=3, release_ns=NEVER_NS - 1) is None
-    assert scheduler.notification_ns == NEVER_NS - 1
+    delay_clock(scheduler)
+    start_ns = scheduler.exchange.now_ns
+    assert collect_after_update(scheduler, length=3) is None
+    assert scheduler.notification_ns == (start_ns // BATCH_INTERVAL_NS + 1) * BATCH_INTERVAL_NS
     assert collect_after_update(scheduler, length=6, status=FINISHED_LENGTH) == (6, FINISHED_LENGTH)
     assert scheduler.updated_sequences.count == 0
 
 
-@pytest.mark.parametrize(
-    ("held_count", "released_count", "tick_count"), [(1, 1, 2), (6, 1, 2), (10, 1, 1), (30, 3, 1)]
-)
-def test_release_rate_follows_the_buffer_level(held_count, released_count, tick_count):
-    scheduler, start_ns = create_scheduler(), time.monotonic_ns()
-    assert collect_after_update(scheduler, length=held_count) == (released_count, RUNNING)
-    release_tick, remainder_ns = divmod(scheduler.sequences[0].release_ns, TICK_NS)
-    assert remainder_ns == 0
-    assert (
-        start_ns // TICK_NS <= release_tick - tick_count <= (time.monotonic_ns() + 10**6) // TICK_NS
-    )
+@pytest.mark.parametrize(("buffer_ns", "held_count"), [(BUFFER_NS, 2), (0, MAX_BUFFERED_TOKENS)])
+def test_tokens_do_not_wait_for_a_batch_if_their_buffer_is_low_or_absent(buffer_ns, held_count):
+    scheduler = create_scheduler(buffer_ns)
+    delay_clock(scheduler)
+    underflow_ns = scheduler.exchange.now_ns + held_count * MEAN_RELEASE_GAP_NS
+    fields = {"released_length": 5, "length": 7, "underflow_ns": underflow_ns}
+    assert collect_after_update(scheduler, **fields) == (7, RUNNING)
 
 
-@pytest.mark.parametrize(("running_count", "released_count"), [(1, 5), (99, 1)])
-def test_only_a_busy_home_holds_tokens(running_count, released_count):
-    scheduler = create_scheduler(choose_buffer_ns(running_count, is_far=False))
-    assert collect_after_update(scheduler, length=5) == (released_count, RUNNING)
+@pytest.mark.parametrize(("token_count", "expected_count"), [(1, 0.5), (5, 4.5), (50, 12)])
+def test_the_estimate_of_the_entry_nodes_buffer_is_bounded(token_count, expected_count):
+    scheduler = create_scheduler()
+    collect_after_update(scheduler, length=token_count)
+    remaining_ns = scheduler.sequences[0].underflow_ns - scheduler.exchange.now_ns
+    assert remaining_ns == expected_count * MEAN_RELEASE_GAP_NS
+
+
+def test_only_a_busy_or_far_home_is_paced():
+    assert choose_buffer_ns(1, is_far=False) == 0
+    assert choose_buffer_ns(1, is_far=True) == BUFFER_NS > 0
 
 
 @pytest.mark.parametrize(
@@ -87,11 +102,13 @@ def test_only_a_busy_home_holds_tokens(running_count, released_count):
 def test_a_low_buffer_gets_an_urgent_pass_within_limits_that_spare_new_replies(
     length, held_count, cohort_count, waiting_count, expected
 ):
-    scheduler = create_scheduler(choose_buffer_ns(99, is_far=False))
+    scheduler = create_scheduler()
     scheduler.set_fields(
         max_cohort_count=4,
         urgent_cohort_count=cohort_count,
         urgent_sequences=create_index_list(8, range(waiting_count)),
     )
-    sequence = Sequence(released_length=length - held_count)
+    sequence = Sequence(
+        released_length=length - 1, underflow_ns=(held_count - 1) * MEAN_RELEASE_GAP_NS
+    )
     assert is_pass_urgent(scheduler, sequence, length) == expected

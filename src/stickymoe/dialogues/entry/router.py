@@ -52,12 +52,15 @@ class TurnRouter:
         self._turn_log = turn_log
         self._transport = transport
         self._home_hints = hints
-        self._relay = TurnRelay(transport, self._serve_turn)
+        self._relay = TurnRelay(transport, home.codec.tokenizer, self._serve_turn)
 
     async def run_turn(
         self, call: TurnCall, sink: TextSink, on_started: Callable[[], None] | None = None
     ) -> CompleteEvent:
-        stream = ReplyStream(call, self._home.codec.tokenizer, sink, on_started)
+        with self._relay.open_stream(call, sink, on_started) as stream:
+            return await self._stream_turn(call, stream)
+
+    async def _stream_turn(self, call: TurnCall, stream: ReplyStream) -> CompleteEvent:
         failed_nodes: list[str] = []
         try:
             async with self._shedder.guard_turn():
@@ -179,12 +182,8 @@ class TurnRouter:
 
     async def _call_home(self, node: str, call: TurnCall, stream: ReplyStream) -> TurnOutcome:
         stream.start_attempt(partial(self._balancer.has_expert_coverage, node))
-        call = replace(
-            call,
-            is_source_confirmed=stream.has_started_turn,
-            sent_token_ids=tuple(stream.token_ids),
-        )
-        return await self._relay.call_home(node, call, stream.handle_event)
+        call = replace(call, is_source_confirmed=stream.has_started_turn)
+        return await self._relay.call_home(node, call, stream)
 
     async def _serve_turn(self, call: TurnCall, sink: EventSink) -> TurnOutcome:
         if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.

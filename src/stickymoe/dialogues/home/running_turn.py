@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import dataclasses
 import time
 from collections.abc import Awaitable, Callable
 
@@ -46,6 +47,8 @@ class RunningTurn:
         self._submit_ns = time.monotonic_ns()
         self._arrival_ns = arrival_ns or self._submit_ns
         self._first_token_ns = self._streaming_ns = 0
+        self._engine = engine
+        self._was_paced = False
         self.call = call
         self.resolved_input = resolved_input
         self.request = request
@@ -58,6 +61,8 @@ class RunningTurn:
         self._sinks: list[EventSink] = []
         self._streaming_sinks: list[EventSink] = []
         self.has_started = self.is_streaming = self._is_source_confirmed = False
+        if call.sent_token_ids:
+            request = dataclasses.replace(request, forced_token_ids=call.sent_token_ids)
         self._admission: Generation | RetryableError
         try:
             self._admission = engine.submit(request, self._on_tokens)
@@ -106,11 +111,13 @@ class RunningTurn:
         self.is_streaming = True
         self._streaming_ns = time.monotonic_ns()
         self._record_first_text()
-        self._send_backlog(self._streaming_sinks)
+        self._send_backlog(self._streaming_sinks, self._check_pacing())
         try:
             result = await generation.wait()
         finally:
             self._keep_alive_timer.cancel()
+        if self._was_paced:  # The end of the reply does not wait in a jitter buffer.
+            _send_event(self._streaming_sinks, Tokens(len(self._token_ids), []))
         return "".join(self._text_parts) + self._decoder.flush(), result
 
     def abort_generation(self) -> None:
@@ -129,7 +136,8 @@ class RunningTurn:
                 sink(Started())
             if call.is_streamed:
                 self._streaming_sinks.append(sink)
-                self._send_backlog([sink])
+                # An entry node that rejoins still has tokens in its jitter buffer.
+                self._send_backlog([sink], self._check_pacing() and bool(call.sent_token_ids))
         try:
             return await asyncio.shield(self.outcome)
         except ServiceError as error:
@@ -165,9 +173,14 @@ class RunningTurn:
             self._schedule_keep_alive()
             _send_event(self._streaming_sinks, KeepAlive())
 
-    def _send_backlog(self, sinks: list[EventSink]) -> None:
+    def _send_backlog(self, sinks: list[EventSink], is_paced: bool) -> None:
         if self.is_streaming and self._token_ids:
-            _send_event(sinks, Tokens(0, self._token_ids.copy()))
+            _send_event(sinks, Tokens(0, self._token_ids.copy(), is_paced))
+
+    def _check_pacing(self) -> bool:
+        is_paced = self._engine.is_paced
+        self._was_paced |= is_paced
+        return is_paced
 
     def _record_first_text(self) -> None:
         """Record the phases once the first token exists and the ballot is confirmed."""
@@ -197,7 +210,7 @@ class RunningTurn:
             token_ids = token_ids[: stop_token_count - offset]
         self._token_ids += token_ids
         if self.is_streaming:
-            _send_event(self._streaming_sinks, Tokens(offset, token_ids))
+            _send_event(self._streaming_sinks, Tokens(offset, token_ids, self._check_pacing()))
 
 
 def _send_event(sinks: list[EventSink], event: TurnEvent) -> None:

@@ -1,10 +1,13 @@
 """The entry node's copy of one reply, which outlives every attempt at a home."""
 
+import time
 from collections.abc import Callable
+from typing import Self
 
 from stickymoe.dialogues.events import Saved, Started, Tokens, TurnEvent
 from stickymoe.dialogues.messages import TextSink, TurnCall
-from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.dialogues.relay.pacer import ReleaseSchedule, SlotTimer, get_nearest_slot
+from stickymoe.errors import InvalidRequestError, ServiceError, UnavailableError
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import ChatTokenizer
 
@@ -14,6 +17,7 @@ class ReplyStream:
 
     A home streams only on a confirmed history, so every attempt produces the same tokens, unless
     faulty hardware changed one. The stream then ignores further tokens, and `finish` raises.
+    Without `timer`, tokens are not paced. With one, use the stream as a context manager.
     """
 
     def __init__(
@@ -22,6 +26,7 @@ class ReplyStream:
         tokenizer: ChatTokenizer,
         sink: TextSink,
         on_started: Callable[[], None] | None = None,
+        timer: SlotTimer | None = None,
     ) -> None:
         self.has_started_turn = False
         self.token_ids: list[int] = []
@@ -30,10 +35,21 @@ class ReplyStream:
         self._decoder = StopDecoder(tokenizer.create_decoder(), call.turn_input.stop or ())
         self._sink = sink
         self._on_started = on_started
+        self._timer = timer
+        self._schedule = ReleaseSchedule(time.monotonic_ns())
         self._decoded_count = 0
         self._text_parts: list[str] = []
-        self._has_diverged = False
+        self._has_diverged = self._is_scheduled = False
         self._may_keep_alive: Callable[[], bool] = lambda: True
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        """A client that resumes after an error need not wait for the buffered tokens again."""
+        if isinstance(error, ServiceError) and not self._has_diverged:
+            self._flush_tokens()
+        self._decoded_count = len(self.token_ids)
 
     def start_attempt(self, may_keep_alive: Callable[[], bool]) -> None:
         """A keep-alive commits the HTTP status, so it is dropped unless `may_keep_alive()`."""
@@ -41,18 +57,23 @@ class ReplyStream:
 
     def handle_event(self, event: TurnEvent) -> None:
         """Tokens that a replacement home repeats become a keep-alive."""
-        if isinstance(event, Started):
+        if isinstance(event, Tokens):
+            self._append_tokens(event)
+            if self._decoded_count < len(self.token_ids):
+                self._release_or_buffer(event.is_paced)
+            elif event.token_ids and self._may_keep_alive():
+                self._sink("", 0)
+        elif isinstance(event, Started):
             self.has_started_turn = True
             if self._on_started is not None:
                 self._on_started()
-        elif isinstance(event, Tokens) and self._append_tokens(event):
-            self._release_tokens(len(self.token_ids))
         elif self._may_keep_alive():
             self._sink("", 0)
 
     def finish(self, saved: Saved) -> None:
         """Send the rest of the saved reply."""
         reply, token_count = saved.complete.reply, saved.complete.usage.completion_tokens
+        del self.token_ids[self._decoded_count :]
         if self._skipped_count > token_count:
             raise InvalidRequestError(
                 f"cannot resume after {self._skipped_count} tokens: the reply has {token_count}"
@@ -68,20 +89,44 @@ class ReplyStream:
         if unsent_count or len(reply) > len(sent_text):
             self._sink(reply[len(sent_text) :], unsent_count)
 
-    def _append_tokens(self, event: Tokens) -> bool:
-        """Return whether the event has tokens for the client."""
+    def _append_tokens(self, event: Tokens) -> None:
         repeated_ids = self.token_ids[event.offset : event.offset + len(event.token_ids)]
-        self._has_diverged |= repeated_ids != event.token_ids[: len(repeated_ids)]
-        if self._has_diverged or len(repeated_ids) == len(event.token_ids):
-            return False
+        if self._has_diverged or repeated_ids != event.token_ids[: len(repeated_ids)]:
+            self._has_diverged = True
+            del self.token_ids[self._decoded_count :]
+            return
         self.token_ids += event.token_ids[len(repeated_ids) :]
         if self._decoded_count < self._skipped_count:
             self._decode_tokens(self.token_ids[self._decoded_count : self._skipped_count])
-        return len(self.token_ids) > self._skipped_count
 
-    def _release_tokens(self, end_index: int) -> None:
-        token_ids = self.token_ids[self._decoded_count : end_index]
-        self._sink(self._decode_tokens(token_ids), len(token_ids))
+    def _release_or_buffer(self, is_paced: bool) -> None:
+        if not is_paced or self._timer is None:
+            self._flush_tokens()
+        elif not self._is_scheduled:
+            slot = get_nearest_slot(time.monotonic_ns())
+            if slot >= self._schedule.next_slot:
+                self._release_due_tokens(slot)
+            else:
+                self._is_scheduled = True
+                self._timer.call_at_slot(self._schedule.next_slot, self._release_due_tokens)
+
+    def _release_due_tokens(self, slot: int) -> None:
+        """The hot path: it runs about once per token."""
+        start_index = self._decoded_count
+        buffered_count = len(self.token_ids) - start_index
+        self._is_scheduled = False
+        if buffered_count > 0 and self._timer is not None:
+            count = self._schedule.plan_release(buffered_count, slot)
+            if count < buffered_count:
+                self._is_scheduled = True
+                self._timer.call_at_slot(self._schedule.next_slot, self._release_due_tokens)
+            self._sink(
+                self._decode_tokens(self.token_ids[start_index : start_index + count]), count
+            )
+
+    def _flush_tokens(self) -> None:
+        if token_ids := self.token_ids[self._decoded_count :]:
+            self._sink(self._decode_tokens(token_ids), len(token_ids))
 
     def _decode_tokens(self, token_ids: list[int]) -> str:
         text = self._decoder.decode(token_ids)

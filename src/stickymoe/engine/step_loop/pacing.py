@@ -1,8 +1,8 @@
-"""Hands generated tokens to the event loop, through a jitter buffer per sequence.
+"""Hands generated tokens to the event loop in batches, and estimates each reply's jitter buffer.
 
-A pass yields a varying number of tokens, and a long prefill pauses every stream of a busy home. So
-a sequence releases its tokens at the rate that would empty its buffer in `buffer_ns`, but at least
-one in two ticks. The first token and the end of a reply are never delayed.
+The buffer is at the reply's entry node, which drains it at a known rate. While it has enough
+tokens, new ones wait for the node's next batch, so that they share one frame per entry node. The
+first token and the end of a reply are never delayed. See journal/token-pacing.md.
 """
 
 import numpy as np
@@ -13,12 +13,14 @@ from stickymoe.experts.wire.sockets import lock_exchange
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index
 from stickymoe.native.pointer import Pointer
-from stickymoe.ticks import TICK_NS
+from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS, TICK_NS
 
 UPDATE_FIELD_COUNT = 3
-_PHASE_TOLERANCE_NS = 1_000_000
-_BUFFER_NS = 800_000_000
-_MIN_TOKENS_PER_TICK = 0.75
+BATCH_INTERVAL_NS = 4 * TICK_NS
+_BATCH_RESERVE_NS = 3 * MEAN_RELEASE_GAP_NS
+"""Tokens wait for a batch only if the jitter buffer outlasts that wait by this much."""
+_BUFFER_NS = MAX_BUFFERED_TOKENS * MEAN_RELEASE_GAP_NS
+_REFILLED_TOKEN_COUNT = 9.6
 _MIN_HELD_TOKENS = 4
 """These outlast a cohort's pass and a prefill."""
 # An urgent pass sends nearly a cohort's frames, and under overload every buffer is low. So only the
@@ -34,19 +36,28 @@ def choose_buffer_ns(running_count: int, is_far: bool) -> int:
 
 
 @kernel
+def _count_held_tokens(scheduler: Scheduler, sequence: Sequence, length: int) -> float:
+    """Estimate how many of the tokens up to `length` the client has yet to get."""
+    unsent_count = length - sequence.released_length
+    if sequence.released_length == sequence.prompt_length:
+        return unsent_count
+    remaining_ns = sequence.underflow_ns - scheduler.exchange.now_ns
+    return max(remaining_ns / MEAN_RELEASE_GAP_NS, 0.0) + unsent_count
+
+
+@kernel
 def get_buffer_level(scheduler: Scheduler, sequence: Sequence, length: int) -> float:
-    """Return the tokens held at `length`, over the count at which releases speed up."""
+    """Return the tokens held at `length`, over the count that needs no refill."""
     if scheduler.buffer_ns == 0:
         return 1.0
-    held_count = length - sequence.released_length
-    return held_count * TICK_NS / (_MIN_TOKENS_PER_TICK * scheduler.buffer_ns)
+    return _count_held_tokens(scheduler, sequence, length) / _REFILLED_TOKEN_COUNT
 
 
 @kernel
 def is_pass_urgent(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
     """Whether a reply, at `length`, gets a pass ahead of the cohorts to fill its buffer."""
     is_paced = scheduler.buffer_ns > 0 and scheduler.max_cohort_count > 1
-    if not is_paced or length - sequence.released_length >= _MIN_HELD_TOKENS:
+    if not is_paced or _count_held_tokens(scheduler, sequence, length) >= _MIN_HELD_TOKENS:
         return False
     return length - sequence.prompt_length < _STARTING_TOKEN_COUNT or (
         scheduler.urgent_cohort_count < _MAX_URGENT_COHORTS
@@ -55,28 +66,40 @@ def is_pass_urgent(scheduler: Scheduler, sequence: Sequence, length: int) -> boo
 
 
 @kernel
+def _choose_release_ns(scheduler: Scheduler, sequence: Sequence) -> int:
+    """Return the time of the next batch, or 0 if the sequence's update cannot wait for it."""
+    is_first = sequence.released_length == sequence.prompt_length
+    if sequence.status != RUNNING or scheduler.buffer_ns == 0 or is_first:
+        return 0
+    elapsed_ns = (scheduler.exchange.now_ns - scheduler.tick_phase_ns) % BATCH_INTERVAL_NS
+    batch_ns = scheduler.exchange.now_ns - elapsed_ns + BATCH_INTERVAL_NS
+    return batch_ns if batch_ns + _BATCH_RESERVE_NS <= sequence.underflow_ns else 0
+
+
+@kernel
 def mark_updated(scheduler: Scheduler, sequence: Sequence) -> None:
-    due_ns = sequence.release_ns if sequence.status == RUNNING else 0
-    scheduler.notification_ns = min(scheduler.notification_ns, due_ns)
-    if not sequence.is_updated:
+    release_ns = _choose_release_ns(scheduler, sequence)
+    if sequence.is_updated:
+        release_ns = min(release_ns, sequence.release_ns)
+    else:
         sequence.is_updated = True
         append_index(scheduler.updated_sequences, sequence.index)
+    sequence.release_ns = release_ns
+    scheduler.notification_ns = min(scheduler.notification_ns, release_ns)
 
 
 @kernel
 def _release_tokens(scheduler: Scheduler, sequence: Sequence) -> bool:
-    """Advance `released_length` over the tokens that are due. Return whether there are any."""
-    now_ns, held_count = scheduler.exchange.now_ns, sequence.length - sequence.released_length
-    if sequence.status != RUNNING or scheduler.buffer_ns == 0 or held_count == 0:
-        sequence.released_length = sequence.length
-        return held_count > 0
-    if sequence.release_ns > now_ns:
+    """Advance `released_length` if the tokens are due. Return whether there are any."""
+    now_ns, token_count = scheduler.exchange.now_ns, sequence.length - sequence.released_length
+    if sequence.release_ns > now_ns or token_count == 0:
         return False
-    tokens_per_tick = held_count * TICK_NS / scheduler.buffer_ns
-    sequence.released_length += max(1, round(tokens_per_tick))
-    tick_count = 1 if tokens_per_tick > _MIN_TOKENS_PER_TICK else 2
-    tick = (now_ns + _PHASE_TOLERANCE_NS - scheduler.tick_phase_ns) // TICK_NS
-    sequence.release_ns = (tick + tick_count) * TICK_NS + scheduler.tick_phase_ns
+    is_first = sequence.released_length == sequence.prompt_length
+    # An empty buffer passes its first token on at once.
+    start_ns = max(0 if is_first else sequence.underflow_ns, now_ns - MEAN_RELEASE_GAP_NS // 2)
+    end_ns = start_ns + token_count * MEAN_RELEASE_GAP_NS
+    sequence.underflow_ns = min(end_ns, now_ns + scheduler.buffer_ns)
+    sequence.released_length = sequence.length
     return True
 
 

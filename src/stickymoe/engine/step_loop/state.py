@@ -52,6 +52,8 @@ class Sequence(Struct):
     last_pass_ns: int
     released_length: int
     release_ns: int
+    underflow_ns: int
+    """When the entry node will have passed on the tokens up to `released_length`."""
     draft: Draft
 
 

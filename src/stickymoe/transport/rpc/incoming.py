@@ -46,6 +46,7 @@ class IncomingConnection(Connection):
         self._get_peer = get_peer
         self._call_count = 0
         self._cancellable_tasks: dict[int, asyncio.Task[None]] = {}
+        self._cancel_delays_s: dict[int, float] = {}
         # The calls that the peer still awaits, each with the task that sends its response, if any.
         self._awaited_calls: dict[int, asyncio.Task[None] | None] = {}
 
@@ -108,11 +109,13 @@ class IncomingConnection(Connection):
             self._awaited_calls[call_id] = None
             if registration.is_stream:
                 self._cancellable_tasks[call_id] = task
+                self._cancel_delays_s[call_id] = registration.cancel_delay_s
 
     def _remove_call(self, call_id: int, _task: asyncio.Task[None]) -> None:
         self._call_count -= 1
         self._awaited_calls.pop(call_id, None)
         self._cancellable_tasks.pop(call_id, None)
+        self._cancel_delays_s.pop(call_id, None)
 
     async def _serve_call(self, call_id: int, registration: Registration, payload: bytes) -> None:
         method = registration.method
@@ -151,5 +154,5 @@ class IncomingConnection(Connection):
         logger.exception("handler failed", extra={"peer": self.peer.name, "method": method_name})
 
     def _abort_calls(self, reason: str) -> None:
-        for task in self._cancellable_tasks.values():
-            task.cancel(reason)
+        for call_id, task in self._cancellable_tasks.items():
+            self._loop.call_later(self._cancel_delays_s[call_id], task.cancel, reason)

@@ -18,6 +18,10 @@ class PeerUnavailableError(UnavailableError):
     """The peer gave no valid response. Its handler may or may not have run."""
 
 
+class ConnectionLostError(PeerUnavailableError):
+    """A working connection was closed while the peer was reachable, so a new one may succeed."""
+
+
 class Method(Generic[RequestT, ResponseT]):
     """A remote method. The types are anything that msgspec can encode as MessagePack.
 
@@ -48,3 +52,5 @@ class Registration:
     method: Method[Any, Any]
     handler: Callable[..., Awaitable[Any]]
     is_stream: bool
+    cancel_delay_s: float = 0.0
+    """How long the handler of a stream outlives its connection."""

@@ -20,6 +20,7 @@ from stickymoe.transport.rpc.connection import (
     ConnectionContext,
 )
 from stickymoe.transport.rpc.methods import (
+    ConnectionLostError,
     ItemCallback,
     Method,
     PeerUnavailableError,
@@ -187,8 +188,10 @@ class OutgoingConnection(Connection):
 
     def _abort_calls(self, reason: str) -> None:
         self._connect_task.cancel()
+        was_working = self._has_received_hello and self.peer.is_reachable
+        error_type = ConnectionLostError if was_working else PeerUnavailableError
         for call_id in list(self._calls):
-            self._finish_call(call_id, self._create_error(reason))
+            self._finish_call(call_id, self._create_error(reason, error_type))
 
     def _decode_failure(self, failure: frames.Failure) -> Exception:
         error_type = ERROR_TYPES.get(failure.code or "")
@@ -198,5 +201,7 @@ class OutgoingConnection(Connection):
             return error_type(failure.message, failure.retry_after_s)
         return error_type(failure.message)
 
-    def _create_error(self, reason: str) -> PeerUnavailableError:
-        return PeerUnavailableError(f"node {self.peer.name} is unavailable: {reason}")
+    def _create_error(
+        self, reason: str, error_type: type[PeerUnavailableError] = PeerUnavailableError
+    ) -> PeerUnavailableError:
+        return error_type(f"node {self.peer.name} is unavailable: {reason}")

@@ -1,0 +1,111 @@
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from stickymoe.dialogues.events import KeepAlive, Saved, Tokens
+from stickymoe.dialogues.relay.reply_stream import ReplyStream
+from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.model.registry import load_model
+from stickymoe.schema import CompleteEvent, Usage
+
+TOKENIZER = load_model("synthetic-small").tokenizer
+
+
+class ManualTimer:
+    def __init__(self):
+        self.pending = []
+
+    def call_at_slot(self, slot, callback):
+        self.pending.append((slot, callback))
+
+    def run_callbacks(self):
+        pending, self.pending = self.pending, []
+        for slot, callback in pending:
+            callback(slot)
+
+
+def create_stream(starting_after=0, stop=()):
+    call = SimpleNamespace(starting_after=starting_after, turn_input=SimpleNamespace(stop=stop))
+    writes, timer = [], ManualTimer()
+    stream = ReplyStream(call, TOKENIZER, lambda *write: writes.append(write), timer=timer)
+    return stream, writes, timer
+
+
+def create_saved(sampled, reply=None):
+    reply = sampled.decode() if reply is None else reply
+    usage = Usage(1, 0, len(sampled))
+    return Saved(CompleteEvent(0, reply, "stop", "", "a", [], usage), list(sampled))
+
+
+def test_the_first_token_and_the_end_are_not_paced():
+    stream, writes, timer = create_stream()
+    stream.handle_event(Tokens(0, list(b"abcd"), is_paced=True))
+    assert writes == [("a", 1)]
+    timer.run_callbacks()
+    stream.handle_event(Tokens(4, []))
+    timer.run_callbacks()
+    stream.finish(create_saved(b"abcd"))
+    assert writes == [("a", 1), ("b", 1), ("cd", 2)]
+
+
+def test_a_saved_reply_replaces_the_buffer():
+    stream, writes, timer = create_stream()
+    stream.handle_event(Tokens(0, list(b"abc"), is_paced=True))
+    stream.finish(create_saved(b"abcde"))
+    timer.run_callbacks()
+    assert writes == [("a", 1), ("bcde", 4)]
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_text"), [(UnavailableError("lost"), "abc"), (asyncio.CancelledError(), "a")]
+)
+def test_a_closed_stream_writes_nothing_more(error, expected_text):
+    stream, writes, timer = create_stream()
+    with contextlib.suppress(type(error)), stream:
+        stream.handle_event(Tokens(0, list(b"abc"), is_paced=True))
+        raise error
+    timer.run_callbacks()
+    assert "".join(text for text, _ in writes) == expected_text
+
+
+def test_repeated_tokens_become_a_keep_alive():
+    stream, writes, _ = create_stream()
+    for event in (
+        Tokens(0, list(b"abc")),
+        Tokens(0, list(b"ab")),
+        Tokens(2, list(b"cd")),
+        KeepAlive(),
+    ):
+        stream.handle_event(event)
+    assert writes == [("abc", 3), ("", 0), ("d", 1), ("", 0)]
+
+
+def test_buffered_tokens_that_another_home_contradicts_are_never_sent():
+    stream, writes, timer = create_stream()
+    stream.handle_event(Tokens(0, list(b"aXY"), is_paced=True))
+    stream.handle_event(Tokens(0, list(b"abc"), is_paced=True))
+    timer.run_callbacks()
+    stream.finish(create_saved(b"abc"))
+    assert "".join(text for text, _ in writes) == "abc"
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_resumed_stream_continues_exactly_after_any_token(is_saved):
+    sampled, reply = "né ENé END".encode(), "né ENé "
+    first, first_writes, _ = create_stream(stop=("END",))
+    for index, token_id in enumerate(sampled):
+        first.handle_event(Tokens(index, [token_id]))
+    for count in range(len(sampled) + 1):
+        stream, writes, _ = create_stream(count, stop=("END",))
+        if not is_saved:
+            stream.handle_event(Tokens(0, list(sampled)))
+        stream.finish(create_saved(sampled, reply))
+        texts, counts = zip(*first_writes[:count], *writes, strict=True)
+        assert ("".join(texts), sum(counts)) == (reply, len(sampled))
+
+
+def test_an_offset_beyond_the_reply_is_invalid():
+    with pytest.raises(InvalidRequestError, match="after 4 tokens: the reply has 3"):
+        create_stream(4)[0].finish(create_saved(b"abc"))
