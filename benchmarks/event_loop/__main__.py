@@ -1,175 +1,148 @@
-"""Measures a node's CPU time and first-token latency outside the engine. Needs three CPUs.
+"""Measures one node's event loop among the 43 sites of dunmere.toml. Needs six or more CPUs.
 
-Every node of one-metro.toml has a stand-in engine and the same load. The first is measured. It has
-one CPU, shared with a process that streams memory as a busy worker does.
+    python -m benchmarks.event_loop [--entry-streams N] [--paced-at home|entry] [--https]
 
-    python -m benchmarks.event_loop [--streams N] [--ticks-per-token N] [--relayed-fraction X]
+The defaults are the busiest entry node at 145 dialogues per core. The load is only what touches
+the measured node: the streams that enter there, those that it is the home of, and log shards that
+it holds. It shares its CPU with a process that streams memory, as a busy worker does.
 """
 
 import argparse
 import asyncio
+import itertools
 import multiprocessing
 import os
 import random
-import sys
+import tempfile
 import time
-import uuid
-from collections import defaultdict, deque
 from pathlib import Path
 
 import numpy as np
 import uvloop
 from msgspec.structs import replace
 
-from stickymoe.client import ClusterClient, NodeClient, create_session
-from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
-from stickymoe.cluster.local import open_temporary_cluster
+from benchmarks.event_loop.load import Results, create_dialogue, run_stream
+from benchmarks.event_loop.nodes import run_nodes
 from stickymoe.cluster.process import interrupt_on_stop_signals, raise_open_file_limit
+from stickymoe.config.node_config import HttpsConfig
 from stickymoe.config.topology import load_topology
-from stickymoe.schema import TurnRequest
+from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
+from tests.support.configs import create_node_configs
 
-TOPOLOGY_FILE = Path(__file__).parents[2] / "scenarios" / "one-metro.toml"
-CONTEXT_TOKENS, MESSAGE_TOKENS, REPLY_TOKENS = 5200, 200, 350
-DIALOGUES_PER_STREAM = 3
-KV_MIB_PER_STREAM = 9
-SPILL_TIME_S = 3
-LEAD_IN_S = 5
+TOPOLOGY_FILE = Path(__file__).parents[2] / "scenarios" / "dunmere.toml"
+RAMP_S, LEAD_IN_S = 12, 4
+CREATION_BATCH_SIZE = 64
 
 
-class Load:
-    """Closed-loop streams, whose turns end at evenly spread times."""
-
-    def __init__(self, clients, relayed_fraction):
-        self.token_count = 0
-        self.first_token_ms = defaultdict(list)
-        self.gaps_ms = []
-        self._clients = clients
-        self._relayed_fraction = relayed_fraction
-
-    async def run_stream(self, home, next_turns, reply_tokens):
-        while True:
-            dialogue_id, index = next_turns.popleft()
-            await self._run_turn(home, dialogue_id, index, reply_tokens)
-            next_turns.append((dialogue_id, index + 1))
-            reply_tokens = REPLY_TOKENS
-
-    async def _run_turn(self, home, dialogue_id, index, reply_tokens):
-        is_relayed = random.random() < self._relayed_fraction
-        entry = random.choice([node for node in self._clients if (node is not home) == is_relayed])
-        times_s = [time.monotonic()]
-
-        def record_token(event):
-            self.token_count += event.token_count
-            times_s.append(time.monotonic())
-            delay_ms = 1000 * (times_s[-1] - times_s[-2])
-            if len(times_s) > 2:
-                self.gaps_ms.append(delay_ms)
-            elif home is self._clients[0]:
-                self.first_token_ms[is_relayed].append(delay_ms)
-
-        request = TurnRequest(message="m" * MESSAGE_TOKENS, max_tokens=reply_tokens)
-        await entry.put_turn(dialogue_id, index, request, record_token)
+def create_topology(nodes_per_site):
+    topology = load_topology(TOPOLOGY_FILE)
+    sites = tuple(replace(site, node_count=nodes_per_site) for site in topology.sites)
+    policies = replace(topology.policies, home_selection="nearest")
+    return replace(topology, sites=sites, policies=policies)
 
 
-async def create_dialogues(home):
-    """Return each new dialogue's id and next index."""
-    dialogue_ids = [uuid.uuid4().hex for _ in range(DIALOGUES_PER_STREAM)]
-    for dialogue_id in dialogue_ids:
-        await home.put_turn(dialogue_id, 0, TurnRequest(message="h" * CONTEXT_TOKENS, max_tokens=1))
-    return deque((dialogue_id, 1) for dialogue_id in dialogue_ids)
+def generate_dialogue_ids(shard_map, node):
+    """Yield ids that `node` is a log replica of, which gives it a replica's rate at this load."""
+    for number in itertools.count():
+        if node in shard_map.shards[shard_map.get_shard(f"alice/d{number}")].members:
+            yield f"d{number}"
 
 
-async def measure_node(cluster, options):
-    async with create_session() as session, asyncio.TaskGroup() as tasks:
-        clients = [ClusterClient(session, [node.url], cluster.api_key) for node in cluster.nodes]
-        admin = NodeClient(session, cluster.nodes[0].url, cluster.admin_key)
-        load = Load(clients, options.relayed_fraction)
-        homes = clients * options.streams
-        turns = await asyncio.gather(*map(create_dialogues, homes))
-        await asyncio.sleep(SPILL_TIME_S)
-        first_lengths = np.linspace(2, REPLY_TOKENS, len(homes), dtype=int).tolist()
-        streams = list(map(tasks.create_task, map(load.run_stream, homes, turns, first_lengths)))
+def read_cpu_counters(pid):
+    """Return the main thread's run time, runnable time and time slices, and all threads' time."""
+    tasks = {path.name: path / "schedstat" for path in Path(f"/proc/{pid}/task").iterdir()}
+    fields = {name: list(map(int, path.read_text().split())) for name, path in tasks.items()}
+    return np.array([*fields[str(pid)], sum(values[0] for values in fields.values())])
 
-        async def read_counters():
-            status = await admin.get_status()
-            cpu_times_s = status["cpu_seconds"], status["event_loop_cpu_seconds"]
-            client_counters = np.divide([time.process_time(), load.token_count], len(clients))
-            switch_count = Path(f"/proc/{cluster.nodes[0].pid}/schedstat").read_text().split()[2]
-            return np.array([*cpu_times_s, *client_counters, int(switch_count)])
 
-        await asyncio.sleep(LEAD_IN_S)
-        print(f"measuring pid {cluster.nodes[0].pid}", flush=True)
-        load.first_token_ms.clear()
-        load.gaps_ms.clear()
-        start_counters = await read_counters()
+async def measure_node(configs, shard_map, pid, options):
+    measured, *others = configs
+    pairs = [(measured, random.choice(others)) for _ in range(options.entry_streams)]
+    pairs += [(random.choice(others), measured) for _ in range(options.home_streams)]
+    streams = list(zip(pairs, generate_dialogue_ids(shard_map, measured.name), strict=False))
+    for start in range(0, len(streams), CREATION_BATCH_SIZE):
+        batch = streams[start : start + CREATION_BATCH_SIZE]
+        await asyncio.gather(*(create_dialogue(home, key) for (_, home), key in batch))
+    results = Results()
+    tasks = [
+        asyncio.create_task(run_stream(entry, key, RAMP_S, results)) for (entry, _), key in streams
+    ]
+    await asyncio.sleep(RAMP_S + LEAD_IN_S)
+    print(f"measuring pid {pid}", flush=True)
+    for _ in range(options.windows):
+        results.reset()
+        start_counters, start_s = read_cpu_counters(pid), time.monotonic()
         await asyncio.sleep(options.duration)
-        print_results(await read_counters() - start_counters, load, options.duration)
-        for stream in streams:
-            stream.cancel()
+        print_results(read_cpu_counters(pid) - start_counters, results, time.monotonic() - start_s)
+    for task in tasks:
+        task.cancel()
 
 
-def print_results(counters, load, duration_s):
-    token_count, switch_count = counters[-2:]
-    process_us, loop_us, client_us = 1e6 * counters[:-2] / token_count
-    local_ms, relayed_ms = (np.median(load.first_token_ms[key] or np.nan) for key in (False, True))
+def print_results(counters, results, duration_s):
+    run_ns, runnable_ns, slice_count, process_ns = counters / duration_s
+    rates = {name: results.counts[name] / duration_s for name in ("tokens", "turns", "failures")}
     print(
-        f"{token_count / duration_s:.0f} tokens/s, {switch_count / duration_s:.0f} wakeups/s; "
-        f"us per token: process {process_us:.0f}, "
-        f"event loop {loop_us:.0f}, client {client_us:.0f}; "
-        f"median first token, ms: local {local_ms:.1f}, relayed {relayed_ms:.1f}; "
-        f"slowest tenth of gaps {np.sort(load.gaps_ms)[-len(load.gaps_ms) // 10 :].mean():.1f} ms"
+        ", ".join(f"{rate:.0f} {name}/s" for name, rate in rates.items())
+        + f"; event loop {run_ns / 1e9:.2f} of a core, runnable {runnable_ns / 1e9:.2f}, "
+        f"{slice_count:.0f} wakeups/s; process {process_ns / 1e3 / rates['tokens']:.0f} us/token; "
+        f"ms: mean save {1000 * np.mean(results.save_s):.0f}, "
+        f"median first token {1000 * np.median(results.first_token_s):.0f}, "
+        f"median slowest tenth of gaps {1000 * np.median(results.tail_gaps_s):.0f}",
+        flush=True,
     )
 
 
-def stream_memory():
+def stream_memory(cpu_id):
+    os.sched_setaffinity(0, [cpu_id])
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     memory = np.ones(32 << 20, np.int64)
     while True:
         memory.sum()
 
 
-def pin_process(pid, cpu_ids):
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        os.sched_setaffinity(int(task.name), cpu_ids)
-
-
-def create_topology(stream_count):
-    topology = load_topology(TOPOLOGY_FILE)
-    memory_mib = KV_MIB_PER_STREAM * max(stream_count, 8)
-    sizes = {"kv_memory_mib": memory_mib, "kv_disk_mib": 2 * DIALOGUES_PER_STREAM * memory_mib}
-    sites = tuple(replace(site, **sizes) for site in topology.sites)
-    policies = replace(topology.policies, home_selection="nearest", placement="striped")
-    return replace(topology, sites=sites, policies=policies)
+def run_benchmark(configs, options):
+    measured_cpu, client_cpu, *peer_cpus = sorted(os.sched_getaffinity(0), reverse=True)
+    groups = [(configs[:1], [measured_cpu])] + [
+        (configs[1 + index :: len(peer_cpus)], peer_cpus) for index in range(len(peer_cpus))
+    ]
+    context = multiprocessing.get_context("fork")
+    schedule_frame(LinkState(), 0, 0, 0)  # compile once, before forking
+    pipes = [context.Pipe(duplex=False) for _ in groups]
+    processes = [
+        context.Process(target=run_nodes, args=(*group, options.paced_at == "entry", sender))
+        for group, (_, sender) in zip(groups, pipes, strict=True)
+    ]
+    processes.append(context.Process(target=stream_memory, args=[measured_cpu]))
+    try:
+        for process in processes:
+            process.start()
+        shard_map, *_ = (receiver.recv() for receiver, _ in pipes)
+        os.sched_setaffinity(0, [client_cpu])
+        uvloop.run(measure_node(configs, shard_map, processes[0].pid, options))
+    finally:
+        for process in filter(lambda process: process.pid, processes):
+            process.kill()
+            process.join()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--streams", type=int, default=87, help="per node")
-    parser.add_argument("--ticks-per-token", type=int, default=2)
-    parser.add_argument("--relayed-fraction", type=float, default=0.35)
-    parser.add_argument("--duration", type=float, default=20)
-    parser.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT)
+    parser.add_argument("--entry-streams", type=int, default=1800)
+    parser.add_argument("--home-streams", type=int, default=350)
+    parser.add_argument("--nodes-per-site", type=int, default=3)
+    parser.add_argument("--paced-at", choices=["home", "entry"], default="entry")
+    parser.add_argument("--https", action="store_true", help="at the measured node")
+    parser.add_argument("--duration", type=float, default=8)
+    parser.add_argument("--windows", type=int, default=3)
     options = parser.parse_args()
     interrupt_on_stop_signals()
     raise_open_file_limit()
-    measured_cpu, *other_cpus = sorted(os.sched_getaffinity(0))
-    with open_temporary_cluster(create_topology(options.streams), options.base_port) as cluster:
-        for name, node in cluster.nodes.items():
-            arguments = (
-                f"{__package__}.stand_in_node",
-                node.command[-1],
-                str(options.ticks_per_token),
-            )
-            cluster.nodes[name] = replace(node, command=(sys.executable, "-m", *arguments))
-        cluster.start_cluster()
-        worker = multiprocessing.Process(target=stream_memory, daemon=True)
-        worker.start()
-        measured_pid, *other_pids = (node.pid for node in cluster.nodes.values())
-        for pid in (measured_pid, worker.pid):
-            pin_process(pid, [measured_cpu])
-        for pid in (*other_pids, os.getpid()):
-            pin_process(pid, other_cpus)
-        uvloop.run(measure_node(cluster.description, options))
-        worker.kill()
+    with tempfile.TemporaryDirectory() as root:
+        configs = create_node_configs(Path(root), create_topology(options.nodes_per_site))
+        if options.https:
+            files = {name: getattr(configs[0], name) for name in ("certificate_file", "key_file")}
+            configs[0] = replace(configs[0], https=HttpsConfig(**files))
+        run_benchmark(configs, options)
 
 
 if __name__ == "__main__":
