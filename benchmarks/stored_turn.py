@@ -61,7 +61,9 @@ def measure_dialogue(codec: HistoryCodec, text: str, turn_count: int, token_coun
     messages = [decode_reply(codec.tokenizer, chunk) for chunk in chunks[::2]]
     payloads = [create_payload(codec, i, messages[i], chunks[2 * i + 1]) for i in range(turn_count)]
     view = cast(DialogueLog, FakeView(payloads))
-    warm = measure_us(lambda: codec.get_history(view), lambda: codec.cache_history(view, payloads[:-1]))
+    warm = measure_us(
+        lambda: codec.get_history(view), lambda: codec.cache_history(view, payloads[:-1])
+    )
     print(
         f"{turn_count} turns: {sum(map(len, payloads))} bytes; context at the home {warm}, "
         f"at a new home {measure_us(lambda: codec.build_history(payloads))}; "

@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 import aiohttp
 import msgspec
 
-from stickymoe.errors import ERROR_TYPES, RetryableError, ServiceError
+from stickymoe.errors import ERROR_TYPES, RetryableError, ServiceError, UnavailableError
 from stickymoe.schema import (
     CompleteEvent,
     Dialogue,
@@ -77,16 +77,22 @@ class NodeClient:
         index: int,
         request: TurnRequest,
         on_token: TokenCallback | None = None,
+        last_event_id: int = 0,
     ) -> CompleteEvent:
-        """Run one turn. Cancelling the call, or raising from `on_token`, closes the connection."""
+        """Run one turn. Cancelling the call, or raising from `on_token`, closes the connection.
+
+        The stream of a `resumable` request starts after `last_event_id` tokens.
+        """
         path = f"{_get_dialogue_path(dialogue_id)}/turns/{index}"
         if not request.stream:
             return await self.request_json("PUT", path, CompleteEvent, request)
-        async with self._open_response("PUT", path, request) as response:
+        async with self._open_response("PUT", path, request, last_event_id) as response:
             return await _read_events(response.content, on_token)
 
-    async def get_dialogue(self, dialogue_id: str) -> Dialogue:
-        return await self.request_json("GET", _get_dialogue_path(dialogue_id), Dialogue)
+    async def get_dialogue(self, dialogue_id: str, after: int | None = None) -> Dialogue:
+        """With `after`, return only the turns with a higher index."""
+        query = "" if after is None else f"?after={after}"
+        return await self.request_json("GET", _get_dialogue_path(dialogue_id) + query, Dialogue)
 
     async def delete_dialogue(self, dialogue_id: str) -> None:
         await self._send_request("DELETE", _get_dialogue_path(dialogue_id))
@@ -124,14 +130,15 @@ class NodeClient:
 
     @contextlib.asynccontextmanager
     async def _open_response(
-        self, method: str, path: str, body: object
+        self, method: str, path: str, body: object, last_event_id: int = 0
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         data = None if body is None else msgspec.json.encode(body)
+        headers = self._headers | ({"Last-Event-ID": str(last_event_id)} if last_event_id else {})
         try:
             # sock_read starts only once the body is sent, which a paused node can block.
             async with asyncio.timeout(self._timeout.sock_read):
                 response = await self._session.request(
-                    method, self.url + path, data=data, headers=self._headers, timeout=self._timeout
+                    method, self.url + path, data=data, headers=headers, timeout=self._timeout
                 )
             async with response:
                 if not response.ok:
@@ -178,24 +185,28 @@ class ClusterClient:
         on_token: TokenCallback | None = None,
         on_retry: RetryCallback | None = None,
     ) -> CompleteEvent:
-        """Run one turn. After each call of `on_retry`, tokens restart from the reply's start."""
-        token_counts: list[int] = []
+        """Run one turn. A broken stream resumes after its last token, at any node.
 
-        def count_tokens(event: TokenEvent) -> None:
-            token_counts[-1] += event.token_count
-            if on_token is not None:
-                on_token(event)
-
-        async def run_attempt(node: NodeClient) -> CompleteEvent:
-            token_counts.append(0)
-            return await node.put_turn(dialogue_id, index, request, count_tokens)
-
-        return await self._call_with_retries(
-            run_attempt, on_retry, lambda: token_counts[-1], has_keep_alives=request.stream
+        After each call of `on_retry`, tokens restart from the reply's start. That happens only
+        before the first token, or if a fault made the streamed text differ from the saved reply.
+        """
+        if request.stream:
+            request = msgspec.structs.replace(request, resumable=True)
+        stream = _ResumedStream(on_token, on_retry)
+        event = await self._call_with_retries(
+            lambda node: node.put_turn(
+                dialogue_id, index, request, stream.add_token, stream.token_count
+            ),
+            stream.report_retry,
+            lambda: stream.token_count,
+            has_keep_alives=request.stream,
         )
+        if request.stream:
+            stream.finish(event)
+        return event
 
-    async def get_dialogue(self, dialogue_id: str) -> Dialogue:
-        return await self._call_with_retries(lambda node: node.get_dialogue(dialogue_id))
+    async def get_dialogue(self, dialogue_id: str, after: int | None = None) -> Dialogue:
+        return await self._call_with_retries(lambda node: node.get_dialogue(dialogue_id, after))
 
     async def delete_dialogue(self, dialogue_id: str) -> None:
         await self._call_with_retries(lambda node: node.delete_dialogue(dialogue_id))
@@ -241,6 +252,33 @@ class ClusterClient:
                     on_retry(error)
             self._url_index = url_index
             await asyncio.sleep(delay_s * random.uniform(1.0, 1.25))
+
+
+class _ResumedStream:
+    """The tokens of all attempts at one streamed turn."""
+
+    def __init__(self, on_token: TokenCallback | None, on_retry: RetryCallback | None) -> None:
+        self.token_count = 0
+        self._text_parts: list[str] = []
+        self._on_token = on_token
+        self._on_retry = on_retry
+
+    def add_token(self, event: TokenEvent) -> None:
+        self.token_count += event.token_count
+        self._text_parts.append(event.text)
+        if self._on_token is not None:
+            self._on_token(event)
+
+    def report_retry(self, error: Exception) -> None:
+        if self._on_retry is not None and not self.token_count:
+            self._on_retry(error)
+
+    def finish(self, event: CompleteEvent) -> None:
+        """A node that resumes a stream cannot check the text that an earlier one sent."""
+        if "".join(self._text_parts) != event.reply:
+            self.token_count = 0
+            self.report_retry(UnavailableError("the streamed text differs from the saved reply"))
+            self.add_token(TokenEvent(event.reply, event.usage.completion_tokens))
 
 
 def _select_url_index(last_index: int, failure_counts: list[int], silent_indices: set[int]) -> int:

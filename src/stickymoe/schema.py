@@ -86,6 +86,7 @@ class TurnRequest(TurnInput, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         UNSET
     )
     stream: bool = True
+    resumable: bool | UnsetType = UNSET
     user: EndUser | UnsetType | None = UNSET
 
 
@@ -130,6 +131,12 @@ class Dialogue(Struct, frozen=True):
     id: str
     model: str
     turns: list[Turn]
+
+
+class DialogueQuery(Struct, frozen=True):
+    """Query of `GET /v1/dialogues/{id}`."""
+
+    after: Annotated[int, Meta(ge=-1)] = -1
 
 
 class UserQuery(Struct, frozen=True):

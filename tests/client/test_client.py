@@ -21,7 +21,8 @@ from tests.support.ports import reserve_ports
 
 REQUEST = TurnRequest(message="hello")
 TOKENS = [TokenEvent(text, 1) for text in ("é", "", "歪\n\ndata: ", "🙂\u2028")]
-COMPLETE = CompleteEvent(0, "reply", "stop", "digest", "a", ["a", "b"], Usage(1, 0, 4))
+REPLY = "".join(token.text for token in TOKENS)
+COMPLETE = CompleteEvent(0, REPLY, "stop", "digest", "a", ["a", "b"], Usage(1, 0, 4))
 
 
 def encode_event(name, data):
@@ -124,7 +125,7 @@ async def test_comments_postpone_the_silence_timeout(start_server, session):
 async def test_retry_moves_to_a_working_node_and_stays_there(start_server, session):
     urls = [
         f"http://127.0.0.1:{reserve_ports(1)}",
-        await start_server(create_stream_handler(TOKEN_STREAM)),
+        await start_server(create_stream_handler(b": comment\n\n")),
         await start_server(create_error_handler(429, "busy", {"Retry-After": "2"})),
         await start_server(create_stream_handler(FULL_STREAM)),
     ]
@@ -135,6 +136,22 @@ async def test_retry_moves_to_a_working_node_and_stays_there(start_server, sessi
         assert await client.put_turn("d", 0, REQUEST, on_retry=errors.append) == COMPLETE
     assert list(map(type, errors)) == [ConnectionFailedError, ConnectionFailedError, BusyError]
     assert time.monotonic() - start_time >= 2
+
+
+@pytest.mark.parametrize("is_first_token_wrong", [False, True])
+async def test_broken_stream_is_resumed_after_its_last_token(
+    start_server, session, is_first_token_wrong
+):
+    async def send_one_token(request):
+        assert (await request.json())["resumable"]
+        index = int(request.headers.get("Last-Event-ID", 0))
+        token = TokenEvent("wrong", 1) if is_first_token_wrong and not index else TOKENS[index]
+        end = encode_event("complete", COMPLETE) * (index == len(TOKENS) - 1)
+        return await create_stream_handler(encode_event("token", token) + end)(request)
+
+    client, tokens = ClusterClient(session, [await start_server(send_one_token)], "k"), []
+    assert await client.put_turn("d", 0, REQUEST, tokens.append, lambda _: tokens.clear())
+    assert tokens == ([TokenEvent(REPLY, 4)] if is_first_token_wrong else TOKENS)
 
 
 async def test_silence_timeout_grows_until_a_slow_turn_completes(start_server, session):
@@ -182,7 +199,7 @@ async def test_the_retry_timeout_restarts_only_when_a_stream_gets_further(start_
     async def handle_request(request):
         nonlocal attempt_count
         attempt_count += 1
-        tokens = TOKEN_STREAM * min(attempt_count, 2)
+        tokens = TOKEN_STREAM * (attempt_count <= 2) + b": comment\n\n"
         return await create_stream_handler(tokens, delay_s=1)(request)
 
     client = ClusterClient(session, [await start_server(handle_request)], "k", retry_timeout_s=1)

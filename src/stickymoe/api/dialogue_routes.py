@@ -2,11 +2,13 @@
 
 import re
 import reprlib
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from stickymoe.api.http.event_stream import EventStream, encode_event
 from stickymoe.api.http.protocol import (
@@ -28,9 +30,11 @@ from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.model.chat_input import to_chat_input
 from stickymoe.schema import (
     Dialogue,
+    DialogueQuery,
     PageQuery,
     TurnRequest,
     UserQuery,
+    convert_fields,
     decode_query,
     decode_request,
 )
@@ -40,6 +44,8 @@ INDEX_PATTERN = re.compile(r"[0-9]{1,18}")
 # The stored turns, their decoded strings of up to 4 bytes a character, the JSON and its buffers.
 RESPONSE_BYTES_PER_STORED_BYTE = 8
 
+_TOKEN_TEMPLATE = b'event: token\ndata: {"text":%b,"token_count":%d}\n\n'
+_TOKEN_WITH_ID_TEMPLATE = b'event: token\nid: %d\ndata: {"text":%b,"token_count":%d}\n\n'
 _encode_json = msgspec.json.Encoder().encode
 
 
@@ -70,12 +76,16 @@ class DialogueRoutes:
         origin = TurnOrigin(build_user_keys(tenant.name, [body.user or None]))
         key = build_dialogue_key(tenant.name, dialogue_id)
         call = TurnCall(key, index, to_chat_input(body), is_streamed, origin=origin)
+        if is_streamed and body.resumable:
+            call = replace(call, starting_after=_get_last_event_id(request))
         run_turn = partial(
             self._service.run_turn, tenant, call, busy_message=request.get(BUSY_MESSAGE_KEY)
         )
         if not is_streamed:
             return await send_unstreamed_reply(request, run_turn(None))
-        stream = EventStream(request, _encode_token_event)
+        stream = EventStream(
+            request, _create_token_encoder(call.starting_after if body.resumable else None)
+        )
         try:
             final_event = encode_event(b"complete", await run_turn(stream.write_text))
         except Exception as error:
@@ -87,10 +97,12 @@ class DialogueRoutes:
     async def _get_dialogue(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
         dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
+        start_index = convert_fields(dict(request.query), DialogueQuery, is_strict=False).after + 1
         if not (payloads := await self._service.read_payloads(tenant, dialogue_id)):
             raise NotFoundError(f"dialogue {dialogue_id!r} does not exist")
+        payloads = payloads[start_index:]
         request[RESERVE_BYTES_KEY](RESPONSE_BYTES_PER_STORED_BYTE * count_content_bytes(payloads))
-        turns = await self._service.decode_turns(payloads)
+        turns = await self._service.decode_turns(payloads, start_index)
         response = create_json_response(Dialogue(dialogue_id, self._model_name, turns))
         with suppress(ConnectionError):  # Sent here, so that the reservation covers a slow reader.
             await response.prepare(request)
@@ -125,6 +137,23 @@ def _get_path_parameter(request: web.Request, name: str, pattern: re.Pattern[str
     return value
 
 
-def _encode_token_event(text: str, token_count: int) -> bytes:
-    template = b'event: token\ndata: {"text":%b,"token_count":%d}\n\n'
-    return template % (_encode_json(text), token_count)
+def _get_last_event_id(request: web.Request) -> int:
+    value = request.headers.get("Last-Event-ID") or "0"
+    if not INDEX_PATTERN.fullmatch(value):
+        raise InvalidRequestError(f"Last-Event-ID={reprlib.repr(value)} is not a token count")
+    return int(value)
+
+
+def _create_token_encoder(last_event_id: int | None) -> Callable[[str, int], bytes]:
+    """Events have no ids if `last_event_id` is None."""
+    event_id = last_event_id or 0
+
+    def encode_without_id(text: str, token_count: int) -> bytes:
+        return _TOKEN_TEMPLATE % (_encode_json(text), token_count)
+
+    def encode_with_id(text: str, token_count: int) -> bytes:
+        nonlocal event_id
+        event_id += token_count
+        return _TOKEN_WITH_ID_TEMPLATE % (event_id, _encode_json(text), token_count)
+
+    return encode_without_id if last_event_id is None else encode_with_id

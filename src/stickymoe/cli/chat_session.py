@@ -36,7 +36,7 @@ def write_notice(text: str) -> None:
 
 
 class ReplyPrinter:
-    """Prints a streamed reply once, although each retry streams it again from its start."""
+    """Prints a streamed reply once, also if a retry streams it again from its start."""
 
     def __init__(self) -> None:
         self._printed_text = ""
@@ -111,10 +111,10 @@ class ChatSession:
 
     async def _print_unseen_turns(self, client: ClusterClient) -> None:
         with contextlib.suppress(NotFoundError):
-            turns = (await client.get_dialogue(self._dialogue_id)).turns
-            for turn in turns[self._turn_count :]:
+            turns = (await client.get_dialogue(self._dialogue_id, self._turn_count - 1)).turns
+            for turn in turns:
                 write_text(f"{PROMPT}{turn.message}\n{turn.reply}\n")
-            self._turn_count = len(turns)
+            self._turn_count += len(turns)
 
     async def _send_message(self, client: ClusterClient, message: str) -> None:
         if self._is_outcome_unknown:  # A cancelled or failed turn may have been saved.

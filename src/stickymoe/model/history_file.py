@@ -15,6 +15,7 @@ class _FileTurn(Turn, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Adds the fields of a request and of a `complete` event that never affect a reply."""
 
     stream: object = None
+    resumable: object = None
     user: object = None
     home: object = None
     saved_on: object = None

@@ -112,9 +112,9 @@ class DialogueService:
             raise NotFoundError(f"turn {turn_count - 1} of dialogue {dialogue_id!r} does not exist")
         return payloads[:turn_count]
 
-    async def decode_turns(self, payloads: Sequence[bytes]) -> list[Turn]:
+    async def decode_turns(self, payloads: Sequence[bytes], start_index: int = 0) -> list[Turn]:
         # Decoding tokenizes every reply, which would stall the token streams on a long history.
-        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(payloads))
+        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(payloads, start_index))
         return await asyncio.to_thread(list, turns)
 
     def count_history_tokens(self, payloads: Sequence[bytes]) -> int:
