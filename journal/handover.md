@@ -1,5 +1,7 @@
 # Handover
 
+Deleted. [mirrors.md](mirrors.md) has the reason and the replacement.
+
 ## Problem
 
 [Home selection](home-selection.md) balances live dialogues, but only the running turns lease KV memory

@@ -1,5 +1,7 @@
 # Home selection
 
+Saturation has since replaced utilization, and `benchmarks/site_simulation.py` the script below: see [mirrors.md](mirrors.md).
+
 ## Problem
 
 Entry sites are Zipf-skewed, and the busiest node sets the capacity. A dialogue stays for about 20
