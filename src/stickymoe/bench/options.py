@@ -36,6 +36,7 @@ class BenchOptions:
     barrier_address: tuple[str, int] | None = None
     start_at: float | None = None
     external_faults: bool = False
+    history_templates: bool = False
 
     def override_workload(self, workload: Workload) -> Workload:
         overrides = {"duration_s": self.duration_s, "seed": self.seed}
@@ -66,6 +67,7 @@ class BenchOptions:
             "duration_s": workload.duration_s,
             "lead_in_s": _get_contract_lead_in_s(workload),
             "drain_s": None,
+            "history_templates": False,
         }
         deviations = [
             f"{name}={getattr(self, name)}"

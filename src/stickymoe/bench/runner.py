@@ -22,6 +22,7 @@ from stickymoe.bench.load.generator import GeneratorConfig
 from stickymoe.bench.load.server_usage import fetch_counters
 from stickymoe.bench.load.worker import start_workers
 from stickymoe.bench.options import BenchOptions, find_spare_cpu_ids
+from stickymoe.bench.progress import print_status
 from stickymoe.bench.report.json_report import StepReport, build_step_report
 from stickymoe.bench.results import Audit, RunDescription, RunResult
 from stickymoe.bench.verification import read_dialogues, verify_dialogues
@@ -170,6 +171,7 @@ async def _configure_generator(
         context_limit=context_limit,
         judge_partial_turns=options.drain_s is not None,
         request_concurrency=options.get_history_concurrency(cluster),
+        history_templates=options.history_templates,
     )
     if isinstance(workload, TraceWorkload):
         truncate_dialogue = config.create_schedule().truncate_dialogue
@@ -214,6 +216,9 @@ def _divide_slots(
 async def _audit_run(coordinator: Coordinator, model_name: str, verify_fraction: float) -> Audit:
     with tempfile.TemporaryDirectory(prefix="stickymoe-bench-") as directory:
         audit = await coordinator.check_histories(verify_fraction, Path(directory))
+        print_status(
+            f"Checked {audit.checked_dialogues} histories: the cluster is no longer needed"
+        )
         if audit.sampled_turns:
             dialogues = read_dialogues(Path(directory).iterdir())
             audit += await verify_dialogues(load_model(model_name), dialogues, audit.sampled_turns)

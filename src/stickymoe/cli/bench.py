@@ -75,6 +75,14 @@ VerifyOption = Annotated[
         "--verify-fraction", "The share of dialogues to verify.", EXPLORATORY_PANEL, 0, 1
     ),
 ]
+TemplatesOption = Annotated[
+    bool,
+    typer.Option(
+        "--history-templates",
+        help="Use histories whose KV the nodes have precomputed: see docs/load-testing.md.",
+        rich_help_panel=EXPLORATORY_PANEL,
+    ),
+]
 ProcessesOption = Annotated[
     int | None,
     _create_number_option(
@@ -113,6 +121,7 @@ def run_bench(
     verify_fraction: VerifyOption = None,
     process_count: ProcessesOption = None,
     history_concurrency: ConcurrencyOption = None,
+    history_templates: TemplatesOption = False,
     shard: Annotated[
         str,
         typer.Option(
@@ -165,6 +174,7 @@ def run_bench(
         verify_fraction=verify_fraction,
         process_count=process_count,
         history_concurrency=history_concurrency,
+        history_templates=history_templates,
         shard_index=shard_index,
         shard_count=shard_count,
         barrier_address=None if barrier is None else _parse_barrier(barrier),
@@ -197,6 +207,7 @@ def search_capacity(
     verify_fraction: VerifyOption = None,
     process_count: ProcessesOption = None,
     history_concurrency: ConcurrencyOption = None,
+    history_templates: TemplatesOption = False,
 ) -> None:
     """Raise the load on a running cluster in steps, until it misses the SLO."""
     from stickymoe.bench.capacity import LoadSteps
@@ -218,6 +229,7 @@ def search_capacity(
         verify_fraction=verify_fraction,
         process_count=process_count,
         history_concurrency=history_concurrency,
+        history_templates=history_templates,
     )
     increment = increment or math.ceil(start / 4)
     load_steps = LoadSteps(start, maximum, increment, resolution or increment)

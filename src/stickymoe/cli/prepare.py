@@ -16,9 +16,13 @@ PROGRESS_INTERVAL_S = 10.0
 
 def prepare_model(
     model_name: Annotated[str, typer.Option("--model", metavar="NAME")] = DEFAULT_MODEL,
+    history_templates: Annotated[
+        bool, typer.Option("--history-templates", help="Also compute those of `bench`.")
+    ] = False,
 ) -> None:
     """Pack a model and compile the kernels, so that nodes on this machine start quickly."""
     limit_blas_threads()
+    from stickymoe.bench.load.templates import prepare_templates
     from stickymoe.engine.integrity.known_answers import create_test_model, load_known_answers
     from stickymoe.engine.warmup import prepare_engine
     from stickymoe.kernels.packed_model import open_packed_model
@@ -34,6 +38,8 @@ def prepare_model(
         test_model = create_test_model(model.config)
         open_packed_model(test_model)
         load_known_answers(test_model)
+        if history_templates:
+            prepare_templates(model)
 
 
 @contextlib.contextmanager

@@ -9,6 +9,7 @@ from stickymoe.capacity.interface import SAMPLE_INTERVAL_S, Sample
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.engine.executor import Executor
 from stickymoe.engine.generation import EngineGeneration, EngineParts
+from stickymoe.engine.history_templates import fill_cache_from_template, load_enabled_templates
 from stickymoe.engine.interface import (
     EngineLoad,
     Generation,
@@ -49,6 +50,7 @@ class Engine:
         get_forecast: Callable[[], Forecast | None],
     ) -> None:
         self.packed_model = model
+        self._templates = load_enabled_templates(model)
         core_count = config.site.cores_per_node
         costs = estimate_costs(model.config)
         self.dispatcher = ExpertDispatcher(config, model, transport)
@@ -114,6 +116,9 @@ class Engine:
         request.check_limits(self._model_config.max_context_tokens, self._model_config.vocab_size)
         if not self.dispatcher.has_full_coverage:
             raise UnavailableError("an expert has no reachable replica")
+        fill_cache_from_template(
+            self._templates, self._kv_cache, request.cache_key, request.prompt_token_ids
+        )
         predecessor = self._last_tasks.get(request.cache_key)
         self._kv_cache.mark_used(request.cache_key)
         cached_count = self._predict_cached_tokens(request, predecessor is not None)

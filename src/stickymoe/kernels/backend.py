@@ -32,6 +32,7 @@ class FastBackend:
         self._layer_kv_bytes = len(block_table) * get_block_bytes(config)
         kv_pool = allocate_aligned(np.uint8, config.num_layers, self._layer_kv_bytes)
         self._kv_pool = get_pointer(kv_pool)
+        self.kv_blocks = kv_pool.reshape(config.num_layers, len(block_table), -1)
         self._row_array = allocate_array(Row, MAX_BATCH_ROWS)
         self._rows: list[Row] = [self._row_array[index] for index in range(MAX_BATCH_ROWS)]
         for row in self._rows:

@@ -31,6 +31,7 @@ class GeneratorConfig(Struct, frozen=True):
     judge_partial_turns: bool
     request_concurrency: int
     """The limit on this process's untimed requests: history loads and the final reads."""
+    history_templates: bool = False
     first_slot: int = 0
     slot_stride: int = 1
 
@@ -104,6 +105,7 @@ class LoadGenerator:
             RequestFactory(load_model(config.cluster.model).tokenizer, config.workload.seed),
             TurnSender(session, config.cluster, schedule.entry_sites),
             config.judge_partial_turns,
+            config.history_templates,
         )
         self._slots: list[DialogueSlot] = []
         self._active_slots: list[DialogueSlot] = []

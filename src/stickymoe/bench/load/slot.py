@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from stickymoe.bench.history import DialogueRecord
 from stickymoe.bench.load import turn_classifier as judge
@@ -12,6 +13,7 @@ from stickymoe.bench.load.messages import RequestFactory
 from stickymoe.bench.load.recorder import StepRecorder
 from stickymoe.bench.load.schedule import PlannedTurn, Schedule
 from stickymoe.bench.load.sender import LiveDialogue, TurnCall, TurnSender
+from stickymoe.bench.load.templates import TEMPLATE_COUNT, generate_template_text
 from stickymoe.bench.results import TurnRecord
 from stickymoe.bench.workload import SCHEDULED_SECONDS_PER_TOKEN
 from stickymoe.errors import BusyError, ServiceError, TurnConflictError
@@ -29,6 +31,7 @@ class SlotContext:
     sender: TurnSender
     judge_partial_turns: bool
     """Whether turns that are running when a step stops are judged so far, or as unfinished."""
+    history_templates: bool = False
 
 
 class DialogueSlot:
@@ -75,6 +78,9 @@ class DialogueSlot:
             reply_tokens=1,
             rng=np.random.default_rng(turn.seed + 1),
         )
+        if self._context.history_templates and dialogue.next_index == 0:
+            text = generate_template_text(self._slot_index % TEMPLATE_COUNT)
+            request = replace(request, message=text[: len(request.message)])
         interrupted_request = dialogue.undecided_request
         try:
             await self._send_untimed(dialogue, request)
