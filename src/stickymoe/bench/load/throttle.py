@@ -16,16 +16,23 @@ _libc = ctypes.PyDLL(None, use_errno=True)
 
 
 @contextlib.contextmanager
-def throttle_processes(
-    pids: Iterable[int], run_s: float = 0.001, stop_s: float = 0.009
-) -> Iterator[None]:
-    """Run the processes for `run_s` and stop them for `stop_s`, in turn, until the exit."""
-    stop_event = threading.Event()
+def open_pidfds(pids: Iterable[int]) -> Iterator[list[int]]:
+    """Yield descriptors, which unlike `pids` never refer to a later process."""
     with contextlib.ExitStack() as stack:
         pidfds = []
         for pid in pids:
             pidfds.append(_run_system_call(_SYS_PIDFD_OPEN, pid, 0))
             stack.callback(os.close, pidfds[-1])
+        yield pidfds
+
+
+@contextlib.contextmanager
+def throttle_processes(
+    pids: Iterable[int], run_s: float = 0.001, stop_s: float = 0.009
+) -> Iterator[None]:
+    """Run the processes for `run_s` and stop them for `stop_s`, in turn, until the exit."""
+    stop_event = threading.Event()
+    with open_pidfds(pids) as pidfds, contextlib.ExitStack() as stack:
         thread = threading.Thread(target=_run_duty_cycle, args=(pidfds, run_s, stop_s, stop_event))
         thread.start()
         stack.callback(thread.join)
@@ -38,15 +45,15 @@ def _run_duty_cycle(
 ) -> None:
     while not stop_event.is_set():
         start_time = time.monotonic()
-        _send_signal(pidfds, signal.SIGCONT)
+        send_signal(pidfds, signal.SIGCONT)
         time.sleep(run_s)
-        _send_signal(pidfds, signal.SIGSTOP)
+        send_signal(pidfds, signal.SIGSTOP)
         # The measured interval keeps the ratio when this thread is scheduled late.
         stop_event.wait((time.monotonic() - start_time) * stop_s / run_s)
-    _send_signal(pidfds, signal.SIGCONT)
+    send_signal(pidfds, signal.SIGCONT)
 
 
-def _send_signal(pidfds: list[int], signal_number: int) -> None:
+def send_signal(pidfds: list[int], signal_number: int) -> None:
     for pidfd in pidfds:
         with contextlib.suppress(ProcessLookupError):
             _run_system_call(_SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
