@@ -12,7 +12,7 @@ import uvloop
 from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.report.json_report import build_report
-from stickymoe.bench.report.summary import format_percentiles
+from stickymoe.bench.report.number_format import format_percentiles
 from stickymoe.bench.runner import run_benchmark
 from tests.support.mock_cluster import run_mock_cluster
 from tests.support.workloads import load_standard_workload

@@ -3,8 +3,8 @@
 from collections import Counter
 
 from stickymoe.bench.report.json_report import StepReport
+from stickymoe.bench.report.number_format import format_number, format_percent, format_percentiles
 from stickymoe.bench.report.statistics import summarize_durations, summarize_turns
-from stickymoe.bench.report.summary import format_number, format_percent, format_percentiles
 from stickymoe.bench.results import FaultEvent, StepResult
 
 

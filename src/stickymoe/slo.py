@@ -61,6 +61,12 @@ def judge_stream(start_s: float, token_times: Sequence[float], end_s: float) -> 
     return Outcome.COMMIT if end_s - token_times[-1] > MAX_COMMIT_DELAY_S else Outcome.GOOD
 
 
+def is_on_time(start_s: float, token_times: Sequence[float]) -> bool:
+    """Return whether there is a token, and token i came within 300 ms + i x 100 ms of `start_s`."""
+    deadlines = start_s + MAX_TTFT_S + ON_TIME_TOKEN_INTERVAL_S * np.arange(len(token_times))
+    return len(token_times) > 0 and bool(np.all(np.asarray(token_times) <= deadlines))
+
+
 def meets_slo(
     good_fraction: float | None, long_context_good_fraction: float | None, refused_fraction: float
 ) -> bool:

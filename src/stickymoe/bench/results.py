@@ -42,6 +42,11 @@ class TurnRecord(Struct, array_like=True, gc=False):
     send_delay_s: float = 0.0
     """From when the turn was due until its predecessor ended."""
     reply_tokens: int = 0
+    is_on_time: bool = False
+    save_s: float | None = None
+    """From the last token to `complete`."""
+    resume_s: float | None = None
+    """From the last token before the first break of a stream to the next new token."""
 
     @property
     def sent_s(self) -> float:
@@ -62,6 +67,10 @@ class ProcessResult(Struct):
     cpu_seconds: float
     home_counts: dict[str, int]
     live_context_tokens: int = 0
+    steal_fraction: float = 0.0
+    """The share of its CPUs' time that the machine's host took."""
+    shard_index: int = 0
+    history_load_s: float = 0.0
 
 
 class CachePeaks(Struct):
@@ -85,6 +94,8 @@ class NodeUsage(Struct):
     kv_cache: CachePeaks = field(default_factory=CachePeaks)
     has_failed: bool = False
     """Whether the node restarted, or did not answer a sample."""
+    cpu_times: dict[str, float] = field(default_factory=dict)
+    """Seconds of the node's CPUs by state, and of its event loop."""
 
 
 class ServerUsage(Struct):
@@ -107,6 +118,7 @@ class StepResult(Struct):
     processes: list[ProcessResult]
     server: ServerUsage
     faults: list[FaultEvent]
+    start_unix_s: float = 0.0
 
 
 class Totals(Struct):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from types import NoneType
 from typing import TypeVar
@@ -53,7 +53,11 @@ class Coordinator:
         command = generator.SetWorkload(config.workload, config.judge_partial_turns)
         await self._broadcast_command(command, NoneType)
 
-    async def run_step(self, dialogue_count: int) -> StepResult:
+    async def run_step(
+        self,
+        dialogue_count: int,
+        on_planned: Callable[[Window, list[FaultEvent]], None] = lambda window, faults: None,
+    ) -> StepResult:
         """Measure one window. Dialogues of earlier steps continue, and are not loaded again."""
         cluster, workload = self._config.cluster, self._config.workload
         load_start_time = time.monotonic()
@@ -63,6 +67,7 @@ class Coordinator:
         faults = plan_faults(workload, cluster, home_counts)
         await self.barrier.wait_for_shards()
         clock = WindowClock(self._plan_window())
+        on_planned(clock.window, faults)
         await self._broadcast_command(generator.StartStep(clock.window), NoneType)
         async with self._schedule_faults(faults, clock):
             server_usage, _ = await asyncio.gather(
@@ -71,8 +76,17 @@ class Coordinator:
             await self._wait_for_measured_turns(clock)
             await self.barrier.wait_for_shards()  # Keep the load on other shards' measured turns.
             processes = await self._broadcast_command(generator.StopStep(), ProcessResult)
+        for process in processes:
+            process.shard_index, process.history_load_s = self._options.shard_index, history_load_s
         applied_faults = [fault for fault in faults if fault.start_s < clock.get_time()]
-        return StepResult(dialogue_count, history_load_s, processes, server_usage, applied_faults)
+        return StepResult(
+            dialogue_count,
+            history_load_s,
+            processes,
+            server_usage,
+            applied_faults,
+            clock.window.start_unix_s,
+        )
 
     async def check_histories(self, verify_fraction: float, output_directory: Path) -> Audit:
         print_status("Checking every saved history")

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from stickymoe.api.admin.process_status import read_cpu_times
 from stickymoe.bench.histogram import add_durations, create_histogram
 from stickymoe.bench.results import ProcessResult, TurnRecord
 from stickymoe.slo import Outcome
@@ -48,6 +49,7 @@ class StepRecorder:
         self._gap_histogram = create_histogram()
         self._loop_lag_histogram = create_histogram()
         self._cpu_seconds = 0.0
+        self._start_cpu_times = read_cpu_times()
 
     def add_turn(self, record: TurnRecord, token_times: Sequence[float] = ()) -> None:
         """Record a turn. `token_times` are those of its first attempt."""
@@ -74,6 +76,7 @@ class StepRecorder:
             self._cpu_seconds = time.process_time() - start_cpu_s
 
     def get_result(self, home_counts: dict[str, int], live_context_tokens: int) -> ProcessResult:
+        times = {key: value - self._start_cpu_times[key] for key, value in read_cpu_times().items()}
         return ProcessResult(
             self._turns,
             self._measured_token_count,
@@ -82,4 +85,5 @@ class StepRecorder:
             self._cpu_seconds,
             home_counts,
             live_context_tokens,
+            times["steal"] / (sum(times.values()) or 1),
         )

@@ -30,6 +30,15 @@ class NodeCounters(msgspec.Struct):
     resident_bytes: int = 0
     cpu_ids: tuple[int, ...] = ()
     kv_cache: CachePeaks = msgspec.field(default_factory=CachePeaks)
+    event_loop_cpu_seconds: float = 0.0
+    event_loop_runnable_seconds: float = 0.0
+    cpu_times: dict[str, float] = msgspec.field(default_factory=dict)
+
+    def get_cpu_times(self) -> dict[str, float]:
+        return self.cpu_times | {
+            "event_loop": self.event_loop_cpu_seconds,
+            "event_loop_runnable": self.event_loop_runnable_seconds,
+        }
 
 
 async def fetch_counters(
@@ -68,9 +77,12 @@ class UsageAccumulator:
         if sample.cpu_seconds < previous.cpu_seconds or any(
             value < previous.statistics.get(name, 0) for name, value in sample.statistics.items()
         ):
-            previous = NodeCounters(0, 0.0, {}, [[0]])
+            previous = NodeCounters(0, 0.0, {}, [[0]], cpu_times=sample.cpu_times)
             self.usage.has_failed = True
         self.usage.cpu_seconds += sample.cpu_seconds - previous.cpu_seconds
+        times, previous_times = self.usage.cpu_times, previous.get_cpu_times()
+        for state, seconds in sample.get_cpu_times().items():
+            times[state] = times.get(state, 0.0) + seconds - previous_times[state]
         totals = self.usage.statistics
         for name, value in sample.statistics.items():
             totals[name] = totals.get(name, 0) + value - previous.statistics.get(name, 0)

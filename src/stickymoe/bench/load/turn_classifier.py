@@ -8,7 +8,15 @@ from stickymoe.bench.load.sender import Attempt, PlannedDisconnectError
 from stickymoe.bench.results import TurnRecord
 from stickymoe.client import SilenceTimeoutError
 from stickymoe.errors import BusyError, RetryableError
-from stickymoe.slo import SILENCE_TIMEOUT_S, Outcome, compute_slowest_tenth_gap, judge_stream
+from stickymoe.slo import (
+    SILENCE_TIMEOUT_S,
+    Outcome,
+    compute_slowest_tenth_gap,
+    is_on_time,
+    judge_stream,
+)
+
+_STREAMED_OUTCOMES = Outcome.GOOD, Outcome.GAPS, Outcome.STALL, Outcome.COMMIT
 
 
 def judge_turn(
@@ -50,6 +58,7 @@ def collect_first_deliveries(attempts: Sequence[Attempt]) -> list[float]:
 
 
 def set_latencies(record: TurnRecord, attempts: Sequence[Attempt], start_s: float) -> None:
+    """Call it after `record.outcome` is set."""
     if isinstance(error := attempts[0].error, RetryableError):
         record.refusal_s, record.refusal_message = attempts[0].end_s - start_s, error.message
     token_times = attempts[0].token_times
@@ -58,9 +67,16 @@ def set_latencies(record: TurnRecord, attempts: Sequence[Attempt], start_s: floa
     if len(token_times) > 1:
         record.mean_gap_s = (token_times[-1] - token_times[0]) / (len(token_times) - 1)
         record.slowest_tenth_gap_s = compute_slowest_tenth_gap(token_times)
+    record.is_on_time = record.outcome in _STREAMED_OUTCOMES and is_on_time(start_s, token_times)
+    deliveries = collect_first_deliveries(attempts)
+    received_count = next((len(item.token_times) for item in attempts if item.token_times), 0)
+    if received_count < len(deliveries):
+        record.resume_s = deliveries[received_count] - deliveries[received_count - 1]
     if attempts[-1].token_times:
         # After a broken stream, the user's wait starts at the last token received.
         wait_start_s = token_times[-1] if token_times and len(attempts) > 1 else start_s
         record.recovery_s = attempts[-1].token_times[0] - wait_start_s
     if record.end_s is not None:
         record.duration_s = record.end_s - start_s
+        if attempts[-1].token_times:
+            record.save_s = record.end_s - attempts[-1].token_times[-1]

@@ -8,14 +8,10 @@ from stickymoe import slo
 from stickymoe.bench.report.charts import Series, Span, XAxis, render_chart
 from stickymoe.bench.report.fault_report import FaultReport
 from stickymoe.bench.report.json_report import Report, StepReport
+from stickymoe.bench.report.number_format import format_number, format_percent, format_percentiles
 from stickymoe.bench.report.statistics import Percentiles, TimelineBin, TurnGroup, compute_ratio
-from stickymoe.bench.report.summary import (
-    format_headline,
-    format_number,
-    format_percent,
-    format_percentiles,
-    list_notices,
-)
+from stickymoe.bench.report.summary import format_headline, list_notices
+from stickymoe.bench.report.time_table import HEADER, list_time_rows
 
 TIME_LABEL = "seconds from the start of the window, by due time"
 
@@ -37,6 +33,7 @@ def render_html(report: Report) -> str:
         _render_steps(report.steps) if report.steps else _render_load_scatter(report.timeline),
         _render_timeline(report),
         *map(_render_fault, report.faults),
+        _render_section("Where the time goes", []) + _render_table(HEADER, list_time_rows(report)),
         _render_breakdowns(report),
         "</html>",
     ]
@@ -67,6 +64,7 @@ def _render_summary(report: Report) -> str:
     rows = {
         "First token, p50/p95/p99 (ms)": format_percentiles(report.ttft_ms),
         "Token gap, p50/p95/p99 (ms)": format_percentiles(report.itl_ms),
+        "New text after a break, p50/p95/p99 (ms)": format_percentiles(report.resume_ms),
         "Tokens per core-second": format_number(report.tokens_per_core_s),
         "CPU per token (ms)": format_number(report.cpu_ms_per_token, ".3f"),
         "Remote expert calls": format_percent(report.remote_call_fraction),

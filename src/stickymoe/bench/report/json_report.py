@@ -28,6 +28,7 @@ from stickymoe.bench.report.statistics import (
     summarize_durations,
     summarize_turns,
 )
+from stickymoe.bench.report.time_breakdown import TimeBreakdown, build_time_breakdown
 from stickymoe.bench.results import (
     CachePeaks,
     ProcessResult,
@@ -63,6 +64,14 @@ class GeneratorReport(Struct):
     cpu_utilization: float
     loop_lag_p99_ms: float
     is_bottleneck: bool
+    steal_fraction: float
+
+
+class ShardReport(TurnGroup):
+    index: int
+    history_load_s: float
+    ttft_ms: Percentiles
+    generator: GeneratorReport
 
 
 class SiteGroup(TurnGroup):
@@ -97,6 +106,9 @@ class StepReport(Struct, kw_only=True):
     outcomes: dict[slo.Outcome, int]
     ttft_ms: Percentiles
     itl_ms: Percentiles
+    ms_per_token: Percentiles
+    on_time_fraction: float | None
+    resume_ms: Percentiles
     slowest_tenth_gap_ms: Percentiles
     turn_ms: Percentiles
     refusal_ms: Percentiles
@@ -110,6 +122,8 @@ class StepReport(Struct, kw_only=True):
     live_kv_over_memory: float | None
     history_load_s: float
     generator: GeneratorReport
+    shards: list[ShardReport]
+    time_breakdown: TimeBreakdown
     breakdowns: Breakdowns
     homes: dict[str, int]
     nodes: list[NodeReport]
@@ -191,6 +205,9 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
         outcomes={outcome: outcome_counts[outcome] for outcome in slo.Outcome},
         ttft_ms=summarize_durations(turn.ttft_s for turn in turns),
         itl_ms=statistics.summarize_histogram(gap_histogram),
+        ms_per_token=summarize_durations(turn.mean_gap_s for turn in turns),
+        on_time_fraction=compute_ratio(sum(turn.is_on_time for turn in turns), len(turns)),
+        resume_ms=summarize_durations(turn.resume_s for turn in turns),
         slowest_tenth_gap_ms=summarize_durations(turn.slowest_tenth_gap_s for turn in turns),
         turn_ms=summarize_durations(turn.duration_s for turn in turns),
         refusal_ms=summarize_durations(turn.refusal_s for turn in turns),
@@ -212,6 +229,8 @@ def build_step_report(description: RunDescription, step: StepResult) -> StepRepo
         ),
         history_load_s=step.history_load_s,
         generator=_summarize_generator(step.processes, duration_s),
+        shards=_summarize_shards(step.processes, duration_s),
+        time_breakdown=build_time_breakdown(turns, step.server.nodes, duration_s),
         breakdowns=breakdowns,
         homes=dict(sorted(_sum_counts([item.home_counts for item in step.processes]).items())),
         nodes=_summarize_nodes(step, duration_s),
@@ -294,7 +313,25 @@ def _summarize_generator(processes: Sequence[ProcessResult], duration_s: float) 
     is_bottleneck = (
         cpu_utilization > MAX_GENERATOR_CPU_UTILIZATION or loop_lag_ms > MAX_GENERATOR_LOOP_LAG_MS
     )
-    return GeneratorReport(len(processes), cpu_utilization, loop_lag_ms, is_bottleneck)
+    steal = max(process.steal_fraction for process in processes)
+    return GeneratorReport(len(processes), cpu_utilization, loop_lag_ms, is_bottleneck, steal)
+
+
+def _summarize_shards(processes: Sequence[ProcessResult], duration_s: float) -> list[ShardReport]:
+    reports = []
+    for index in sorted({process.shard_index for process in processes}):
+        members = [process for process in processes if process.shard_index == index]
+        turns = [turn for item in members for turn in item.turns if 0 <= turn.due_s < duration_s]
+        report = ShardReport(
+            offered_turns=len(turns),
+            good_fraction=compute_outcome_fraction(turns, slo.Outcome.GOOD),
+            index=index,
+            history_load_s=members[0].history_load_s,
+            ttft_ms=summarize_durations(turn.ttft_s for turn in turns),
+            generator=_summarize_generator(members, duration_s),
+        )
+        reports.append(report)
+    return reports
 
 
 def _list_bottleneck_warnings(steps: Sequence[StepReport]) -> list[str]:

@@ -3,22 +3,11 @@
 from stickymoe.bench.report.burst_report import BurstReport
 from stickymoe.bench.report.fault_report import FaultReport
 from stickymoe.bench.report.json_report import Report, StepReport
-from stickymoe.bench.report.statistics import Percentiles
+from stickymoe.bench.report.number_format import format_number, format_percent, format_percentiles
+from stickymoe.bench.report.time_table import format_time_table
 from stickymoe.slo import Outcome
 
 MAX_PRINTED_VIOLATIONS = 10
-
-
-def format_number(value: float | None, format_spec: str = ".0f") -> str:
-    return "-" if value is None else format(value, format_spec)
-
-
-def format_percent(fraction: float | None) -> str:
-    return format_number(fraction, ".1%")
-
-
-def format_percentiles(values: Percentiles) -> str:
-    return "/".join(map(format_number, (values.p50, values.p95, values.p99)))
 
 
 def _format_causes(outcomes: dict[Outcome, int]) -> str:
@@ -30,17 +19,26 @@ def _format_causes(outcomes: dict[Outcome, int]) -> str:
     return f"not good: {causes or 'none'}"
 
 
+def format_outcomes(step: StepReport) -> str:
+    return (
+        f"good {format_percent(step.good_fraction)} of {step.offered_turns}, "
+        f"long {format_percent(step.breakdowns.long_context.good_fraction)} | "
+        + _format_causes(step.outcomes)
+    )
+
+
 def format_step(step: StepReport) -> str:
     """Return one line. Percentiles are p50/p95/p99; CPU and homes follow cluster.json's order."""
     sites = dict.fromkeys(node.site for node in step.nodes)
     fields = [
         f"{step.dialogues} dialogues ({format_number(step.dialogues_per_core)}/core) "
         + ("PASS" if step.meets_slo else "FAIL"),
-        f"good {format_percent(step.good_fraction)} of {step.offered_turns}, "
-        f"long {format_percent(step.breakdowns.long_context.good_fraction)}",
-        _format_causes(step.outcomes),
+        format_outcomes(step),
         f"ttft {format_percentiles(step.ttft_ms)} ms",
         f"itl {format_percentiles(step.itl_ms)} ms",
+        f"per token {format_percentiles(step.ms_per_token)} ms",
+        f"on time {format_percent(step.on_time_fraction)}",
+        f"resume {format_percentiles(step.resume_ms)} ms",
         f"rebuilt {step.breakdowns.rebuilt.offered_turns}",
         f"moved {step.breakdowns.moved.offered_turns}, "
         f"{format_percent(step.breakdowns.moved.good_fraction)} good",
@@ -57,6 +55,7 @@ def format_headline(report: Report) -> str:
         f"SLO {'met' if report.meets_slo else 'missed'} at "
         f"{format_number(report.dialogues_per_core, '.1f')} dialogues per core: "
         f"{format_percent(report.good_fraction)} good, "
+        f"{format_percent(report.on_time_fraction)} on time, "
         f"{format_number(report.cpu_ms_per_token, '.3f')} CPU ms per token, "
         f"{report.violations} violations"
     )
@@ -140,6 +139,7 @@ def list_details(step: StepReport) -> list[str]:
         *map(format_burst, step.bursts),
         *(f"refused {count}: {reason}" for reason, count in step.refusal_reasons.items()),
         format_memory(step),
+        *format_time_table(step),
     ]
 
 
