@@ -1,0 +1,1 @@
+"""Load tests on many machines. `docs/load-testing.md` has the steps."""

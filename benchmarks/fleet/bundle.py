@@ -1,0 +1,51 @@
+"""Installs builds, their libraries and their compiled kernels in one archive.
+
+DIRECTORY/staging stays, so that `configure` can run each build, and kernels compile only once.
+Kernels of other CPU types, copied to DIRECTORY/staging/cache/kernels, are included too.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from benchmarks.fleet.machine import BUNDLE_PATH, create_environment
+
+COMMAND_TIMEOUT_S = 900
+_BENCHMARK_DIRECTORY = Path(__file__).parents[1]
+_UNUSED_LIBRARY_PATHS = "stickymoe", "numba/tests", "numba/cuda/tests"
+
+
+def write_bundle(directory: Path, checkouts_by_build: dict[str, Path]) -> None:
+    staging = directory / "staging"
+    for name in "libraries", "builds":
+        shutil.rmtree(staging / name, ignore_errors=True)
+    install = sys.executable, "-m", "pip", "install", "--quiet", "--no-compile", "--target"
+    constraints = subprocess.check_output(
+        [sys.executable, "-m", "pip", "freeze", "--exclude-editable"], timeout=COMMAND_TIMEOUT_S
+    )
+    staging.mkdir(exist_ok=True)
+    (constraint_file := staging / "constraints.txt").write_bytes(constraints)
+    for name, checkout in checkouts_by_build.items():
+        _run_command(*install, staging / "libraries", "--upgrade", "-c", constraint_file, checkout)
+        _run_command(*install, staging / "builds" / name, "--no-deps", checkout)
+    for path in _UNUSED_LIBRARY_PATHS:
+        shutil.rmtree(staging / "libraries" / path)
+    shutil.copytree(_BENCHMARK_DIRECTORY, staging / "libraries" / "benchmarks")
+    for name in checkouts_by_build:
+        command = sys.executable, "-P", "-m", "stickymoe", "prepare"
+        _run_command(*command, env=create_environment(staging, name))
+    (staging / "builds.json").write_text(json.dumps(list(checkouts_by_build)))
+    archive_staging_directory(directory)
+
+
+def archive_staging_directory(directory: Path) -> None:
+    (path := directory / BUNDLE_PATH).parent.mkdir(exist_ok=True)
+    members = "libraries", "builds", "builds.json", "cache/kernels"
+    _run_command("tar", "-C", directory / "staging", "-czf", path, *members)
+    print(f"Wrote {path}: {path.stat().st_size >> 20} MiB")
+
+
+def _run_command(*command: str | Path, env: dict[str, str] | None = None) -> None:
+    subprocess.run(command, check=True, timeout=COMMAND_TIMEOUT_S, env=env)
