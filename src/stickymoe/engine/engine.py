@@ -17,7 +17,7 @@ from stickymoe.engine.interface import (
     GenerationResult,
     TokenCallback,
 )
-from stickymoe.engine.load_control.batching_policy import choose_batching
+from stickymoe.engine.load_control.batching_policy import choose_batching, compute_headroom
 from stickymoe.engine.load_control.costs import TurnCosts, estimate_costs
 from stickymoe.engine.load_control.load_monitor import LoadMonitor
 from stickymoe.engine.load_control.prefill_planning import PrefillClass, PrefillPlanner
@@ -206,8 +206,9 @@ class Engine:
         while True:
             await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
             self._monitor.record_sample(self.dispatcher.sample_link_utilization())
-            self._admission.record_sample(self._get_sample(), time.monotonic())
-            forecast = self._get_forecast()
+            sample = self._get_sample()
+            self._admission.record_sample(sample, time.monotonic())
+            forecast, headroom = self._get_forecast(), compute_headroom(sample)
             if self._policies.pacing:
                 is_far = forecast is not None and forecast.needs_prefill_peers
                 self._scheduler.buffer_ns = choose_buffer_ns(self._admission.turn_count, is_far)
@@ -218,6 +219,7 @@ class Engine:
                 self._monitor,
                 forecast,
                 is_paced=self.is_paced,
+                headroom=headroom,
             )
             self._scheduler.drafter.set_fields(**speculation._asdict())
             if self._policies.batching == "cohorts":
@@ -226,5 +228,7 @@ class Engine:
                     self._admission.turn_count,
                     self._monitor,
                     forecast,
+                    self._scheduler.worker_count,
+                    headroom,
                 )
                 self._scheduler.set_fields(**parameters._asdict())

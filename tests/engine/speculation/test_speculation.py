@@ -49,6 +49,26 @@ async def test_replies_match_reference_for_all_sampling_options(tmp_path, monkey
     assert statistics["remote_waits"] <= 24 * pass_count
 
 
+@pytest.mark.parametrize("core_count", [1, 4])
+async def test_the_first_pass_verifies_a_draft(tmp_path, monkeypatch, core_count):
+    lengths = [1, 2, 7, 8, 9, 63, 64, 250, 255, 256, 257, 700]
+    requests = [create_request(f"key-{n}", n, seed=n, max_tokens=2 + n % 5) for n in lengths]
+    requests[0].prompt_token_ids[-1] = MODEL.config.eos_token_id - 1  # It is never sampled.
+    topology = create_topology(site_fields={"cores_per_node": core_count})
+    async with start_engines(tmp_path, topology) as (node, *_):
+        await force_speculation(monkeypatch, node)
+        await node.generate(create_request("training", 5, max_tokens=500))
+        results = await asyncio.gather(*map(node.generate, requests))
+        for request, result in zip(requests, results, strict=True):
+            assert_matches_reference(request, result)
+            next_request = create_next_request(request, result, 3)
+            assert_matches_reference(next_request, await node.generate(next_request))
+        pass_count = node.engine.get_statistics()["decode_rows"]
+        requests = [create_request(f"short-{n}", 20, seed=n, max_tokens=2) for n in range(20)]
+        await asyncio.gather(*map(node.generate, requests))
+        assert node.engine.get_statistics()["decode_rows"] - pass_count < len(requests)
+
+
 async def test_prompt_lookup_matches_reference(tmp_path, monkeypatch):
     monkeypatch.setattr("stickymoe.engine.speculation.logit_table._MAX_TABLE_VOCAB_SIZE", 0)
     # Every token is followed by the end token, so the end token is drafted and then sampled.
@@ -113,12 +133,12 @@ async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypa
         assert_matches_reference(request, result)
 
 
-def choose_parameters(policy="auto", is_paced=False, is_mostly_local=False, **fields):
+def choose_parameters(policy="auto", is_paced=False, is_mostly_local=False, headroom=1.0, **fields):
     monitor = SimpleNamespace(
         **{"decode_utilization": 0.1, "pass_s": 0.08, "expert_wait_s": 0.07} | fields
     )
     forecast = SimpleNamespace(is_mostly_local=is_mostly_local, cohort_token_gap_s=0.08)
-    return choose_speculation(policy, MODEL.config, monitor, forecast, is_paced)
+    return choose_speculation(policy, MODEL.config, monitor, forecast, is_paced, headroom)
 
 
 @pytest.mark.parametrize("fields", [{"policy": "off"}, {"pass_s": 0}])
@@ -149,3 +169,9 @@ def test_mostly_local_home_drafts_freely_once_its_cohorts_wait_at_most_layers():
 def test_long_passes_do_not_raise_the_threshold_if_paced_or_always(fields):
     parameters = choose_parameters(pass_s=0.14, **fields)
     assert parameters.min_probability <= choose_parameters().min_probability
+
+
+def test_refill_drafts_end_with_the_headroom():
+    options = [choose_parameters(decode_utilization=0.8, headroom=value) for value in (1, 0.5, 0)]
+    assert options[0].refill_ratio < options[1].refill_ratio < options[2].refill_ratio == 1
+    assert choose_parameters(headroom=0) == options[2]  # A full link counts like full workers.

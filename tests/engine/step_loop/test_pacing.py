@@ -106,6 +106,7 @@ def test_a_low_buffer_gets_an_urgent_pass_within_limits_that_spare_new_replies(
     scheduler.set_fields(
         max_cohort_count=4,
         urgent_cohort_count=cohort_count,
+        max_urgent_cohort_count=4,
         urgent_sequences=create_index_list(8, range(waiting_count)),
     )
     sequence = Sequence(

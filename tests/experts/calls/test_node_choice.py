@@ -80,7 +80,8 @@ async def test_a_node_that_lacks_an_expert_is_bypassed_for_it(tmp_path):
             mask = np.indices(EXPERT_SHAPE)[1] % 2 == parity
             node.engine.dispatcher.set_local_experts(mask)
             home.engine.dispatcher.set_peer_experts(node.name, mask)
-        assert_matches_reference(REQUEST, await home.generate(REQUEST))
+        request = create_request("key", 300)  # A shorter prompt may be copied, and then refused.
+        assert_matches_reference(request, await home.generate(request))
         assert home.engine.get_statistics()["refused_requests"] == 0
 
 

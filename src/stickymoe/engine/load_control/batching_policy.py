@@ -7,15 +7,17 @@ row's arithmetic, so the number of cohorts must not grow with load.
 import math
 from typing import NamedTuple
 
+from stickymoe.capacity.interface import Sample
 from stickymoe.engine.load_control.load_monitor import LoadMonitor
+from stickymoe.engine.step_loop.allocation import MAX_URGENT_COHORT_COUNT
 from stickymoe.experts.exchange.allocation import HOME_BATCH_COUNT, LARGE_EXPERT_BYTES
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.planning.forecast import Forecast
 
 _MAX_UNBATCHED_SEQUENCES = 8
-_COHORT_COUNT = 4
-_MOSTLY_LOCAL_COHORT_COUNT = 8
+_MIN_COHORT_COUNT, _MAX_COHORT_COUNT = 4, 8
+_FULL_HEADROOM_UTILIZATION, _NO_HEADROOM_UTILIZATION = 0.7, 0.9
 _MAX_COHORT_WAIT_S = 0.19
 _SIZE_MARGIN = 1.15
 _MAX_MEAN_ROWS = 0.9 * MAX_BATCH_ROWS
@@ -29,30 +31,48 @@ class BatchingParameters(NamedTuple):
     max_cohort_size: int = 1
     max_cohort_count: int = HOME_BATCH_COUNT
     send_interval_ns: int = 0
+    max_urgent_cohort_count: int = MAX_URGENT_COHORT_COUNT
+
+
+def compute_headroom(sample: Sample) -> float:
+    """Return the factor, from 0 to 1, on all extra work that buys latency.
+
+    Slow passes empty the jitter buffers, and that work would then sustain a saturation.
+    """
+    utilization = max(sample.worker_utilization, sample.link_utilization)
+    span = _NO_HEADROOM_UTILIZATION - _FULL_HEADROOM_UTILIZATION
+    return min(max((_NO_HEADROOM_UTILIZATION - utilization) / span, 0.0), 1.0)
 
 
 def choose_batching(
-    config: ModelConfig, running_count: int, monitor: LoadMonitor, forecast: Forecast | None
+    config: ModelConfig,
+    running_count: int,
+    monitor: LoadMonitor,
+    forecast: Forecast | None,
+    core_count: int,
+    headroom: float,
 ) -> BatchingParameters:
     """Return the parameters for `running_count` sequences.
 
     A large model's time goes to reading its weights, so all sequences share one cohort. A small
-    model's travel in a fixed number of cohorts. Where most layers are local, each further row adds
-    waits, so cohorts are smaller. Where those waits are long, sequences travel alone and share
-    socket writes.
+    model's travel in a fixed number of cohorts, one per core while there is `headroom`. Where most
+    layers are local, each further row adds waits, so cohorts are smaller. Where those waits are
+    long, sequences travel alone and share socket writes.
     """
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
         return BatchingParameters(MAX_BATCH_ROWS, 1)
     if running_count <= _MAX_UNBATCHED_SEQUENCES:
         return BatchingParameters()
-    cohort_count = _COHORT_COUNT
+    urgent_count = round(headroom * MAX_URGENT_COHORT_COUNT)
+    extra_count = max(min(core_count, _MAX_COHORT_COUNT) - _MIN_COHORT_COUNT, 0)
+    cohort_count = _MIN_COHORT_COUNT + round(headroom * extra_count)
     if forecast is not None and forecast.is_mostly_local:
         if forecast.cohort_token_gap_s > _MAX_COHORT_WAIT_S:
             interval_ns = min(running_count * _INTERVAL_PER_SEQUENCE_NS, _MAX_INTERVAL_NS)
-            return BatchingParameters(send_interval_ns=interval_ns)
-        cohort_count = _MOSTLY_LOCAL_COHORT_COUNT
+            return BatchingParameters(1, HOME_BATCH_COUNT, interval_ns, urgent_count)
+        cohort_count = _MAX_COHORT_COUNT
     slot_count = _SIZE_MARGIN * running_count
     cohort_count = max(
         cohort_count, math.ceil(slot_count * monitor.rows_per_sequence / _MAX_MEAN_ROWS)
     )
-    return BatchingParameters(math.ceil(slot_count / cohort_count), cohort_count)
+    return BatchingParameters(math.ceil(slot_count / cohort_count), cohort_count, 0, urgent_count)

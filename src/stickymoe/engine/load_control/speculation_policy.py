@@ -35,6 +35,7 @@ def choose_speculation(
     monitor: LoadMonitor,
     forecast: Forecast | None,
     is_paced: bool,
+    headroom: float,
 ) -> SpeculationParameters:
     """Return the parameters for the node's current load.
 
@@ -42,6 +43,8 @@ def choose_speculation(
     until drafts save as much CPU time as they cost. With a jitter buffer (`is_paced`) it also rises
     with congestion, and without one, under "auto", with the gap between passes. Where most layers
     are local, a draft row has its own waits and expert reads, so it must be more probable.
+
+    The extra drafts that refill a jitter buffer add work, so they end with the `headroom`.
     """
     if policy == "off" or monitor.pass_s == 0:
         return SpeculationParameters(is_enabled=False)
@@ -52,8 +55,8 @@ def choose_speculation(
         load = max(load, (monitor.expert_wait_s - forecast.cohort_token_gap_s) / _CONGESTED_DELAY_S)
     if policy == "auto" and not is_paced:
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
-    growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 0), 1)
-    probability, refill_ratio = _IDLE_PROBABILITY * growth, 1 / growth
+    growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 1 - headroom), 1)
+    probability, refill_ratio = _IDLE_PROBABILITY * growth, growth**-headroom
     if forecast is not None and _do_rows_add_waits(monitor, forecast):
         probability, refill_ratio = _MOSTLY_LOCAL_PROBABILITY, 1.0
     row_s, position_s = estimate_draft_row_s(config)

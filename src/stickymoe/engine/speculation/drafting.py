@@ -99,8 +99,7 @@ def learn_from_rows(
         for index in range(table.size):
             logits[index] = workspace.float_rows[row_index * stride + table.candidate_ids[index]]
         input_index = table.candidate_indices[row.token_id]
-        if input_index >= 0:
-            record_logits(table, draft.residuals, input_index, row.position, logits)
+        record_logits(table, draft.residuals, input_index, row.position, logits)
 
 
 @inline_kernel
@@ -152,13 +151,13 @@ def draft_from_table(
 ) -> None:
     """Append to the empty `draft` the probable continuations of the token that `row` sampled.
 
-    Call it directly after `learn_from_rows`. The stack of the depth-first search grows downward
+    `draft.computed_rows` must be current. The stack of the depth-first search grows downward
     from the end of `draft.tokens`.
     """
     masses, stack_top = cast_pointer(draft.scores, np.int32), MAX_DRAFT_TOKENS
     token_id, position, probability = row.sampled_token_id, row.position + 1, 1.0
     while True:
-        if position < max_position and table.candidate_indices[token_id] >= 0:
+        if position < max_position:
             scale = probability / _score_successors(table, decoder, draft, row, token_id, position)
             for index in range(table.size):
                 if scale * masses[index] > min_probability and stack_top > draft.token_count:

@@ -36,7 +36,9 @@ class LogitTable(Struct):
     """The candidate count rounded up to `LANES`, or 0 if the vocabulary is too large."""
     candidate_ids: Pointer[np.int64]
     candidate_indices: Pointer[np.int64]
-    """The inverse of `candidate_ids`; -1 for other token ids."""
+    """The inverse of `candidate_ids`. Other token ids can only end a prompt. They share the end
+    token's index, because no row follows that token.
+    """
     logit_bias: Pointer[np.float32]
     mean_logits: Pointer[np.float32]
     sample_counts: Pointer[np.int64]
@@ -68,10 +70,11 @@ def create_logit_table(decoder: Decoder) -> LogitTable:
     candidate_ids = np.flatnonzero(is_candidate)
     padding = -len(candidate_ids) % LANES
     size = len(candidate_ids) + padding
+    indices = is_candidate.cumsum() - 1
     return LogitTable(
         size=size,
         candidate_ids=np.pad(candidate_ids, (0, padding), "edge"),
-        candidate_indices=np.where(is_candidate, is_candidate.cumsum() - 1, -1),
+        candidate_indices=np.where(is_candidate, indices, indices[decoder.eos_token_id]),
         logit_bias=np.pad(bias[candidate_ids], (0, padding), constant_values=-np.inf),
         mean_logits=np.zeros((size, size), np.float32),
         sample_counts=np.zeros(size, np.int64),

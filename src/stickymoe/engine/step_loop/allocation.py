@@ -13,7 +13,7 @@ from stickymoe.engine.step_loop.state import (
     Sequence,
     Worker,
 )
-from stickymoe.experts.exchange.allocation import HOME_BATCH_COUNT, create_calls
+from stickymoe.experts.exchange.allocation import HOME_BATCH_COUNT, create_calls, has_large_experts
 from stickymoe.experts.exchange.state import NEVER_NS, Exchange
 from stickymoe.kernels.packed_model import PackedModel
 from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder, Row
@@ -23,6 +23,7 @@ from stickymoe.native.index_list import create_index_list
 from stickymoe.native.struct import allocate_array
 
 MAX_NUM_SEQS = 4096
+MAX_URGENT_COHORT_COUNT = 4
 _SPIN_EXPERT_CALLS = 75
 """Idle workers spin for about one task: 60 us for `synthetic-small`, 1 ms for Granite."""
 
@@ -63,7 +64,9 @@ def create_scheduler(
         urgent_sequences=create_index_list(MAX_NUM_SEQS),
         decode_sequences=create_index_list(MAX_NUM_SEQS),
         updated_sequences=create_index_list(MAX_NUM_SEQS),
+        fuses_stages=not has_large_experts(decoder),
         max_cohort_size=1,
+        max_urgent_cohort_count=MAX_URGENT_COHORT_COUNT,
         max_cohort_count=batch_count,
         max_spin_ns=int(_SPIN_EXPERT_CALLS * costs.expert_call_ns),
         notification_ns=NEVER_NS,

@@ -2,17 +2,19 @@
 
 from stickymoe.engine.step_loop.pacing import is_pass_urgent, mark_updated
 from stickymoe.engine.step_loop.state import (
+    ATTEND,
     FINISHED_LENGTH,
     FINISHED_STOPPED,
     FINISHED_UNAVAILABLE,
     PROJECT,
+    ROUTE,
     RUNNING,
     SAMPLE,
     Batch,
     Scheduler,
     Sequence,
 )
-from stickymoe.engine.step_loop.verification import find_sequence_end
+from stickymoe.engine.step_loop.verification import find_sequence_end, write_first_draft
 from stickymoe.experts.accounting import (
     COHORT,
     FIRST_LONG,
@@ -49,6 +51,9 @@ def finish_sequence(scheduler: Scheduler, sequence: Sequence, status: int) -> No
 
 @kernel
 def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
+    """A chunk's rows attend to each other's KV, so only a cohort fuses `PROJECT` with the rest."""
+    if scheduler.fuses_stages and stage == (PROJECT if batch.experts.is_decode else ATTEND):
+        stage |= ATTEND | ROUTE
     batch.stage = stage
     batch.claimed_row_count = batch.finished_row_count = 0
     append_index(scheduler.ready_batches, batch.index)
@@ -65,27 +70,26 @@ def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batc
     zero_elements(batch.experts.part_ns, PART_COUNT)
     batch.experts.created_ns = batch.experts.mark_ns = scheduler.exchange.now_ns
     batch.is_waiting_for_kv = False
+    batch.draft_row_count = 0
     enqueue_stage(scheduler, batch, PROJECT)
     return batch
 
 
 @kernel
 def _add_rows(batch: Batch, first_row: int, row_count: int, sequence: Sequence) -> None:
-    batch.sequence_indices[first_row] = sequence.index
     sequence.batch_count += 1
     for row_index in range(first_row, first_row + row_count):
         copy_elements(batch.rows + row_index, sequence.row_template, 1)
+        batch.sequence_indices[row_index] = sequence.index
         batch.rows[row_index].position = sequence.num_scheduled_tokens
         batch.rows[row_index].token_id = sequence.token_ids[sequence.num_scheduled_tokens]
         sequence.num_scheduled_tokens += 1
 
 
 @kernel
-def _add_decode_rows(batch: Batch, sequence: Sequence, max_row_count: int) -> None:
-    """Append the last token, and as much of the draft as keeps `batch` within `max_row_count`."""
+def _add_draft_rows(batch: Batch, sequence: Sequence, max_row_count: int) -> None:
+    """Append as much of the draft as keeps `batch` within `max_row_count`."""
     calls, draft = batch.experts.calls, sequence.draft
-    _add_rows(batch, calls.row_count, 1, sequence)
-    calls.row_count += 1
     for index in range(min(draft.token_count, max_row_count - calls.row_count)):
         copy_elements(batch.rows + calls.row_count, sequence.row_template, 1)
         row, token = batch.rows[calls.row_count], draft.tokens[index]
@@ -118,6 +122,10 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
         scheduler.prefill_batch_count += 1
         scheduler.statistics.prefill_tokens += row_count
         if row_count == token_count:
+            write_first_draft(scheduler, sequence)
+            _add_draft_rows(batch, sequence, scheduler.exchange.max_chunk_rows)
+            batch.draft_row_count = batch.experts.calls.row_count - row_count
+            scheduler.statistics.drafted_tokens += batch.draft_row_count
             remove_index(scheduler.prefill_sequences, sequence.index)
 
 
@@ -128,7 +136,9 @@ def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> 
     batch = _create_batch(scheduler, 0, True)
     for position in range(sequence_count):
         sequence = scheduler.sequences[waiting.values[position]]
-        _add_decode_rows(batch, sequence, MAX_BATCH_ROWS - (sequence_count - 1 - position))
+        _add_rows(batch, batch.experts.calls.row_count, 1, sequence)
+        batch.experts.calls.row_count += 1
+        _add_draft_rows(batch, sequence, MAX_BATCH_ROWS - (sequence_count - 1 - position))
     waiting.count -= sequence_count
     copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
     batch.is_urgent = is_urgent
@@ -176,8 +186,8 @@ def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
 @kernel
 def record_used_peers(scheduler: Scheduler, batch: Batch) -> None:
     for row_index in range(batch.experts.calls.row_count):
-        sequence_index = batch.sequence_indices[row_index if batch.experts.is_decode else 0]
-        scheduler.sequences[sequence_index].used_peers |= batch.experts.row_peers[row_index]
+        sequence = scheduler.sequences[batch.sequence_indices[row_index]]
+        sequence.used_peers |= batch.experts.row_peers[row_index]
 
 
 @kernel
@@ -198,7 +208,7 @@ def _record_sampled_pass(scheduler: Scheduler, batch: Batch, sequence: Sequence)
 def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
     """Free a batch that has sampled, has written all of its KV, has failed or was aborted."""
     record_used_peers(scheduler, batch)
-    row_count = batch.experts.calls.row_count if batch.experts.is_decode else 1
+    row_count = batch.experts.calls.row_count
     row_index = sequence_count = 0
     while row_index < row_count:
         sequence = scheduler.sequences[batch.sequence_indices[row_index]]

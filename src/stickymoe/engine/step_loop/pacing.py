@@ -26,7 +26,7 @@ _MIN_HELD_TOKENS = 4
 # An urgent pass sends nearly a cohort's frames, and under overload every buffer is low. So only the
 # first tokens of a reply get one without a limit (journal/batching.md).
 _STARTING_TOKEN_COUNT = 8
-_MAX_URGENT_COHORTS, _MAX_URGENT_SEQUENCES = 4, 8
+_MAX_URGENT_SEQUENCES = 8
 _MIN_PACED_SEQUENCES = 8
 
 
@@ -60,7 +60,7 @@ def is_pass_urgent(scheduler: Scheduler, sequence: Sequence, length: int) -> boo
     if not is_paced or _count_held_tokens(scheduler, sequence, length) >= _MIN_HELD_TOKENS:
         return False
     return length - sequence.prompt_length < _STARTING_TOKEN_COUNT or (
-        scheduler.urgent_cohort_count < _MAX_URGENT_COHORTS
+        scheduler.urgent_cohort_count < scheduler.max_urgent_cohort_count
         and scheduler.urgent_sequences.count < _MAX_URGENT_SEQUENCES
     )
 

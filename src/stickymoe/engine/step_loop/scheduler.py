@@ -21,7 +21,7 @@ from stickymoe.engine.step_loop.state import (
     Scheduler,
     Worker,
 )
-from stickymoe.engine.step_loop.verification import find_sequence_end
+from stickymoe.engine.step_loop.verification import find_first_tree_row, find_sequence_end
 from stickymoe.experts.accounting import (
     HOME_ATTENTION,
     HOME_DENSE,
@@ -141,27 +141,26 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
     """Assign the next rows of `batch` to `worker`. Return their estimated time in nanoseconds."""
     slice_ns, position_ns = _get_slice_costs(scheduler, batch)
     tile_rows = _count_min_dense_rows(scheduler, batch)
-    if batch.stage == ATTEND and batch.experts.is_decode:
+    if batch.stage & ATTEND and batch.experts.is_decode:
         slice_ns, tile_rows = _get_decode_slice_ns(scheduler, batch), 1
-    elif batch.stage == ATTEND:
+    elif batch.stage & ATTEND:
         tile_rows = _PREFILL_TILE_ROWS
     if batch.running_slice_count == 0:
         record_interval(scheduler.exchange, batch.experts, HOME_QUEUE)
     batch.running_slice_count += 1
     worker.first_row = batch.claimed_row_count
     worker.row_count = worker.position_count = 0
-    cost_ns, row_count = 0.0, 1
+    position_ns *= batch.stage & ATTEND != 0
+    dense_count = (batch.stage & (PROJECT | SAMPLE) != 0) + (batch.stage & ROUTE != 0)
+    cost_ns, row_count, row_ns = 0.0, 1, dense_count * scheduler.costs.dense_row_ns
     while cost_ns < slice_ns or worker.row_count % tile_rows >= row_count:
         first_row = batch.claimed_row_count
-        if batch.experts.is_decode:
+        if first_row >= find_first_tree_row(batch):
             row_count = find_sequence_end(batch, first_row) - first_row
         worker.position_count += row_count * (batch.rows[first_row].position + 1)
         worker.row_count += row_count
         batch.claimed_row_count += row_count
-        if batch.stage == ATTEND:
-            cost_ns = worker.position_count * position_ns
-        else:
-            cost_ns = worker.row_count * scheduler.costs.dense_row_ns
+        cost_ns = worker.position_count * position_ns + worker.row_count * row_ns
         if batch.claimed_row_count == batch.experts.calls.row_count:
             remove_index(scheduler.ready_batches, batch.index)
             break
@@ -184,7 +183,7 @@ def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
     if not batch.experts.is_decode:
         sequence = scheduler.sequences[batch.sequence_indices[0]]
         layer = batch.experts.layer
-        sequence.kv_lengths[layer] += batch.experts.calls.row_count
+        sequence.kv_lengths[layer] += batch.experts.calls.row_count - batch.draft_row_count
         # Once the last layer's KV is written, only rows that are sampled have any further effect.
         if layer == scheduler.decoder.num_layers - 1:
             if sequence.kv_lengths[layer] == sequence.max_length and not sequence.forced_row_count:
@@ -194,7 +193,7 @@ def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
             if sequence.status != RUNNING or count <= 0:
                 retire_batch(scheduler, batch)
                 return
-            _keep_last_rows(scheduler, batch, count)
+            _keep_last_rows(scheduler, batch, count + batch.draft_row_count)
     enqueue_stage(scheduler, batch, ATTEND)
 
 
@@ -203,7 +202,7 @@ def finish_slice(scheduler: Scheduler, batch: Batch, row_count: int) -> None:
     """Record `row_count` finished rows, and start the next step after the last of them."""
     batch.running_slice_count -= 1
     if batch.running_slice_count == 0:
-        part = HOME_ATTENTION if batch.stage == ATTEND else HOME_DENSE
+        part = HOME_ATTENTION if batch.stage & ATTEND else HOME_DENSE
         record_interval(scheduler.exchange, batch.experts, part)
     batch.finished_row_count += row_count
     if batch.finished_row_count < batch.experts.calls.row_count:
@@ -212,7 +211,7 @@ def finish_slice(scheduler: Scheduler, batch: Batch, row_count: int) -> None:
         _finish_projection(scheduler, batch)
     elif batch.stage == ATTEND:
         enqueue_stage(scheduler, batch, ROUTE)
-    elif batch.stage == ROUTE:
+    elif batch.stage & ROUTE:
         batch.experts.send_interval_ns = (
             scheduler.send_interval_ns if batch.experts.is_decode else 0
         )

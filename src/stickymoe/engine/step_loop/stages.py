@@ -1,6 +1,14 @@
 """Runs the model's kernels for one slice of a batch. The lock is not held."""
 
-from stickymoe.engine.step_loop.state import ATTEND, PROJECT, ROUTE, Batch, Scheduler, Worker
+from stickymoe.engine.step_loop.state import (
+    ATTEND,
+    PROJECT,
+    ROUTE,
+    SAMPLE,
+    Batch,
+    Scheduler,
+    Worker,
+)
 from stickymoe.engine.step_loop.verification import (
     attend_branches,
     store_forced_samples,
@@ -11,6 +19,7 @@ from stickymoe.kernels.projections import embed_tokens, project_qkv
 from stickymoe.kernels.routing import route_rows
 from stickymoe.kernels.sampling import sample_tokens
 from stickymoe.native.compiler import kernel
+from stickymoe.native.libc import get_monotonic_ns
 
 
 @kernel
@@ -23,10 +32,19 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     attention_outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
     layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
 
-    if batch.stage == ATTEND:
+    if batch.stage & (PROJECT | SAMPLE) and layer == 0:
+        embed_tokens(decoder, rows, row_count, hidden_states)
+    elif batch.stage & (PROJECT | SAMPLE):
+        expert_sums = batch.experts.sums + first_row * decoder.hidden_size
+        add_expert_sums(decoder, row_count, expert_sums, hidden_states)
+    if batch.stage & PROJECT:
+        project_qkv(decoder, workspace, layer, rows, row_count, hidden_states, layer_kv, queries)
+    worker.attention_ns = 0
+    if batch.stage & ATTEND:
+        start_ns = get_monotonic_ns()
         attend_branches(scheduler, batch, worker)
-        return
-    if batch.stage == ROUTE:
+        worker.attention_ns = get_monotonic_ns() - start_ns
+    if batch.stage & ROUTE:
         calls = batch.experts.calls
         route_rows(
             decoder,
@@ -39,16 +57,7 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
             calls.topk_ids + first_row * decoder.num_experts_per_tok,
             calls.topk_weights + first_row * decoder.num_experts_per_tok,
         )
-        return
-
-    if layer == 0:
-        embed_tokens(decoder, rows, row_count, hidden_states)
-    else:
-        expert_sums = batch.experts.sums + first_row * decoder.hidden_size
-        add_expert_sums(decoder, row_count, expert_sums, hidden_states)
-    if batch.stage == PROJECT:
-        project_qkv(decoder, workspace, layer, rows, row_count, hidden_states, layer_kv, queries)
-    else:
+    if batch.stage & SAMPLE:
         sample_tokens(decoder, workspace, rows, row_count, hidden_states)
         sequence = scheduler.sequences[batch.sequence_indices[0]]
         if sequence.forced_row_count:

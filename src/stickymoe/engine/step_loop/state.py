@@ -2,8 +2,21 @@
 
 A `Batch` is a set of rows that pass through the layers together: a chunk of one prompt, or a
 cohort with the last token and the draft of each of several sequences. Batches are independent,
-so a node has batches at many layers at once. At each layer a batch passes the stages `PROJECT`,
-`ATTEND` and `ROUTE`, then waits for its experts. Workers run a stage in slices of rows.
+so a node has batches at many layers at once. A batch is in one of these states:
+
+| State | It is in | Left through | For |
+| Free | `free_batches` | `create_prefill_chunks`, `create_cohorts` | Ready |
+| Ready | `ready_batches` | `claim_slice` of its last rows | Running |
+| Running | The workers that have its slices | `finish_slice` of its last rows | Any but Answered |
+| Deferred | `deferred_batches` | `dispatch_deferred_batches` | Dispatched |
+| Dispatched | Its requests | `finish_batch` | Answered |
+| Answered | `Exchange.finished_batches` | `resume_batches` | Ready |
+
+A ready chunk is skipped while the KV before it is missing. `retire_batch` frees a batch that has
+sampled or failed, and a ready or deferred chunk whose sequence has ended.
+
+A *stage* is a set of operations that workers run in slices of rows, and that ends when every slice
+has. A layer's operations are `PROJECT`, `ATTEND` and `ROUTE`, and `SAMPLE` follows the last layer.
 """
 
 import numpy as np
@@ -15,7 +28,7 @@ from stickymoe.native.index_list import IndexList
 from stickymoe.native.pointer import Pointer
 from stickymoe.native.struct import Struct
 
-PROJECT, ATTEND, ROUTE, SAMPLE = range(4)
+PROJECT, ATTEND, ROUTE, SAMPLE = 1, 2, 4, 8
 RUNNING, FINISHED_STOPPED, FINISHED_LENGTH, FINISHED_ABORTED, FINISHED_UNAVAILABLE = range(5)
 
 
@@ -63,12 +76,13 @@ class Batch(Struct):
     """Also holds the layer and the row count."""
     rows: Pointer[Row]
     sequence_indices: Pointer[np.int32]
-    """One per row in a cohort; only the first is set in a prefill chunk."""
     hidden_states: Pointer[np.float32]
     queries: Pointer[np.uint8]
     attention_outputs: Pointer[np.uint8]
     is_urgent: bool
     """Whether a cohort is of `urgent_sequences`, and so outside `cohort_count`."""
+    draft_row_count: int
+    """The rows of a prefill chunk that follow the prompt. They share a slice with its last row."""
     stage: int
     claimed_row_count: int
     finished_row_count: int
@@ -146,7 +160,11 @@ class Scheduler(Struct):
     cohort_count: int
     max_cohort_count: int
     urgent_cohort_count: int
+    max_urgent_cohort_count: int
+    """Limits the urgent passes of replies that are past their first tokens."""
     worker_count: int
+    fuses_stages: bool
+    """Whether a slice runs all the operations of a layer that need no other slice's result."""
 
     update_fd: int
     """An eventfd that tells the event loop to collect `updated_sequences`."""
@@ -177,3 +195,4 @@ class Worker(Struct):
     first_row: int
     row_count: int
     position_count: int
+    attention_ns: int

@@ -1,8 +1,9 @@
 """Verifies draft trees in the pass that computes a sequence's next token. The lock is not held.
 
-A sequence's rows are adjacent and in one slice: its last token, then its draft in preorder. Sibling
-rows have the same position, so each branch rewrites its KV just before it attends, and the accepted
-path rewrites its KV after sampling. Rejected rows leave KV only beyond the sequence's length.
+A sequence's rows are adjacent and in one slice: its last token, then its draft in preorder. In the
+first pass they end the prompt's last chunk. Sibling rows have the same position, so each branch
+rewrites its KV just before it attends, and the accepted path rewrites its KV after sampling.
+Rejected rows leave KV only beyond the sequence's length.
 """
 
 from stickymoe.engine.speculation.drafting import draft_from_table, learn_from_rows
@@ -24,11 +25,19 @@ _MAX_REFILL_RATIO = 0.8
 
 @kernel
 def find_sequence_end(batch: Batch, first_row: int) -> int:
-    """Return the index after the last row of the sequence of `first_row`, in a cohort."""
+    """Return the index after the last row of the sequence of `first_row`."""
     end_row, indices = first_row + 1, batch.sequence_indices
     while end_row < batch.experts.calls.row_count and indices[end_row] == indices[first_row]:
         end_row += 1
     return end_row
+
+
+@kernel
+def find_first_tree_row(batch: Batch) -> int:
+    """Return the index from which the rows of each sequence must share a slice."""
+    if batch.experts.is_decode:
+        return 0
+    return batch.experts.calls.row_count - batch.draft_row_count - (batch.draft_row_count > 0)
 
 
 @kernel
@@ -56,12 +65,15 @@ def _save_kv(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int)
 @kernel
 def attend_branches(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     """Run attention for the worker's slice, so that each row sees the KV of its ancestors."""
-    decoder, first_row, row_count = scheduler.decoder, worker.first_row, worker.row_count
+    decoder, end_row = scheduler.decoder, worker.first_row + worker.row_count
     layer_kv = scheduler.kv_pool + batch.experts.layer * scheduler.kv_layer_bytes
-    _save_kv(scheduler, batch, first_row, first_row + row_count)
-    rows, queries = batch.rows + first_row, batch.queries + first_row * decoder.query_row_bytes
-    outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
-    attend_rows(decoder, worker.workspace, rows, row_count, layer_kv, queries, outputs)
+    tree_row = min(max(find_first_tree_row(batch), worker.first_row), end_row)
+    _save_kv(scheduler, batch, tree_row, end_row)
+    # A branch rewrites the KV of every earlier row of its call, so prompt rows attend apart.
+    for start, end in (worker.first_row, tree_row), (tree_row, end_row):
+        rows, queries = batch.rows + start, batch.queries + start * decoder.query_row_bytes
+        outputs = batch.attention_outputs + start * decoder.attention_row_bytes
+        attend_rows(decoder, worker.workspace, rows, end - start, layer_kv, queries, outputs)
 
 
 @kernel
@@ -120,6 +132,21 @@ def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: 
     else:
         token_ids, position = sequence.token_ids, row.position + 1
         draft_from_prompt(worker.workspace, draft, token_ids, position, max_position, threshold)
+
+
+@kernel
+def write_first_draft(scheduler: Scheduler, sequence: Sequence) -> None:
+    """Draft the tokens that follow the prompt, as for an empty jitter buffer. Holds the lock."""
+    drafter, draft, position = scheduler.drafter, sequence.draft, sequence.prompt_length - 1
+    if drafter.is_enabled and drafter.table.size:
+        row = sequence.row_template[0]  # Each copy of it overwrites both fields.
+        row.position, row.sampled_token_id = position - 1, sequence.token_ids[position]
+        threshold = drafter.min_probability + position * drafter.min_probability_per_position
+        threshold *= drafter.refill_ratio
+        draft.computed_row_count = 0
+        draft_from_table(
+            drafter.table, scheduler.decoder, draft, row, sequence.max_length - 2, threshold
+        )
 
 
 @kernel

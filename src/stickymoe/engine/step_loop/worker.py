@@ -2,6 +2,14 @@
 
 A step does the pending expert I/O and then one short task: expert calls if any wait, otherwise
 the most urgent slice. The lock is held except during tasks and system calls.
+
+Only these functions release it, so any shared state may have changed when they return:
+
+- here, `_run_local_request`, `_run_slice`, `_poll_until`, `_wait_for_work` and `_process_events`;
+- in `idle_workers.py`, all that wake, park, spin or yield;
+- in `experts/wire/sockets.py`, `flush_channels` and `poll_channels`.
+
+`scheduler.py`, `batching.py`, `experts/calls/` and the queueing of frames never release it.
 """
 
 from stickymoe.engine.step_loop.batching import create_cohorts, create_prefill_chunks
@@ -101,13 +109,12 @@ def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     _unlock_for_task(scheduler, worker, cost_ns, unclaimed_row_count // (2 * worker.row_count))
     run_stage(scheduler, batch, worker)
     lock_exchange(exchange)
-    if batch.stage != ATTEND:
-        statistics.dense_ns += exchange.now_ns - start_ns
-    elif batch.experts.is_decode:
-        statistics.decode_attention_ns += exchange.now_ns - start_ns
+    statistics.dense_ns += exchange.now_ns - start_ns - worker.attention_ns
+    if batch.stage & ATTEND and batch.experts.is_decode:
+        statistics.decode_attention_ns += worker.attention_ns
         statistics.decode_attention_positions += worker.position_count
-    else:
-        statistics.prefill_attention_ns += exchange.now_ns - start_ns
+    elif batch.stage & ATTEND:
+        statistics.prefill_attention_ns += worker.attention_ns
         statistics.prefill_attention_positions += worker.position_count
     finish_slice(scheduler, batch, worker.row_count)
 

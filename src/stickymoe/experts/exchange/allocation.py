@@ -48,6 +48,10 @@ class PoolSizes(NamedTuple):
 NODE_POOL_SIZES = PoolSizes(HOME_BATCH_COUNT, SERVED_BATCH_COUNT, REQUEST_COUNT, CHANNEL_COUNT)
 
 
+def has_large_experts(decoder: Decoder) -> bool:
+    return 3 * decoder.hidden_size * decoder.moe_intermediate_size >= LARGE_EXPERT_BYTES
+
+
 def create_calls(decoder: Decoder) -> Calls:
     call_count = MAX_BATCH_ROWS * decoder.num_experts_per_tok
     return Calls(
@@ -65,8 +69,7 @@ def create_exchange(
     call_count = MAX_BATCH_ROWS * top_k
     home_batch_count, served_batch_count, request_count, channel_count = pool_sizes
     batch_count = home_batch_count + served_batch_count
-    expert_bytes = 3 * decoder.hidden_size * decoder.moe_intermediate_size
-    local_job_count = 2 * worker_count if expert_bytes >= LARGE_EXPERT_BYTES else 1
+    local_job_count = 2 * worker_count if has_large_experts(decoder) else 1
     request_count += batch_count * (min(local_job_count, decoder.num_experts) - 1)
 
     batches = allocate_array(ExpertBatch, batch_count)

@@ -15,6 +15,8 @@ from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer, cast_pointer
 
+MIN_BYTE_NS = 0.8
+"""Paces a stream within a site at 10 Gbit/s, because expert frames share the network interface."""
 _FRAGMENT_NS = 400_000
 _MAX_FRAGMENT_ROWS = 63
 _MAX_LINK_UTILIZATION = 0.85
@@ -68,8 +70,8 @@ def _send_fragment(exchange: Exchange, stream: KvStream) -> int:
         return NEVER_NS
     if exchange.now_ns < stream.send_ns:
         return stream.send_ns
-    row_ns = KV_ROW_BYTES * channel.link.ns_per_byte * channel.link.sender_count
-    max_row_count = max(1, int(min(_FRAGMENT_NS / max(row_ns, 1.0), _MAX_FRAGMENT_ROWS)))
+    row_ns = KV_ROW_BYTES * max(channel.link.ns_per_byte * channel.link.sender_count, MIN_BYTE_NS)
+    max_row_count = max(1, int(min(_FRAGMENT_NS / row_ns, _MAX_FRAGMENT_ROWS)))
     row_count, now_ns = min(pending_bytes // KV_ROW_BYTES, max_row_count), exchange.now_ns
     # A peer that does not read must not fill the queue that expert frames share.
     if channel.output.end > channel.output.capacity // 2:
