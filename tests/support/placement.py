@@ -161,8 +161,9 @@ class PlacementCluster:
     def has_current_tables(self):
         return all(service.get_forecast() for service in self.services.values()) and all(
             peer in self.dispatchers and np.array_equal(mask, self.dispatchers[peer].local_experts)
-            for dispatcher in self.dispatchers.values()
+            for name, dispatcher in self.dispatchers.items()
             for peer, mask in dispatcher.peer_experts.items()
+            if self.configs[peer].site != self.configs[name].site
         )
 
     async def wait_until_stable(self):

@@ -14,6 +14,7 @@ from stickymoe.engine.parallel_prefill import client as segment_client
 from stickymoe.engine.parallel_prefill import server as segment_server
 from stickymoe.engine.parallel_prefill.messages import COMPUTE_SEGMENT, SegmentRequest
 from stickymoe.errors import InvalidRequestError, UnavailableError
+from tests.support.configs import create_topology
 from tests.support.engines import (
     EXPERT_SHAPE,
     MODEL,
@@ -39,6 +40,16 @@ def find_end_position(start_position, work_s):
 def test_only_the_peers_that_are_needed_and_sufficient_are_used(work_s, peer_count):
     end_position = find_end_position(5000, work_s)
     assert len(split_prefill(COSTS, 5000, end_position, HOME, PEERS)) == peer_count
+
+
+@pytest.mark.parametrize(
+    ("work_s", "expected_names"), [(0.4, {"near-0", "near-1"}), (0.9, {"near-0", "near-1", "far"})]
+)
+def test_another_site_is_used_only_if_the_homes_own_does_not_suffice(work_s, expected_names):
+    peers = [PrefillNode("far", 2.0, 0.1, 0.003, 1e-5, is_remote=True)]
+    peers += [PrefillNode(f"near-{index}", 0.9, 0.1, 0.0002, 1e-6) for index in range(2)]
+    segments = split_prefill(COSTS, 5000, find_end_position(5000, work_s), HOME, peers)
+    assert {segment.node for segment in segments} == expected_names
 
 
 def test_far_home_computes_only_the_last_token():
@@ -88,7 +99,7 @@ def test_segments_are_consecutive_and_leave_the_last_token():
 
 
 @contextlib.asynccontextmanager
-async def start_splitting_engines(root, monkeypatch, timeout_s=60.0):
+async def start_splitting_engines(root, monkeypatch, timeout_s=60.0, topology=None):
     """Yield engines that give a random segment of each prompt to each of the other nodes."""
     rng = random.Random(1)
 
@@ -102,7 +113,7 @@ async def start_splitting_engines(root, monkeypatch, timeout_s=60.0):
     monkeypatch.setattr(prefill_planning, "_MAX_INTERACTIVE_BACKLOG_S", 60.0)
     monkeypatch.setattr(segment_client, "SEGMENT_TIMEOUT_S", timeout_s)
     monkeypatch.setattr(segment_server, "SEGMENT_TIMEOUT_S", timeout_s)
-    async with start_engines(root, replica_count=2) as nodes:
+    async with start_engines(root, topology, replica_count=2) as nodes:
         await nodes[0].engine.segment_client.refresh_offers()
         yield nodes
         await wait_until(lambda: not any(node.kv_cache.get_usage().lease_count for node in nodes))
@@ -242,3 +253,20 @@ async def test_expert_sites_include_those_that_computed_segments(tmp_path, monke
             node.engine.dispatcher.set_local_experts(np.ones(EXPERT_SHAPE, np.bool_))
         result = await nodes[0].generate(create_request("key", 100, max_tokens=1))
     assert result.expert_sites == ("edge-1", "edge-2", "edge-3")
+
+
+async def test_the_sites_other_nodes_and_one_node_of_each_other_site_compute_segments(
+    tmp_path, monkeypatch
+):
+    topology, request = create_topology(3, {"node_count": 2}), create_request("key", 900)
+    async with start_splitting_engines(tmp_path, monkeypatch, topology=topology) as nodes:
+        home, sibling, *_ = nodes
+        for node in nodes:
+            node.engine.dispatcher.set_local_experts(np.ones(EXPERT_SHAPE, np.bool_))
+        home.engine.dispatcher.set_peer_experts(sibling.name, np.zeros(EXPERT_SHAPE, np.bool_))
+        await home.engine.segment_client.refresh_offers()
+        assert_matches_reference(request, await home.generate(request))
+        assert home.engine.get_statistics()["failed_parallel_prefills"] == 0
+        counts = [node.engine.get_statistics()["prefill_tokens"] for node in nodes]
+    assert sum(counts) == 900 and counts[1] > 0
+    assert sum(map(bool, counts[2:4])) == sum(map(bool, counts[4:])) == 1

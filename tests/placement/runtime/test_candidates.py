@@ -31,6 +31,7 @@ def create_table(group_size, backup_size, node_count):
         model_config=MODEL_CONFIG,
         site=topology.sites[0],
         group=topology.sites[:group_size],
+        node_name="edge-1-0",
         get_peer_sites=lambda: list(topology.sites[1:]),
         get_live_nodes=lambda site: [f"{site.name}-{index}" for index in range(node_count)],
         is_alive=lambda _node: True,
@@ -55,7 +56,8 @@ def test_every_site_has_a_candidate_within_the_peer_limit(group_size, backup_siz
     site_count = group_size - 1 + backup_size
     assert len(table.peers) == site_count
     expected_count = min(site_count + group_size - 1, max(site_count, MAX_PEER_COUNT - 1))
-    assert len(dispatcher.peer_experts) == expected_count
+    assert len(list_called_nodes(dispatcher)) == expected_count
+    assert len(dispatcher.peer_experts) == min(expected_count + 5, MAX_PEER_COUNT)
     for _ in range(10):
         rotate_candidate(table, dispatcher, dispatcher.peer_experts.keys())
         assert len(list_called_nodes(dispatcher)) == expected_count

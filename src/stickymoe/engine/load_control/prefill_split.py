@@ -29,6 +29,8 @@ class PrefillNode(NamedTuple):
     """The time that a chunk waits for experts, over all layers."""
     rtt_s: float = 0.0
     transfer_s_per_token: float = 0.0
+    is_remote: bool = False
+    """Whether it is at another site, so that its KV shares a link with expert calls."""
 
 
 class Segment(NamedTuple):
@@ -46,25 +48,28 @@ def split_prefill(
 ) -> tuple[Segment, ...]:
     """Return the peers' consecutive segments. The home computes the rest, at least one token.
 
-    The fewest peers that reach the target latency are used, because each gets a copy of the KV.
+    Each peer gets a copy of the KV. So the fewest that reach the target latency are used, and those
+    of other sites only if the home's own do not suffice.
     """
     work_s = costs.estimate_prefill_s(start_position, end_position)
 
     def estimate_latency_s(nodes: list[PrefillNode]) -> float:
         return _estimate_latency_s(nodes, work_s, end_position)
 
-    def rank_nodes(nodes: list[PrefillNode]) -> tuple[float, int]:
-        return max(estimate_latency_s(nodes), _TARGET_LATENCY_S), len(nodes)
+    def rank_nodes(nodes: list[PrefillNode]) -> tuple[float, int, int]:
+        remote_count = sum(node.is_remote for node in nodes)
+        return max(estimate_latency_s(nodes), _TARGET_LATENCY_S), remote_count, len(nodes)
 
     # Where the wait for experts dominates, sending KV would add to the traffic that causes it.
     wait_bound_s = min(home.expert_wait_s + MAX_CHUNK_S, _MAX_LATENCY_S)
     if estimate_latency_s([home]) <= max(wait_bound_s, _TARGET_LATENCY_S):
         return ()
+    siblings = [peer for peer in peers if not peer.is_remote]
     # A home that is far from its experts does best to compute only the last token.
     options = [
         nodes
-        for last_nodes in ([home], [])
-        for nodes in _add_peers(last_nodes, peers, estimate_latency_s)
+        for last_nodes, candidates in (([home], siblings), ([home], peers), ([], peers))
+        for nodes in _add_peers(last_nodes, candidates, estimate_latency_s)
         if estimate_latency_s(nodes) <= _MAX_LATENCY_S
     ]
     nodes = min([[home], *options], key=rank_nodes)

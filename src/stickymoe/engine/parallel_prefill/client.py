@@ -23,6 +23,7 @@ from stickymoe.engine.parallel_prefill.messages import (
 from stickymoe.errors import ServiceError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.experts.exchange.state import NO_PEER
+from stickymoe.experts.wire.kv_streams import MIN_BYTE_NS
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.transport import Transport
 
@@ -64,7 +65,7 @@ class SegmentClient:
         return [
             self._discount_offer(peer)
             for peer in self._peers.values()
-            if self._dispatcher.get_peer_index(peer.name) != NO_PEER  # It may be lost or slow.
+            if self._dispatcher.get_peer_index(peer.name) != NO_PEER  # It may be lost.
         ]
 
     async def refresh_offers(self) -> None:
@@ -123,10 +124,12 @@ class SegmentClient:
             offer = await self._transport.call(node, GET_OFFER, None, SEGMENT_TIMEOUT_S)
         except ServiceError:
             return None
-        link = self._transport.get_link_state(self._transport.config.get_node(node).site)
-        byte_s = link.ns_per_byte * link.sender_count / _LINK_EFFICIENCY / 1e9
-        transfer_s_per_token = self._kv_bytes_per_token * byte_s
-        return PrefillNode(node, offer.speed, offer.expert_wait_s, rtt_s, transfer_s_per_token)
+        site = self._transport.config.get_node(node).site
+        link = self._transport.get_link_state(site)
+        byte_s = max(link.ns_per_byte * link.sender_count, MIN_BYTE_NS) / _LINK_EFFICIENCY / 1e9
+        token_s = self._kv_bytes_per_token * byte_s
+        is_remote = site != self._transport.config.address.site
+        return PrefillNode(node, offer.speed, offer.expert_wait_s, rtt_s, token_s, is_remote)
 
     async def _call_peer(
         self,

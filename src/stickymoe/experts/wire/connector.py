@@ -180,6 +180,9 @@ class Connector:
                 await asyncio.sleep(_MIN_REDIAL_DELAY_S)
         exchange = self._exchange
         capacity = _QUEUE_FRAME_COUNT * exchange.max_row_count * exchange.hidden_size * 4
+        hold_ns = compute_hold_ns(link, _get_path_rtt_ns(session))
+        if node.site == self._config.address.site:
+            hold_ns = _MAX_HOLD_NS  # It carries only KV, which is not worth more frequent polls.
         channel: Channel = exchange.channels[index]
         channel.set_fields(
             node_index=self._config.nodes.index(node),
@@ -187,7 +190,7 @@ class Connector:
             session_address=get_session_address(session),
             session_lock=create_lock(),
             link=link,
-            hold_ns=compute_hold_ns(link, _get_path_rtt_ns(session)),
+            hold_ns=hold_ns,
             input=ByteQueue(data=np.empty(capacity, np.uint8), capacity=capacity),
             output=ByteQueue(data=np.zeros(capacity, np.uint8), capacity=capacity),
         )

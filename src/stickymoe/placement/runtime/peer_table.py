@@ -14,13 +14,14 @@ from stickymoe.placement.planning.forecast import Forecast, compute_forecast
 from stickymoe.placement.planning.network import Network
 from stickymoe.placement.planning.problem import FloatArray
 from stickymoe.placement.runtime.inventory import InventoryExchange
-from stickymoe.placement.runtime.messages import decode_mask
+from stickymoe.placement.runtime.messages import decode_mask, encode_mask
 from stickymoe.placement.runtime.neighborhood import Neighborhood
 
 # A live node counts as lost after this time without an expert connection.
 _CONNECTION_TIMEOUT_S = 5.0
 _CANDIDATE_COUNT = 2
 _MAX_CANDIDATE_DELAY_S = 0.0015
+_MAX_SIBLING_COUNT = 5
 # Leaves a slot for a replaced candidate, until its requests have been answered.
 _MAX_CANDIDATE_TOTAL = MAX_PEER_COUNT - 1
 
@@ -44,6 +45,8 @@ class PeerTable:
         self._disconnection_times: dict[str, float] = {}
         self._replacement_times: dict[str, float] = {}
         self._replaced_node: str | None = None
+        shape = neighborhood.model_config.num_layers, neighborhood.model_config.num_experts
+        self._empty_mask = encode_mask(np.zeros(shape, bool))
         self._network = self._create_network()
 
     def list_subscribed_nodes(self) -> list[str]:
@@ -101,11 +104,9 @@ class PeerTable:
             for node, relay_node in zip(self.peers[site], itertools.cycle(self.peers[relay]))
         }
         encoded_masks = {n: self._get_served(n) for nodes in self.peers.values() for n in nodes}
-        # An empty mask keeps the dispatcher dialing, so that the node's recovery is noticed.
-        dialed_nodes = self.unconnected_nodes | {self._replaced_node} & self._encoded_masks.keys()
-        for node in sorted(n for n in dialed_nodes if n and self._neighborhood.is_alive(n)):
+        for node in filter(self._neighborhood.is_alive, self._list_dialed_nodes()):
             if len(encoded_masks) < MAX_PEER_COUNT:
-                encoded_masks.setdefault(node, bytes(len(self._get_served(node))))
+                encoded_masks.setdefault(node, self._empty_mask)
         for node, _ in self._relays.items() - relays.items():
             self._dispatcher.set_relay(node, None)
         for node in self._encoded_masks.keys() - encoded_masks.keys():
@@ -138,6 +139,19 @@ class PeerTable:
             counts = itertools.accumulate(map(self._is_serving, nodes))
             site_nodes[site.name] = nodes[: bisect.bisect_left(list(counts), missing_count) + 1]
         return site_nodes
+
+    def _list_dialed_nodes(self) -> list[str]:
+        """Return the nodes that get a connection but no expert calls, most important first.
+
+        A replaced candidate may still answer, an unconnected node's recovery must be noticed, and
+        the nodes of this site compute segments of long prompts.
+        """
+        neighborhood = self._neighborhood
+        nodes = [node for node in self._encoded_masks if node == self._replaced_node]
+        nodes += sorted(self.unconnected_nodes)
+        if neighborhood.topology.policies.parallel_prefill:
+            nodes += neighborhood.get_live_nodes(neighborhood.site)[1 : _MAX_SIBLING_COUNT + 1]
+        return [node for node in nodes if node != neighborhood.node_name]
 
     def _get_replacement_time(self, node: str) -> float:
         return self._replacement_times.get(node, -math.inf)

@@ -127,7 +127,8 @@ class PlacementService:
         site = self._neighborhood.topology.get_site(self._node_config.get_node(node).site)
         if site in self._neighborhood.group:
             self._replan_event.set()
-        if site.name in self._peer_table.peers or site in self._neighborhood.get_peer_sites():
+        near_sites = [self._neighborhood.site, *self._neighborhood.get_peer_sites()]
+        if site.name in self._peer_table.peers or site in near_sites:
             self._schedule_peer_update()
             self._refresh_event.set()
 
