@@ -16,22 +16,23 @@ def template_directory(tmp_path_factory):
         yield prepare_templates(MODEL, TEMPLATE_BYTES)
 
 
-async def test_templates_replace_only_the_matching_prefix_and_keep_replies_exact(
+async def test_templates_serve_only_their_prefixes_and_keep_replies_exact(
     template_directory, tmp_path, monkeypatch
 ):
     monkeypatch.setenv(history_templates.ENABLING_VARIABLE, "1")
     template_ids = np.load(template_directory / "3.ids.npy")
     assert generate_template_text(3)[:100].encode() in template_ids.astype(np.uint8).tobytes()
     async with start_engines(tmp_path) as nodes:
-        for matching_count, expected_count in (10, 0), (256, 256), (270, 270):
-            history = [*template_ids[:matching_count], ord("!")]
-            request = create_request(f"key-{matching_count}", 5, history)
+        cases = (10, 1, 0), (256, 1, 256), (270, 1, 270), (280, 5, 0)
+        for matching_count, other_count, expected_count in cases:
+            history = template_ids[:matching_count]
+            request = create_request(f"key-{matching_count}", other_count, history)
             result = await nodes[0].generate(request)
             assert result.num_cached_tokens == expected_count
             assert_matches_reference(request, result)
 
 
 async def test_templates_are_off_by_default(template_directory, tmp_path):
-    request = create_request("key", 5, np.load(template_directory / "0.ids.npy")[:100])
+    request = create_request("key", 1, np.load(template_directory / "0.ids.npy")[:100])
     async with start_engines(tmp_path) as nodes:
         assert (await nodes[0].generate(request)).num_cached_tokens == 0

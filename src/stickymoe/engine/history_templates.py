@@ -49,11 +49,15 @@ def load_enabled_templates(model: PackedModel) -> list[HistoryTemplate]:
 def fill_cache_from_template(
     templates: list[HistoryTemplate], kv_cache: KvCacheManager, key: str, prompt_ids: TokenIds
 ) -> None:
-    """If `key` has no cache, create one from the template with which `prompt_ids` starts."""
+    """If `key` has no cache, create one from the template of which `prompt_ids` is a prefix.
+
+    A later turn's prompt is no prefix, so a lost cache is rebuilt at its real cost.
+    """
     for token_ids, blocks in templates:
         size = min(len(prompt_ids) - 1, len(token_ids))
         token_count = int(np.append(prompt_ids[:size] != token_ids[:size], True).argmax())
-        if token_count < _MIN_MATCH_TOKENS or kv_cache.get_entry(key) is not None:
+        is_prefix = token_count >= max(_MIN_MATCH_TOKENS, len(prompt_ids) - 1)
+        if not is_prefix or kv_cache.get_entry(key) is not None:
             continue
         if lease := kv_cache.acquire(key, token_ids[:token_count], token_count):
             block_count = count_blocks(token_count)
