@@ -3,7 +3,7 @@
     python -m benchmarks.noisy_run [--size small|large] [--dialogues-per-core N] [--seed N]
 
 Starts a fresh cluster, loads the histories from templates, and prints where the time goes. The
-small size needs 14 CPUs and the large one 28. Unknown options go to `stickymoe bench`, and override
+small size needs 14 CPUs and the large one 26. Unknown options go to `stickymoe bench`, and override
 the defaults here. See docs/load-testing.md.
 """
 

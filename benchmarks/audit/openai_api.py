@@ -64,7 +64,7 @@ class AuditClient(NodeClient):
         query: dict[str, object] = {"user": user, "limit": limit}
         dialogue_ids: list[str] = []
         while True:
-            async with self._open_response(
+            async with self.open_response(
                 "GET", f"/v1/dialogues?{urlencode(query)}", None
             ) as response:
                 page = msgspec.json.decode(await response.read(), type=_Page)
@@ -83,7 +83,7 @@ class AuditClient(NodeClient):
         path, body = operation.path, build_body(operation)
         if operation.idempotency_key:
             self._headers["Idempotency-Key"] = operation.idempotency_key
-        async with self._open_response("POST", path, body) as response:
+        async with self.open_response("POST", path, body) as response:
             _record_position(response, operation)
             if body["stream"]:
                 result = await _read_events(response.content, on_token)
@@ -93,7 +93,7 @@ class AuditClient(NodeClient):
         _record_result(path, result, operation)
 
     async def get_response(self, response_id: str, operation: Operation) -> None:
-        async with self._open_response("GET", f"{RESPONSES_PATH}/{response_id}", None) as response:
+        async with self.open_response("GET", f"{RESPONSES_PATH}/{response_id}", None) as response:
             _record_position(response, operation)
             _record_result(RESPONSES_PATH, msgspec.json.decode(await response.read()), operation)
 

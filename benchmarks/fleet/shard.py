@@ -10,12 +10,13 @@ import json
 import lzma
 import sys
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import msgspec
 import uvloop
 
 from benchmarks.fleet.machine import FAULT_ACTIONS, FAULT_PREFIX
+from stickymoe.bench.conversations import Api
 from stickymoe.bench.load.recorder import Window
 from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.report.json_report import build_step_report
@@ -46,6 +47,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("cluster_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("steps", nargs="+", type=parse_step, metavar="WORKLOAD,DIALOGUES[,SECONDS]")
+    parser.add_argument("--api", choices=get_args(Api), default="dialogue")
+    parser.add_argument("--no-resume", action="store_true", help="for a build that cannot resume")
     parser.add_argument("--seed", type=int)
     parser.add_argument("--lead-in", type=float)
     parser.add_argument("--drain", type=float)
@@ -89,6 +92,8 @@ async def run_steps(arguments: argparse.Namespace) -> None:
         shard_count=layout["shard_count"],
         barrier_address=tuple(layout["barrier"]),
         external_faults=True,
+        api=arguments.api,
+        resumes_streams=not arguments.no_resume,
         history_templates=layout["history_templates"],
     )
     peak_count, runs = max(step.dialogue_count for step in steps), {}

@@ -86,7 +86,7 @@ class NodeClient:
         path = f"{_get_dialogue_path(dialogue_id)}/turns/{index}"
         if not request.stream:
             return await self.request_json("PUT", path, CompleteEvent, request)
-        async with self._open_response("PUT", path, request, last_event_id) as response:
+        async with self.open_response("PUT", path, request, last_event_id) as response:
             return await _read_events(response.content, on_token)
 
     async def get_dialogue(self, dialogue_id: str, after: int | None = None) -> Dialogue:
@@ -121,15 +121,15 @@ class NodeClient:
     async def request_json(
         self, method: str, path: str, response_type: type[T], body: object = None
     ) -> T:
-        async with self._open_response(method, path, body) as response:
+        async with self.open_response(method, path, body) as response:
             return msgspec.json.decode(await response.read(), type=response_type)
 
     async def _send_request(self, method: str, path: str, body: object = None) -> None:
-        async with self._open_response(method, path, body) as response:
+        async with self.open_response(method, path, body) as response:
             await response.read()
 
     @contextlib.asynccontextmanager
-    async def _open_response(
+    async def open_response(
         self, method: str, path: str, body: object, last_event_id: int = 0
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         data = None if body is None else msgspec.json.encode(body)
@@ -142,7 +142,7 @@ class NodeClient:
                 )
             async with response:
                 if not response.ok:
-                    raise _decode_error(await response.read(), response.headers.get("Retry-After"))
+                    raise decode_error(await response.read(), response.headers.get("Retry-After"))
                 yield response
         except TimeoutError as error:
             reason = str(error) or f"no response for {self._timeout.sock_read:g} s"
@@ -322,11 +322,11 @@ async def _read_events(
             elif event_name == b"complete":
                 return msgspec.json.decode(value, type=CompleteEvent)
             elif event_name == b"error":
-                raise _decode_error(value)
+                raise decode_error(value)
     raise aiohttp.ClientPayloadError("the stream ended before its `complete` event")
 
 
-def _decode_error(body: bytes, retry_after: str | None = None) -> ServiceError:
+def decode_error(body: bytes, retry_after: str | None = None) -> ServiceError:
     detail = msgspec.json.decode(body, type=ErrorEvent).error
     if detail.code not in ERROR_TYPES:
         raise msgspec.ValidationError(f"unknown error code {detail.code!r}: {detail.message}")

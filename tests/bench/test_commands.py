@@ -189,3 +189,12 @@ def test_unusable_options_get_one_message(tmp_path, options, expected):
     write_json_file(cluster_file, create_cluster_file({"edge-1": url}))
     result = run_command("bench", *build_arguments(tmp_path, cluster_file), *options)
     assert_usage_error(result, expected)
+
+
+def test_bench_drives_and_audits_both_openai_endpoints(cluster, tmp_path):
+    for api in "chat", "responses":
+        arguments = *build_arguments(tmp_path, cluster.cluster_file), "--dialogues=6", "--api", api
+        read_report(tmp_path, run_command("bench", *arguments))
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert report["run"]["api"] == api and report["outcomes"]["error"] == 0
+        assert report["ms_per_token"]["p50"] > 0 and report["saved_turns"] > 6

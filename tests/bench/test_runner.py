@@ -209,6 +209,15 @@ async def test_duplicated_and_dropped_turns_are_sent_twice(cluster, key):
     assert (count_timed_turns(report), report.violations) == (12, 0)
 
 
+@pytest.mark.parametrize("resumes_streams", [True, False])
+async def test_a_dropped_stream_resumes_after_its_last_token(cluster, resumes_streams):
+    workload = create_short_workload(disconnect_fraction=1.0)
+    report = await measure_load(cluster, workload, 3, resumes_streams=resumes_streams)
+    assert any(request.last_event_id for request in cluster.requests) == resumes_streams
+    assert all(bool(request.body.resumable) == resumes_streams for request in cluster.requests)
+    assert report.resume_ms.p50 > 0 and report.violations == 0
+
+
 async def test_roaming_turns_enter_at_another_edge_site(cluster):
     workload = create_short_workload(roam_fraction=1.0, turn_count=create_constant(100))
     report = await measure_load(cluster, workload, 3)

@@ -25,6 +25,7 @@ class ReceivedRequest:
     index: int
     body: TurnRequest
     arrival_time: float
+    last_event_id: int
 
 
 class MockCluster:
@@ -42,7 +43,10 @@ class MockCluster:
         async def put_turn(request):
             body = msgspec.json.decode(await request.read(), type=TurnRequest)
             dialogue_id, index = request.match_info["id"], int(request.match_info["index"])
-            self.requests.append(ReceivedRequest(site, dialogue_id, index, body, time.monotonic()))
+            offset = int(request.headers.get("Last-Event-ID", 0))
+            self.requests.append(
+                ReceivedRequest(site, dialogue_id, index, body, time.monotonic(), offset)
+            )
             return await self._stream_turn(request, self.requests[-1])
 
         application = web.Application(middlewares=[_convert_errors])
@@ -70,7 +74,7 @@ class MockCluster:
         response = web.StreamResponse()
         await response.prepare(request)
         with contextlib.suppress(ConnectionError):
-            for character in reply:
+            for character in reply[received.last_event_id :]:
                 await response.write(_encode_event("token", TokenEvent(character, 1)))
                 await asyncio.sleep(self.token_gap_s)
             if index == len(turns):

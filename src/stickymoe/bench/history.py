@@ -88,9 +88,9 @@ def _check_saved_turn(
     turn = saved_turns[index]
     if turn.index != index:
         yield "changed", index, f"the saved turn at this position has index={turn.index}"
-    if any(_matches_request(turn, request) for request in record.requests.get(index, ())):
+    if any(matches_request(turn, request) for request in record.requests.get(index, ())):
         return
-    if any(_matches_request(turn, earlier_turn) for earlier_turn in saved_turns[:index]):
+    if any(matches_request(turn, earlier_turn) for earlier_turn in saved_turns[:index]):
         yield "doubled", index, "the saved turn repeats an earlier turn's request"
     else:
         yield "changed", index, "no client sent the saved request for this index"
@@ -113,7 +113,7 @@ def _check_is_saved(completion: Completion, saved_turns: Sequence[Turn]) -> Iter
     index = completion.index
     if index >= len(saved_turns):
         yield "lost", index, f"the turn completed, but only {len(saved_turns)} turns are saved"
-    elif not _matches_request(saved_turns[index], completion.request):
+    elif not matches_request(saved_turns[index], completion.request):
         yield "lost", index, "the turn completed, but another request is saved at its index"
     else:
         for name in ("state_digest", "finish_reason", "reply"):
@@ -121,10 +121,10 @@ def _check_is_saved(completion: Completion, saved_turns: Sequence[Turn]) -> Iter
                 yield "changed", index, f"the saved {name} differs from a `complete` event's"
 
 
-def _matches_request(turn: Turn, request: TurnInput) -> bool:
+def matches_request(turn: Turn, request: TurnInput, ignored_name: str = "") -> bool:
     """The server resolves an omitted `max_tokens`, so that matches any saved value."""
     return all(
         getattr(turn, name) == getattr(request, name)
         for name in TurnInput.__struct_fields__
-        if name != "max_tokens" or request.max_tokens is not None
+        if name != ignored_name and (name != "max_tokens" or request.max_tokens is not None)
     )

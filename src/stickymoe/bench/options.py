@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from stickymoe.bench.conversations import Api
 from stickymoe.bench.workload import TraceWorkload, Workload
 from stickymoe.cluster.locks import find_lock_owner
 from stickymoe.config.cluster_file import ClusterFile
@@ -37,6 +38,8 @@ class BenchOptions:
     start_at: float | None = None
     external_faults: bool = False
     history_templates: bool = False
+    api: Api = "dialogue"
+    resumes_streams: bool = True
 
     def override_workload(self, workload: Workload) -> Workload:
         overrides = {"duration_s": self.duration_s, "seed": self.seed}

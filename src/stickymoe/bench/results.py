@@ -23,7 +23,7 @@ class TurnRecord(Struct, array_like=True, gc=False):
     entry_site: str
     previous_home: str | None
     home: str | None = None
-    """None if the turn never completed."""
+    """None if the turn never completed, and on the OpenAI endpoints."""
     outcome: Outcome = Outcome.UNFINISHED
     is_roaming: bool = False
     is_rebuilt: bool = False
@@ -155,6 +155,7 @@ class RunDescription(Struct, frozen=True):
     contract_deviations: tuple[str, ...]
     kv_bytes_per_token: int = 0
     is_trace: bool = False
+    api: str = "dialogue"
 
 
 class RunResult(Struct):

@@ -137,6 +137,7 @@ def _describe_run(
         workload=options.workload_path.name,
         workload_digest=hashlib.blake2b(msgspec.json.encode(workload), digest_size=8).hexdigest(),
         is_trace=isinstance(workload, TraceWorkload),
+        api=options.api,
         seed=workload.seed,
         duration_s=workload.duration_s,
         lead_in_s=options.get_lead_in_s(workload),
@@ -172,6 +173,8 @@ async def _configure_generator(
         judge_partial_turns=options.drain_s is not None,
         request_concurrency=options.get_history_concurrency(cluster),
         history_templates=options.history_templates,
+        api=options.api,
+        resumes_streams=options.resumes_streams,
     )
     if isinstance(workload, TraceWorkload):
         truncate_dialogue = config.create_schedule().truncate_dialogue

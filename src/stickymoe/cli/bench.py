@@ -1,5 +1,6 @@
 """`stickymoe bench`, `capacity` and `bench-merge`: load tests against a running cluster."""
 
+import enum
 import math
 import re
 import time
@@ -25,6 +26,12 @@ EXPLORATORY_PANEL = "Exploratory runs (reported as not contract runs)"
 SCALING_PANEL = "Processes and machines"
 
 
+class ApiName(enum.StrEnum):
+    DIALOGUE = "dialogue"
+    CHAT = "chat"
+    RESPONSES = "responses"
+
+
 def _check_finite(value: float | None) -> float | None:
     if value is not None and not math.isfinite(value):
         raise typer.BadParameter(f"{value} is not a finite number")
@@ -47,6 +54,12 @@ OutputOption = Annotated[
     typer.Option(
         "--output", metavar="FILE", help="The JSON report. The HTML is written beside it."
     ),
+]
+ApiOption = Annotated[
+    ApiName, typer.Option("--api", help="The dialogue API, or an OpenAI endpoint.")
+]
+ResumeOption = Annotated[
+    bool, typer.Option("--resume/--no-resume", help="Continue a broken stream with Last-Event-ID.")
 ]
 DurationOption = Annotated[
     float | None,
@@ -114,6 +127,8 @@ def run_bench(
         ),
     ] = None,
     output_path: OutputOption = DEFAULT_OUTPUT,
+    api: ApiOption = ApiName.DIALOGUE,
+    resumes_streams: ResumeOption = True,
     duration_s: DurationOption = None,
     lead_in_s: LeadInOption = None,
     drain_s: DrainOption = None,
@@ -175,6 +190,8 @@ def run_bench(
         process_count=process_count,
         history_concurrency=history_concurrency,
         history_templates=history_templates,
+        api=api.value,
+        resumes_streams=resumes_streams,
         shard_index=shard_index,
         shard_count=shard_count,
         barrier_address=None if barrier is None else _parse_barrier(barrier),
@@ -200,6 +217,8 @@ def search_capacity(
     ] = None,
     cluster_path: ClusterFileOption = DEFAULT_CLUSTER_FILE,
     output_path: OutputOption = DEFAULT_OUTPUT,
+    api: ApiOption = ApiName.DIALOGUE,
+    resumes_streams: ResumeOption = True,
     duration_s: DurationOption = None,
     lead_in_s: LeadInOption = None,
     drain_s: DrainOption = None,
@@ -230,6 +249,8 @@ def search_capacity(
         process_count=process_count,
         history_concurrency=history_concurrency,
         history_templates=history_templates,
+        api=api.value,
+        resumes_streams=resumes_streams,
     )
     increment = increment or math.ceil(start / 4)
     load_steps = LoadSteps(start, maximum, increment, resolution or increment)

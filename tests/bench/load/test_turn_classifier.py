@@ -4,6 +4,7 @@ import pytest
 
 from stickymoe.bench.load import turn_classifier as judge
 from stickymoe.bench.load.sender import Attempt, PlannedDisconnectError
+from stickymoe.bench.results import TurnRecord
 from stickymoe.client import ConnectionFailedError
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.slo import Outcome, meets_slo
@@ -54,6 +55,32 @@ def test_silence_counts_before_between_and_after_tokens_and_across_attempts():
 
 def test_tokens_that_a_retry_repeats_count_once():
     assert judge.collect_first_deliveries([Attempt([1, 2]), Attempt([5, 6, 7])]) == [1, 2, 7]
+
+
+@pytest.mark.parametrize("retry", [Attempt([5, 6, 7], 8), Attempt([7], 8, token_offset=2)])
+def test_resuming_takes_until_the_first_new_token(retry):
+    record = TurnRecord("d", 0, 1, 1, "a", None, end_s=8)
+    judge.set_latencies(record, [Attempt([1, 2], 2, PlannedDisconnectError()), retry], 0)
+    assert (record.resume_s, record.save_s) == (5, 1)
+
+
+@pytest.mark.parametrize(
+    ("attempt", "expected"),
+    [
+        (create_attempt(0.29, [0.1] * 50), True),
+        (create_attempt(0.1, [0.01] * 20 + [1.5]), True),
+        (create_attempt(0.29, [0.12] * 50), False),
+        (create_attempt(0.31), False),
+        (create_attempt(error=ConnectionFailedError()), False),
+        (Attempt([], 0.01, BusyError("")), False),
+    ],
+)
+def test_on_time_is_independent_of_even_gaps(attempt, expected):
+    record = TurnRecord(
+        "d", 0, 1, 1, "a", None, outcome=judge.judge_turn([attempt], 0, False, False)
+    )
+    judge.set_latencies(record, [attempt], 0)
+    assert record.is_on_time == expected
 
 
 def test_each_slo_threshold_is_enforced():

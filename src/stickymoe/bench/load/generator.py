@@ -9,6 +9,7 @@ import aiohttp
 from msgspec import Struct, field
 
 from stickymoe.bench.concurrency import run_bounded
+from stickymoe.bench.conversations import Api
 from stickymoe.bench.load.messages import RequestFactory, count_framing_tokens
 from stickymoe.bench.load.read_back import audit_dialogues
 from stickymoe.bench.load.recorder import StepRecorder, Window
@@ -32,6 +33,8 @@ class GeneratorConfig(Struct, frozen=True):
     request_concurrency: int
     """The limit on this process's untimed requests: history loads and the final reads."""
     history_templates: bool = False
+    api: Api = "dialogue"
+    resumes_streams: bool = True
     first_slot: int = 0
     slot_stride: int = 1
 
@@ -103,7 +106,9 @@ class LoadGenerator:
             config.run_id,
             schedule,
             RequestFactory(load_model(config.cluster.model).tokenizer, config.workload.seed),
-            TurnSender(session, config.cluster, schedule.entry_sites),
+            TurnSender(
+                session, config.cluster, schedule.entry_sites, config.api, config.resumes_streams
+            ),
             config.judge_partial_turns,
             config.history_templates,
         )
@@ -179,7 +184,9 @@ class LoadGenerator:
         return [dialogue for slot in self._active_slots if (dialogue := slot.get_live_dialogue())]
 
     def _count_homes(self) -> dict[str, int]:
-        return dict(Counter(item.home for item in self._list_live_dialogues() if item.home))
+        """A dialogue whose home is unknown counts for its entry site."""
+        dialogues = (item for item in self._list_live_dialogues() if item.next_index)
+        return dict(Counter(item.home or item.entry_site for item in dialogues))
 
     def _get_progress(self) -> Progress:
         sender = self._context.sender

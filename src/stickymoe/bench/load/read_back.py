@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from stickymoe.bench.concurrency import run_bounded
+from stickymoe.bench.conversations import check_reply
 from stickymoe.bench.history import Violation, check_history
 from stickymoe.bench.load.sender import LiveDialogue
 from stickymoe.bench.results import Audit
@@ -52,9 +53,8 @@ async def audit_dialogues(
     urls = [node.url for node in cluster.nodes]
     retry_timeout_s = READ_RETRY_TIMEOUT_S
 
-    async def check_dialogue(dialogue: LiveDialogue) -> None:
+    async def read_dialogue(dialogue_id: str, is_sampled: bool) -> Dialogue | None:
         nonlocal retry_timeout_s
-        dialogue_id = dialogue.record.dialogue_id
         shuffled_urls = random.sample(urls, len(urls))
         client = ClusterClient(session, shuffled_urls, cluster.api_key, retry_timeout_s)
         try:
@@ -65,13 +65,27 @@ async def audit_dialogues(
             # The cluster has had its time to recover: do not wait again for each dialogue.
             retry_timeout_s = 0
             audit.violations.append(Violation("unreadable", dialogue_id, 0, str(error)))
-            return
+            return None
         audit.checked_dialogues += 1
         audit.saved_turns += len(saved.turns)
-        audit.violations += check_history(dialogue.record, saved.turns)
-        if dialogue_id in sample_ids:
+        if is_sampled:
             audit.sampled_turns += len(saved.turns)
             sample_file.write(msgspec.json.encode(saved) + b"\n")
+        return saved
+
+    async def check_dialogue(dialogue: LiveDialogue) -> None:
+        record, conversation = dialogue.record, dialogue.conversation
+        is_sampled = record.dialogue_id in sample_ids
+        if not record.requests:  # The OpenAI endpoints choose the ids.
+            audit.violations += check_history(record, [])
+        elif saved := await read_dialogue(record.dialogue_id, is_sampled):
+            audit.violations += check_history(record, saved.turns)
+        replies = conversation.list_replies()
+        for dialogue_id in {reply.dialogue_id for _, reply in replies}:
+            if saved := await read_dialogue(dialogue_id, is_sampled):
+                for index, reply in replies:
+                    if reply.dialogue_id == dialogue_id:
+                        audit.violations += check_reply(conversation, index, reply, saved.turns)
 
     with sample_path.open("wb") as sample_file:
         await run_bounded(check_dialogue, dialogues, concurrency)

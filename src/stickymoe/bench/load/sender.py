@@ -8,17 +8,22 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import aiohttp
+from msgspec.structs import replace
 
+from stickymoe.bench.conversations import Api, Conversation
 from stickymoe.bench.history import DialogueRecord
+from stickymoe.bench.load.openai_client import stream_reply
 from stickymoe.client import (
     RECONNECT_DELAY_S,
     ConnectionFailedError,
     NodeClient,
     SilenceTimeoutError,
+    TokenCallback,
 )
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import BusyError, RetryableError, ServiceError
-from stickymoe.schema import CompleteEvent, TokenEvent, TurnRequest
+from stickymoe.model.registry import load_model
+from stickymoe.schema import TokenEvent, TurnRequest, Usage
 from stickymoe.slo import SILENCE_TIMEOUT_S
 
 
@@ -32,12 +37,15 @@ class LiveDialogue:
     entry_site: str
     """Replaced permanently when that site fails."""
     home: str | None = None
+    """The OpenAI endpoints do not name it."""
     next_index: int = 0
     context_tokens: int = 0
     is_recovered: bool = False
     """Whether it changed its home, or retried a turn after a failure."""
     undecided_request: TurnRequest | None = None
     """A request for `next_index` that was sent, and has not completed."""
+    conversation: Conversation = field(default_factory=Conversation)
+    """Takes the place of the completions in `record` on the OpenAI endpoints."""
 
 
 @dataclass(slots=True)
@@ -45,6 +53,8 @@ class Attempt:
     token_times: list[float] = field(default_factory=list)
     end_s: float = math.inf
     error: Exception | None = None
+    token_offset: int = 0
+    """The tokens of earlier attempts, after which this one resumed."""
 
 
 @dataclass(slots=True)
@@ -60,12 +70,22 @@ class TurnCall:
     silence_timeout_s: float = SILENCE_TIMEOUT_S
     busy_deadline_s: float = math.inf
     attempts: list[Attempt] = field(default_factory=list)
+    text_chunks: list[str] = field(default_factory=list)
+    is_duplicate: bool = False
 
 
 class TurnSender:
     def __init__(
-        self, session: aiohttp.ClientSession, cluster: ClusterFile, entry_sites: Sequence[str]
+        self,
+        session: aiohttp.ClientSession,
+        cluster: ClusterFile,
+        entry_sites: Sequence[str],
+        api: Api,
+        resumes_streams: bool,
     ) -> None:
+        self._api = api
+        self._resumes_streams = resumes_streams and api == "dialogue"
+        self._tokenizer = load_model(cluster.model).tokenizer
         self.open_request_count = 0
         self.retry_count = 0
         self.last_error = ""
@@ -75,62 +95,91 @@ class TurnSender:
             site: [node.url for node in cluster.nodes if node.site == site] for site in entry_sites
         }
 
-    async def complete_turn(self, call: TurnCall) -> CompleteEvent:
+    async def complete_turn(self, call: TurnCall) -> Usage:
         """Retry until the turn is saved. Raises permanent errors, and `busy` past its deadline."""
         dialogue = call.dialogue
         dialogue.undecided_request = call.request
         while True:
-            call.attempts.append(attempt := Attempt())
+            attempt = Attempt()
+            if self._resumes_streams:
+                attempt.token_offset = sum(len(item.token_times) for item in call.attempts)
+            else:
+                call.text_chunks.clear()
+            call.attempts.append(attempt)
             try:
-                event = await self._send_attempt(call, attempt)
+                usage, home = await self._send_attempt(call, attempt)
                 break
             except (RetryableError, ConnectionFailedError, PlannedDisconnectError) as error:
                 if isinstance(error, BusyError) and call.get_time() >= call.busy_deadline_s:
                     raise
                 await self._prepare_retry(call, error)
-        dialogue.is_recovered |= dialogue.home not in (None, event.home)
-        dialogue.home, dialogue.undecided_request = event.home, None
-        dialogue.context_tokens = event.usage.prompt_tokens + event.usage.completion_tokens
+        dialogue.is_recovered |= dialogue.home not in (None, home)
+        dialogue.home, dialogue.undecided_request = home, None
+        dialogue.context_tokens = usage.prompt_tokens + usage.completion_tokens
         dialogue.next_index += 1
-        return event
+        return usage
 
     async def send_duplicate(self, call: TurnCall, delay_s: float) -> None:
         """Send a request once more after `delay_s`, to join the running turn or to replay it."""
         await asyncio.sleep(delay_s)
-        duplicate = TurnCall(call.dialogue, call.index, call.request, call.get_time)
+        duplicate = TurnCall(
+            call.dialogue, call.index, call.request, call.get_time, is_duplicate=True
+        )
         try:
             with contextlib.suppress(RetryableError, ConnectionFailedError):
                 await self._send_attempt(duplicate, Attempt())
         except ServiceError as error:
             call.dialogue.record.add_rejection(call.index, f"duplicate: {error.code}: {error}")
 
-    async def _send_attempt(self, call: TurnCall, attempt: Attempt) -> CompleteEvent:
-        record = call.dialogue.record
-        text_chunks: list[str] = []
+    async def _send_attempt(self, call: TurnCall, attempt: Attempt) -> tuple[Usage, str | None]:
+        """Return the saved turn's usage and home."""
 
         def record_token(event: TokenEvent) -> None:
             attempt.token_times += [call.get_time()] * event.token_count
-            text_chunks.append(event.text)
+            call.text_chunks.append(event.text)
             limit = call.disconnect_after_tokens
             if limit is not None and len(attempt.token_times) >= limit:
                 raise PlannedDisconnectError
 
         url = random.choice(self._urls_by_site[call.roaming_site or call.dialogue.entry_site])
         client = NodeClient(self._session, url, self._api_key, call.silence_timeout_s)
-        record.add_request(call.index, call.request)
         self.open_request_count += 1
         try:
-            event = await client.put_turn(
-                record.dialogue_id, call.index, call.request, record_token
-            )
+            if self._api == "dialogue":
+                return await self._put_turn(client, call, attempt.token_offset, record_token)
+            return await self._post_turn(client, call, record_token), None
         except Exception as error:
             attempt.error = error
             raise
         finally:
             self.open_request_count -= 1
             attempt.end_s = call.get_time()
-        record.add_completion(call.index, call.request, event, "".join(text_chunks))
-        return event
+
+    async def _put_turn(
+        self, client: NodeClient, call: TurnCall, token_offset: int, on_token: TokenCallback
+    ) -> tuple[Usage, str]:
+        record = call.dialogue.record
+        request = replace(call.request, resumable=True) if self._resumes_streams else call.request
+        record.add_request(call.index, call.request)
+        event = await client.put_turn(
+            record.dialogue_id, call.index, request, on_token, token_offset
+        )
+        record.add_completion(call.index, call.request, event, "".join(call.text_chunks))
+        return event.usage, event.home
+
+    async def _post_turn(
+        self, client: NodeClient, call: TurnCall, on_token: TokenCallback
+    ) -> Usage:
+        conversation = call.dialogue.conversation
+        history = conversation.replies[: call.index]
+        reply = await stream_reply(
+            client, self._api, self._tokenizer, history, call.request, on_token
+        )
+        if call.is_duplicate:
+            conversation.duplicates.append((call.index, reply))
+        else:
+            conversation.replies.append(reply)
+        return reply.usage
 
     async def _prepare_retry(self, call: TurnCall, error: Exception) -> None:
         self.retry_count += 1

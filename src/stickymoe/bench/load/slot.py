@@ -125,10 +125,10 @@ class DialogueSlot:
         history_tokens = call.dialogue.context_tokens
         is_unfinished = is_postponed = False
         try:
-            event = await self._context.sender.complete_turn(call)
-            record.home, record.end_s = event.home, call.attempts[-1].end_s
-            record.prompt_tokens = event.usage.prompt_tokens
-            record.is_rebuilt = event.usage.cached_tokens < history_tokens / 2
+            usage = await self._context.sender.complete_turn(call)
+            record.home, record.end_s = call.dialogue.home, call.attempts[-1].end_s
+            record.prompt_tokens = usage.prompt_tokens
+            record.is_rebuilt = usage.cached_tokens < history_tokens / 2
         except BusyError:
             is_postponed = True
         except ServiceError as error:

@@ -50,10 +50,10 @@ def was_silent(attempts: Sequence[Attempt], start_s: float) -> bool:
 
 
 def collect_first_deliveries(attempts: Sequence[Attempt]) -> list[float]:
-    """Return when each token first arrived: a retry streams the reply from its start."""
+    """Return when each token first arrived: a retry that does not resume repeats tokens."""
     token_times: list[float] = []
     for attempt in attempts:
-        token_times += attempt.token_times[len(token_times) :]
+        token_times += attempt.token_times[len(token_times) - attempt.token_offset :]
     return token_times
 
 
@@ -72,10 +72,10 @@ def set_latencies(record: TurnRecord, attempts: Sequence[Attempt], start_s: floa
     received_count = next((len(item.token_times) for item in attempts if item.token_times), 0)
     if received_count < len(deliveries):
         record.resume_s = deliveries[received_count] - deliveries[received_count - 1]
-    if attempts[-1].token_times:
+    if attempts[-1].token_times or (attempts[-1].token_offset and record.end_s is not None):
         # After a broken stream, the user's wait starts at the last token received.
         wait_start_s = token_times[-1] if token_times and len(attempts) > 1 else start_s
-        record.recovery_s = attempts[-1].token_times[0] - wait_start_s
+        record.recovery_s = (attempts[-1].token_times or [attempts[-1].end_s])[0] - wait_start_s
     if record.end_s is not None:
         record.duration_s = record.end_s - start_s
         if attempts[-1].token_times:

@@ -20,7 +20,7 @@ def render_html(report: Report) -> str:
     run = report.run
     style = resources.files(__package__).joinpath("report.css").read_text(encoding="utf-8")
     subtitle = (
-        f"{report.dialogues} dialogues on {report.server_cores} cores, {run.model}, "
+        f"{report.dialogues} dialogues on {report.server_cores} cores, {run.model}, {run.api} API, "
         f"{run.workload}, seed {run.seed}, {run.duration_s:g} s after a {run.lead_in_s:g} s lead-in"
     )
     parts = [
