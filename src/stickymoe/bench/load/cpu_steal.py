@@ -1,4 +1,4 @@
-"""Stalls processes as a shared host stalls its virtual machines: briefly, and some far more often.
+"""Stalls processes as a shared host stalls its virtual machines: briefly, and some far longer.
 
 The constants are fitted to 129 machines: see journal/noisy-scenario.md.
 """
@@ -19,7 +19,8 @@ from stickymoe.bench.load.throttle import open_pidfds, send_signal
 
 MEDIAN_STEAL_FRACTION, STEAL_SIGMA = 0.09, 0.73
 CORRELATION_TIME_S = 300.0
-MEAN_STALL_S, STALL_SIGMA, MAX_STALL_S = 0.003, 1.0, 0.1
+MEAN_RUN_S = 0.02
+STALL_SIGMA, MAX_STALL_S = 1.0, 0.2
 UPDATE_INTERVAL_S = 1.0
 
 
@@ -77,8 +78,9 @@ def _run_stalls(
         send_signal([pidfds[index]], signal.SIGCONT if stall_start else signal.SIGSTOP)
         if stall_start:
             stalled_s[index] += now - stall_start
-            run_s = rng.exponential(MEAN_STALL_S * (1 / fractions[index] - 1))
+            run_s = rng.exponential(MEAN_RUN_S)
             heapq.heapreplace(events, (now + run_s, index, 0.0))
         else:
-            stall_s = MEAN_STALL_S * rng.lognormal(-(STALL_SIGMA**2) / 2, STALL_SIGMA)
+            mean_stall_s = MEAN_RUN_S * fractions[index] / (1 - fractions[index])
+            stall_s = mean_stall_s * rng.lognormal(-(STALL_SIGMA**2) / 2, STALL_SIGMA)
             heapq.heapreplace(events, (now + min(stall_s, MAX_STALL_S), index, now))
