@@ -52,6 +52,7 @@ class DialogueLayer:
     ) -> None:
         config = transport.config
         self._turn_log = turn_log
+        self._engine = engine
         codec = HistoryCodec(model, config.topology.max_context_tokens)
         self.balancer = HomeBalancer(
             config, model.config.kv_bytes_per_token, membership, engine, get_forecast
@@ -122,6 +123,8 @@ class DialogueLayer:
             tasks.create_task(self.drainer.move_dialogues_while_saturated())
 
     def describe_outage(self) -> str | None:
+        if self._engine.get_load().is_hung:
+            return "has a worker thread that has hung"
         return describe_outage(self._turn_log, self.balancer)
 
     def raise_if_unable_to_serve(self) -> None:

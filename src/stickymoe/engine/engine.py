@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 import time
 from collections.abc import Callable
 
@@ -26,8 +27,10 @@ from stickymoe.engine.load_control.reservation import Reservations
 from stickymoe.engine.load_control.speculation_policy import choose_speculation
 from stickymoe.engine.parallel_prefill.client import SegmentClient
 from stickymoe.engine.parallel_prefill.server import SegmentServer
+from stickymoe.engine.paused_replies import PausedReplies
 from stickymoe.engine.step_loop.allocation import create_scheduler, create_workers
 from stickymoe.engine.step_loop.pacing import choose_buffer_ns
+from stickymoe.engine.watchdog import DECODE_TIMEOUT_S, WORKER_TIMEOUT_S, StallDetector
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.kernels.packed_model import PackedModel
@@ -36,6 +39,10 @@ from stickymoe.placement.planning.forecast import Forecast
 from stickymoe.tasks import TaskSet
 from stickymoe.ticks import get_aligned_delay_s, get_tick_phase_ns
 from stickymoe.transport.transport import Transport
+
+_STALL_MESSAGE = "the home's compute has stopped making progress"
+
+logger = logging.getLogger(__name__)
 
 
 class Engine:
@@ -86,15 +93,25 @@ class Engine:
         )
         self._admission = self._reservations.admission
         self._parts = EngineParts(
-            self._executor, kv_cache, self.segment_client, self.dispatcher.list_sites
+            self._executor,
+            kv_cache,
+            self.segment_client,
+            self.dispatcher.list_sites,
+            PausedReplies(),
         )
+        self._workers = workers
+        self._worker_stalls = StallDetector[tuple[int, int]](WORKER_TIMEOUT_S, SAMPLE_INTERVAL_S)
+        self._reply_stalls = StallDetector[tuple[EngineGeneration, int | None]](
+            DECODE_TIMEOUT_S, SAMPLE_INTERVAL_S
+        )
+        self._is_hung = False
         self._node_name = config.name
         self._get_forecast = get_forecast
         self._kv_cache = kv_cache
         self._model_config = model.config
         self._policies = config.topology.policies
         self._tasks = TaskSet()
-        self._last_tasks: dict[str, asyncio.Task[GenerationResult]] = {}
+        self._last_generations: dict[str, EngineGeneration] = {}
 
     async def start(self) -> None:
         self.dispatcher.start()
@@ -119,7 +136,10 @@ class Engine:
         fill_cache_from_template(
             self._templates, self._kv_cache, request.cache_key, request.prompt_token_ids
         )
-        predecessor = self._last_tasks.get(request.cache_key)
+        previous = self._last_generations.get(request.cache_key)
+        if self._is_hung or (previous is not None and previous.has_failed):
+            raise UnavailableError(_STALL_MESSAGE)
+        predecessor = None if previous is None else previous.task
         self._kv_cache.mark_used(request.cache_key)
         cached_count = self._predict_cached_tokens(request, predecessor is not None)
         try:
@@ -131,7 +151,7 @@ class Engine:
             raise UnavailableError(f"{error}, and its disk is stalled") from None
         generation = EngineGeneration(reservation, on_tokens, self._parts, predecessor)
         self._tasks.add_task(generation.task)
-        self._last_tasks[request.cache_key] = generation.task
+        self._last_generations[request.cache_key] = generation
         generation.task.add_done_callback(functools.partial(self._remove_task, request.cache_key))
         return generation
 
@@ -141,8 +161,9 @@ class Engine:
             self._executor.drafts.drop_residuals(cache_key)
 
         drop_state()
-        if task := self._last_tasks.get(cache_key):
-            task.add_done_callback(drop_state)  # Its sequence may not have started yet.
+        self._parts.paused_replies.discard_reply(cache_key)
+        if generation := self._last_generations.get(cache_key):
+            generation.task.add_done_callback(drop_state)  # Its sequence may not have started yet.
 
     def start_cache_epoch(self, epoch: str) -> None:
         """Discard all KV, and fail the turns and segments that are using any."""
@@ -162,6 +183,7 @@ class Engine:
             event_loop_utilization=sample.event_loop_utilization,
             kv_fraction=self._kv_cache.get_leased_fraction(),
             queued_count=self._admission.queue.queued_count,
+            is_hung=self._is_hung,
         )
 
     def count_waiting_sequences(self) -> int:
@@ -197,14 +219,26 @@ class Engine:
         return self._admission.get_load(time.monotonic()) < 1 and self.dispatcher.has_full_coverage
 
     def _remove_task(self, cache_key: str, task: asyncio.Task[GenerationResult]) -> None:
-        if self._last_tasks.get(cache_key) is task:
-            del self._last_tasks[cache_key]
+        if (generation := self._last_generations.get(cache_key)) and generation.task is task:
+            del self._last_generations[cache_key]
         if not task.cancelled():
             task.exception()  # Nobody awaits an aborted generation.
+
+    def _fail_stalled_generations(self) -> None:
+        steps = [(index, worker.step_ns) for index, worker in enumerate(self._workers)]
+        is_hung = bool(self._worker_stalls.find_stalled(step for step in steps if step[1]))
+        if is_hung and not self._is_hung:
+            logger.error("a worker thread has hung")
+        self._is_hung = is_hung
+        states = [(item, item.get_decoded_length()) for item in self._last_generations.values()]
+        stalled_states = self._reply_stalls.find_stalled(state for state in states if state[1])
+        for state in states if is_hung else stalled_states:
+            state[0].fail(_STALL_MESSAGE)
 
     async def _monitor_load(self) -> None:
         while True:
             await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
+            self._fail_stalled_generations()
             self._monitor.record_sample(self.dispatcher.sample_link_utilization())
             sample = self._get_sample()
             self._admission.record_sample(sample, time.monotonic())

@@ -111,6 +111,8 @@ class EngineLoad:
     """The fraction of KV memory that admitted turns hold."""
     queued_count: int = 0
     """Of `running_count`, the turns that wait for prefill time or KV blocks."""
+    is_hung: bool = False
+    """A worker thread has stopped. The engine runs no turn until it continues."""
 
 
 class Generation(Protocol):
@@ -121,7 +123,10 @@ class Generation(Protocol):
         """From `on_tokens`: end the reply with reason `stop` after `token_count` of its tokens."""
 
     def abort(self) -> None:
-        """Stop generating and release the reservation. Computed KV stays cached."""
+        """Stop generating and release the reservation. Computed KV stays cached.
+
+        For a minute, an equal request gets the tokens so far at once, and continues after them.
+        """
 
 
 class InferenceEngine(Protocol):

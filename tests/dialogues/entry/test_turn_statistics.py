@@ -1,3 +1,4 @@
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -33,3 +34,19 @@ def test_turns_are_judged_by_the_slo_and_leave_the_window(monkeypatch):
     assert statistics.inter_token_latency.counts.sum() == 4 * 3
     clock.now_s += 61
     assert statistics.summarize_recent_turns().outcome_counts == {}
+
+
+def test_an_abandoned_stream_is_judged_up_to_its_disconnect(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr("stickymoe.dialogues.entry.turn_statistics.time", clock)
+    statistics = TurnStatistics()
+    for token_count, silence_s in [(0, 0.1), (0, 2), (1, 0.1), (1, 2)]:
+        with (
+            pytest.raises(asyncio.CancelledError),
+            statistics.measure_turn(lambda *_: None) as sink,
+        ):
+            sink("", token_count)
+            clock.now_s += silence_s
+            raise asyncio.CancelledError
+    assert statistics.outcome_counts == {"ttft": 1, "good": 1, "stall": 1}
+    assert statistics.failure_counts["disconnected"] == 4

@@ -227,7 +227,7 @@ class HomeBalancer:
             memory_fraction=kv_mib / site.kv_memory_mib,
             cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
             meets_slo=is_preferred_home(forecast),
-            has_expert_coverage=forecast is not None,
+            has_expert_coverage=forecast is not None and not load.is_hung,
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,
         )

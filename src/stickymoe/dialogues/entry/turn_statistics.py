@@ -85,6 +85,8 @@ class TurnStatistics:
             yield write_text
         except asyncio.CancelledError:
             self.failure_counts["disconnected"] += 1
+            if sink is not None:
+                self._record_abandoned_stream(start_s, token_times)
             raise
         except Exception as error:
             self._record_failure(error)
@@ -131,6 +133,17 @@ class TurnStatistics:
         outcome = judge_stream(start_s, token_times, end_s)
         tail_gap_s = compute_slowest_tenth_gap(token_times)
         self._record_outcome(_JudgedTurn(end_s, outcome, ttft_s, tail_gap_s))
+
+    def _record_abandoned_stream(self, start_s: float, token_times: list[float]) -> None:
+        """Judge it up to the disconnect. The wait for a first token counts as its lower bound."""
+        end_s = time.monotonic()
+        outcome = judge_stream(start_s, token_times, end_s)
+        ttft_s = (token_times[0] if token_times else end_s) - start_s
+        if token_times or outcome is not Outcome.GOOD:
+            self.time_to_first_token.add_value(ttft_s)
+            outcome = Outcome.STALL if outcome is Outcome.COMMIT else outcome
+            tail_gap_s = compute_slowest_tenth_gap(token_times) if token_times else None
+            self._record_outcome(_JudgedTurn(end_s, outcome, ttft_s, tail_gap_s))
 
     def _record_outcome(self, turn: _JudgedTurn) -> None:
         self.outcome_counts[turn.outcome] += 1

@@ -166,12 +166,18 @@ class RunningTurn:
 
     def _schedule_keep_alive(self) -> None:
         loop = self.outcome.get_loop()
-        self._keep_alive_timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
+        self._keep_alive_timer = loop.call_later(
+            KEEP_ALIVE_INTERVAL_S, self._send_keep_alive, self._count_sent_tokens()
+        )
 
-    def _send_keep_alive(self) -> None:
-        if not (self.is_streaming and self._token_ids):
-            self._schedule_keep_alive()
+    def _send_keep_alive(self, earlier_count: int) -> None:
+        """A reply also waits in its middle, if it is paused for KV memory."""
+        self._schedule_keep_alive()
+        if self._count_sent_tokens() == earlier_count:
             _send_event(self._streaming_sinks, KeepAlive())
+
+    def _count_sent_tokens(self) -> int:
+        return len(self._token_ids) if self.is_streaming else 0
 
     def _send_backlog(self, sinks: list[EventSink], is_paced: bool) -> None:
         if self.is_streaming and self._token_ids:

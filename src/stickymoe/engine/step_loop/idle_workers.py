@@ -104,6 +104,7 @@ def yield_cpu(scheduler: Scheduler, worker: Worker) -> bool:
 def park_worker(scheduler: Scheduler, worker: Worker, deadline_ns: int) -> None:
     """Sleep until another worker has a task to share. The poller wakes by `deadline_ns`."""
     start_ns = scheduler.exchange.now_ns
+    worker.step_ns = 0
     append_index(scheduler.parked_workers, get_address(worker.semaphore))
     unlock_and_wake_poller(scheduler, deadline_ns)
     is_woken = False

@@ -187,6 +187,8 @@ class Worker(Struct):
     workspace: Workspace
     semaphore: Pointer[np.int64]
     next_yield_ns: int
+    step_ns: int
+    """When its current step began, or 0 while it is parked."""
     wakeups: IndexList
     """Entries taken from `parked_workers`, to be woken outside the lock."""
     expert_addresses: Pointer[np.int64]

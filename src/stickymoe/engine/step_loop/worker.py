@@ -190,7 +190,7 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
     lock_exchange(exchange)
     scheduler.busy_worker_count += 1
     while not scheduler.is_stopping:
-        start_ns = exchange.now_ns
+        start_ns = worker.step_ns = exchange.now_ns
         _process_events(scheduler)
         has_yielded = yield_cpu(scheduler, worker)
         batch_index = find_runnable_batch(scheduler)
