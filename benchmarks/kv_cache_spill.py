@@ -42,10 +42,7 @@ async def measure_cycle(manager: KvCacheManager, token_count: int, samples: dict
     await record_times("write one turn", save_tokens(token_count))
     await evict_from_memory(manager)
     lease = manager.acquire("key", token_ids, token_count + 1)
-    clocks = [(time.monotonic(), time.process_time())]
-    load = manager.load(lease, lambda _: clocks.append((time.monotonic(), time.process_time())))
-    await record_times("reload", load)
-    samples["reload of the first layer"].append(np.subtract(clocks[1], clocks[0]))
+    await record_times("reload", manager.load(lease))
     assert lease.num_cached_tokens == token_count
     manager.release(lease, token_ids[:0])
     await wait_for_writes(manager)

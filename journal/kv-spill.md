@@ -59,3 +59,28 @@ the first was not verified, because a package was missing.
 The gap stayed high after the second drain, so other load probably explains much of its 72% rise. These
 runs do not establish the aim of a rise under 25%; that needs a quiet machine. The copy reached only a
 quarter to a third of the link's rate.
+
+## Reloads without the GIL
+
+At full size a reload took 63-99 ms on a busy node and 18 on a quiet one, with the disk 5% busy. The reader thread ran
+Python, and gave up the GIL about 35 times: for each system call, and to report each layer to the step loop.
+
+`python -m benchmarks.kv_cache_reload` measures the first token with every expert local, so no network wait hides the read.
+The event loop runs callbacks of 3 ms. Median ms; commas separate runs, and the first two variants alternated.
+
+| Context | Event loop | From memory | Python reader | One kernel call from a thread pool | **Threads that stay in the kernel** |
+| --- | --- | --- | --- | --- | --- |
+| 5,600 | Idle | 2 | 5.2, 5.3 | 5.5, 5.6 | 4.2 |
+| 5,600 | 60% busy | 5 | 10.9, 10.4 | 9.0, 8.8 | 8.7 |
+| 5,600 | Never blocks | 8 | 1,968, 2,154 | 229, 461 | 8.6 |
+| 24,000 | Idle | 3 | 14.8, 13.7 | 13.6, 15.1 | 14.2 |
+| 24,000 | 60% busy | 6 | 25.6, 25.0 | 16.2, 20.1 | 19.7 |
+| 24,000 | Never blocks | 8 | 2,038, 1,607 | 196, 118 | 21.0 |
+
+**Wrong guess: a wait for the GIL lasts at most the 5 ms switch interval.** A loop that never blocks releases the GIL at each
+poll, and takes it back before the waiter has woken. That restarts the waiter's timer, so it never asks for a switch.
+Even the one acquisition that starts a pool's job then takes hundreds of milliseconds. The readers therefore wait on a pipe inside
+the kernel. The same effect delays every other Python thread: a job with ten releases took 1,416 ms, and 6 ms with a switch interval of 1 ms.
+
+What remains is the disk's 1.7 GB/s. Only the head file, a sixth of the bytes, precedes the first layer; remote experts hide the rest.
+XXH3 cannot be called from a kernel, so blocks have a multiply-add checksum of our own. A reload's CPU time is 1.6 ms for 5,600 tokens.

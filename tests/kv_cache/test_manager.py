@@ -81,7 +81,7 @@ async def run_random_turns(manager, rng, histories):
         if lease is None:
             continue
         if lease.needs_load:
-            load = asyncio.create_task(manager.load(lease, lambda _layer_count: None))
+            load = asyncio.create_task(manager.load(lease))
             if rng.random() < 0.1:
                 await asyncio.sleep(0)
                 load.cancel()

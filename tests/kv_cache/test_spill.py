@@ -13,12 +13,14 @@ import numpy as np
 import pytest
 
 from stickymoe.kv_cache import manager as manager_module
+from stickymoe.kv_cache.entry import LoadProgress
 from tests.support.kv_caches import (
     SMALL_BLOCK_BYTES,
     WIDE_CONFIG,
     create_manager,
     create_tokens,
     evict_from_memory,
+    hold_reads,
     run_turn,
     wait_for_writes,
     write_and_verify_kv,
@@ -43,6 +45,16 @@ def block_system_call(monkeypatch, name):
     gate, system_call = threading.Event(), getattr(os, name)
     monkeypatch.setattr(os, name, lambda *arguments: gate.wait(30) and system_call(*arguments))
     return gate
+
+
+async def load_with_progress(manager, lease):
+    """Return whether the cache is intact, each layer's token count, and the number of wakeups."""
+    progress = LoadProgress(np.zeros(len(manager.pool), np.int64), os.eventfd(0, os.EFD_NONBLOCK))
+    try:
+        is_intact = await manager.load(lease, progress)
+        return is_intact, progress.kv_lengths.tolist(), os.eventfd_read(progress.wakeup_fd)
+    finally:
+        os.close(progress.wakeup_fd)
 
 
 def count_cached_pages(path):
@@ -75,18 +87,16 @@ async def test_both_files_shrink_with_their_cache(manager, tmp_path):
 
 async def test_first_layers_are_reported_before_the_others_are_read(manager, tmp_path):
     next(tmp_path.glob("*.kv")).unlink()
-    lease, progress = manager.acquire("a", TOKEN_IDS, 2000), []
-    assert not await manager.load(lease, progress.append)
-    assert progress[0] == 1 and progress[-1] < len(manager.pool)
+    lease = manager.acquire("a", TOKEN_IDS, 2000)
+    assert await load_with_progress(manager, lease) == (False, [1000, 0, 0], 1)
 
 
 async def test_large_blocks_are_loaded_layer_by_layer(tmp_path):
     async with start_services([create_manager(tmp_path, 4, 10, WIDE_CONFIG)]) as (manager,):
         await run_turn(manager, "a", TOKEN_IDS[:700])
         await evict_from_memory(manager)
-        lease, progress = manager.acquire("a", TOKEN_IDS[:800], 800), []
-        assert await manager.load(lease, progress.append)
-        assert (progress, lease.num_cached_tokens) == ([1, 2, 3], 700)
+        lease = manager.acquire("a", TOKEN_IDS[:800], 800)
+        assert await load_with_progress(manager, lease) == (True, [700] * 3, 3)
         write_and_verify_kv(manager, lease, TOKEN_IDS[:800])
 
 
@@ -109,7 +119,8 @@ async def test_spill_does_not_stay_in_the_page_cache(
     if count_cached_pages(tmp_path / "probe"):
         pytest.skip("the file system of tmp_path is memory-backed")
     if not supports_direct_io:
-        monkeypatch.setattr(os, "preadv", reject_direct_io(os.preadv))
+        # O_DIRECT refuses to read into memory that is not aligned.
+        manager.pool = np.zeros(manager.pool.size + 1, np.uint8)[1:].reshape(manager.pool.shape)
         monkeypatch.setattr(os, "pwritev", reject_direct_io(os.pwritev))
     assert await run_turn(manager, "a", TOKEN_IDS) == 1000
     await evict_from_memory(manager)
@@ -194,7 +205,7 @@ async def test_drop_purges_memory_and_disk(manager, tmp_path, state):
     manager.drop("a")
     if lease:
         await wait_until(lambda: not list(tmp_path.iterdir()))
-        assert not await manager.load(lease, lambda _layer_count: None)
+        assert not await manager.load(lease)
         manager.release(lease, TOKEN_IDS)
     await wait_for_writes(manager)
     usage = manager.get_usage()
@@ -241,14 +252,13 @@ async def test_a_full_disk_leaves_no_file_behind(
     assert list(tmp_path.iterdir()) == []
 
 
-async def test_blocks_stay_reserved_until_a_cancelled_load_ends(manager, monkeypatch):
-    gate = block_system_call(monkeypatch, "preadv")
-    lease = manager.acquire("a", TOKEN_IDS, 2000)
-    with pytest.raises(TimeoutError):
-        await asyncio.wait_for(manager.load(lease, lambda _layer_count: None), 0.05)
-    manager.release(lease, TOKEN_IDS[:0])
-    assert manager.acquire("b", TOKEN_IDS, 2000) is None
-    gate.set()
+async def test_blocks_stay_reserved_until_a_cancelled_load_ends(manager):
+    with hold_reads(manager):
+        lease = manager.acquire("a", TOKEN_IDS, 2000)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(manager.load(lease), 0.05)
+        manager.release(lease, TOKEN_IDS[:0])
+        assert manager.acquire("b", TOKEN_IDS, 2000) is None
     await wait_until(lambda: manager.get_usage().lease_count == 0)
     assert await run_turn(manager, "a", TOKEN_IDS) == 1000
 

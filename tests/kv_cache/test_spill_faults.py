@@ -19,6 +19,7 @@ from tests.support.kv_caches import (
     create_manager,
     create_tokens,
     evict_from_memory,
+    hold_reads,
     run_turn,
     wait_for_writes,
 )
@@ -40,11 +41,17 @@ async def manager(tmp_path):
 
 
 @contextlib.contextmanager
-def stall_system_call(monkeypatch, name):
-    gate, system_call = threading.Event(), getattr(os, name)
-    with monkeypatch.context() as patch:
+def shorten_io_timeout():
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr(io_watchdog, "IO_TIMEOUT_S", 0.2)
         patch.setattr(io_watchdog, "POLL_INTERVAL_S", 0.02)
+        yield
+
+
+@contextlib.contextmanager
+def stall_system_call(monkeypatch, name):
+    gate, system_call = threading.Event(), getattr(os, name)
+    with shorten_io_timeout(), monkeypatch.context() as patch:
         patch.setattr(os, name, lambda *arguments: gate.wait() and system_call(*arguments))
         try:
             yield
@@ -68,11 +75,11 @@ async def test_spill_files_are_deleted_until_the_log_has_space(manager, tmp_path
     await wait_until(lambda: len(list(tmp_path.glob("*.kv"))) == 16)
 
 
-async def test_a_stalled_read_frees_its_key_but_not_its_blocks(manager, monkeypatch):
-    with stall_system_call(monkeypatch, "preadv"):
+async def test_a_stalled_read_frees_its_key_but_not_its_blocks(manager):
+    with shorten_io_timeout(), hold_reads(manager):
         lease = manager.acquire("0", TOKEN_IDS, len(TOKEN_IDS))
         with pytest.raises(UnavailableError, match="blocked"):
-            await asyncio.wait_for(manager.load(lease, lambda _layer_count: None), 30)
+            await asyncio.wait_for(manager.load(lease), 30)
         manager.release(lease, TOKEN_IDS[:0])
         assert manager.is_disk_stalled and manager.get_usage().leased_bytes > 0
         assert [await run_turn(manager, key, TOKEN_IDS) for key in ("1", "0")] == [0, 0]
@@ -123,16 +130,10 @@ def test_evictions_do_not_rank_every_cache_for_each_victim():
     assert "150" in index.entries and "151" not in index.entries
 
 
-async def test_a_read_times_out_although_its_caller_was_cancelled(manager, monkeypatch):
-    with stall_system_call(monkeypatch, "preadv"):
-        started, blocked_read = threading.Event(), os.preadv
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(
-                os, "preadv", lambda *arguments: started.set() or blocked_read(*arguments)
-            )
-            read = asyncio.create_task(manager.read_block(manager.get_entry("0"), 0, range(1)))
-            await asyncio.sleep(0)
-            assert started.wait(30)
+async def test_a_read_times_out_although_its_caller_was_cancelled(manager):
+    with shorten_io_timeout(), hold_reads(manager) as held_reads:
+        read = asyncio.create_task(manager.read_block(manager.get_entry("0"), 0, range(1)))
+        await wait_until(lambda: held_reads)
         read.cancel()
         await wait_until(lambda: manager.is_disk_stalled)
 

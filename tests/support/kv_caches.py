@@ -1,5 +1,6 @@
 """A fake engine, whose KV is a hash of the key and of all earlier tokens."""
 
+import contextlib
 import functools
 import zlib
 
@@ -75,7 +76,7 @@ async def run_turn(manager, key, token_ids):
     lease = manager.acquire(key, token_ids, len(token_ids))
     assert lease is not None
     if lease.needs_load:
-        await manager.load(lease, lambda _layer_count: None)
+        await manager.load(lease)
     write_and_verify_kv(manager, lease, token_ids)
     manager.release(lease, token_ids)
     return lease.num_cached_tokens
@@ -93,3 +94,16 @@ async def evict_from_memory(manager):
     lease = manager.acquire("evictor", token_ids, len(token_ids))
     manager.pool.fill(0xFF)
     manager.release(lease, token_ids[:0])
+
+
+@contextlib.contextmanager
+def hold_reads(manager):
+    """Start no read of `manager` until the block ends. Yields the list of held reads."""
+    reader, reads = manager._reader, []
+    reader._send_request = reads.append
+    try:
+        yield reads
+    finally:
+        del reader._send_request
+        for read in reads:
+            reader._send_request(read)

@@ -126,10 +126,12 @@ class Executor:
         schedule: PrefillSchedule,
         on_tokens: TokenCallback,
         sampled_ids: abc.Sequence[int] = (),
+        resident_count: int = 0,
     ) -> RunningSequence:
         """Continue the reply after `sampled_ids`, as far as `block_table` reaches.
 
         Until there are any, a request with forced tokens only samples their rows, and streams none.
+        Every layer already has the KV of the first `resident_count` tokens.
         """
         sampling, context_ids = request.sampling, request.get_context_ids(sampled_ids)
         prompt_length, forced_row_count = len(context_ids), 0
@@ -156,7 +158,7 @@ class Executor:
             token_ids=np.concatenate([context_ids, output_token_ids], dtype=np.int32),
             state_hashes=np.zeros(output_count, np.uint64),
             block_table=block_table,
-            kv_lengths=np.zeros(self.scheduler.decoder.num_layers, np.int64),
+            kv_lengths=np.full(self.scheduler.decoder.num_layers, resident_count, np.int64),
             prompt_length=prompt_length,
             length=prompt_length,
             forced_row_count=forced_row_count,

@@ -9,7 +9,6 @@ from stickymoe.engine.integrity.crash_record import delete_kernels_after_crash
 from stickymoe.engine.step_loop.control import (
     abort_sequence,
     add_sequence,
-    mark_layers_loaded,
     set_kv_stream_open,
 )
 from stickymoe.engine.step_loop.pacing import collect_updates
@@ -20,6 +19,7 @@ from stickymoe.experts.exchange.channel import Channel
 from stickymoe.experts.exchange.state import Exchange
 from stickymoe.experts.wire.sockets import attach_channel, detach_channel
 from stickymoe.kernels.packed_model import PackedModel, open_packed_model
+from stickymoe.kv_cache.block_io import compute_checksums, serve_block_reads
 from stickymoe.model.registry import Model
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.poller import Poller, register_reader
@@ -36,11 +36,13 @@ def prepare_engine(model: Model) -> PackedModel:
         )
     delete_kernels_after_crash()
     integers = get_pointer(np.zeros(1, np.int64))
+    checksums = get_pointer(np.zeros(1, np.uint64))
     entry_points: dict[Any, tuple[object, ...]] = {
         run_worker: (Scheduler(), Worker()),
         add_sequence: (Scheduler(), Sequence()),
         abort_sequence: (Scheduler(), Sequence()),
-        mark_layers_loaded: (Scheduler(), integers, 0, 0),
+        serve_block_reads: (0, 0, integers),
+        compute_checksums: (get_pointer(np.zeros(1, np.uint8)), 0, 0, checksums),
         set_kv_stream_open: (Scheduler(), 0, True),
         collect_updates: (Scheduler(), integers),
         attach_channel: (Exchange(), Channel()),

@@ -12,8 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 ALIGNMENT_BYTES = 4096
-
-_MAX_BUFFERS_PER_CALL = os.sysconf("SC_IOV_MAX")
+MAX_BUFFERS_PER_CALL = os.sysconf("SC_IOV_MAX")
 
 
 def map_anonymous_pages(byte_count: int) -> NDArray[np.uint8]:
@@ -46,8 +45,8 @@ def transfer_buffers(
     offset: int,
 ) -> None:
     """Apply `os.preadv` or `os.pwritev` to all of `buffers`, or raise OSError."""
-    for start in range(0, len(buffers), _MAX_BUFFERS_PER_CALL):
-        batch = buffers[start : start + _MAX_BUFFERS_PER_CALL]
+    for start in range(0, len(buffers), MAX_BUFFERS_PER_CALL):
+        batch = buffers[start : start + MAX_BUFFERS_PER_CALL]
         try:
             byte_count = system_call(descriptor, batch, offset)
         except OSError as error:

@@ -89,3 +89,13 @@ class CacheLease:
     @property
     def needs_load(self) -> bool:
         return not self.entry.is_resident
+
+
+@dataclass(frozen=True, slots=True)
+class LoadProgress:
+    """Tells other threads, without the GIL, which layers of a lease are loaded."""
+
+    kv_lengths: NDArray[np.int64]
+    """Zeros, one per layer. Each becomes the lease's `num_cached_tokens` once that is true."""
+    wakeup_fd: int
+    """An eventfd that is written after such changes."""

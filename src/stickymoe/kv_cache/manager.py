@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import shutil
-import threading
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -18,10 +18,12 @@ import numpy as np
 from stickymoe.errors import UnavailableError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kv_cache.block_mask import BlockMask
+from stickymoe.kv_cache.block_reader import BlockReader
 from stickymoe.kv_cache.direct_io import map_anonymous_pages
 from stickymoe.kv_cache.entry import (
     CacheEntry,
     CacheLease,
+    LoadProgress,
     Pool,
     SpillFile,
     TokenIds,
@@ -46,7 +48,6 @@ DISK_CHECK_INTERVAL_S = 2.0
 # Spill files leave the lesser of these free, for the growth of the turn log.
 MIN_FREE_BYTES, MIN_FREE_FRACTION = 256 << 20, 0.1
 
-_READER_THREAD_COUNT = 4
 _CLOSE_TIMEOUT_S = 5.0
 
 
@@ -95,7 +96,7 @@ class KvCacheManager:
         )
         # One thread keeps writes and deletions in order. Reloads do not wait behind them.
         self._writer = ThreadPoolExecutor(1, "kv-writer")
-        self._readers = ThreadPoolExecutor(_READER_THREAD_COUNT, "kv-reader")
+        self._reader = BlockReader()
         self._write_task: asyncio.Task[None] | None = None
         self._load_tasks: dict[CacheLease, asyncio.Task[bool]] = {}
         self._counters: Counter[str] = Counter()
@@ -123,7 +124,7 @@ class KvCacheManager:
         self._index.free_disk_space(0, time.monotonic(), kept_file=None)
         self.prefaulter.extend_resident_range(0)
         await self.prefaulter.wait_until_resident()
-        await self._start_reader_threads()
+        self._reader.start()
         await self._fit_limit_to_disk()
         self._tasks.spawn_essential_task(self._free_space_for_log())
 
@@ -138,7 +139,8 @@ class KvCacheManager:
         with contextlib.suppress(OSError, RuntimeError):  # RuntimeError: it is already closed.
             await self._watchdog.wait_for_io(self._writer.submit(int))  # Follows all deletions.
         await self._tasks.cancel_tasks()
-        for executor in (self._writer, self._readers, self.prefaulter.executor):
+        self._reader.close()
+        for executor in (self._writer, self.prefaulter.executor):
             await asyncio.to_thread(executor.shutdown, wait=not self.is_disk_stalled)
 
     def subscribe_keys(
@@ -199,15 +201,19 @@ class KvCacheManager:
         self._start_writes()
         return is_extended
 
-    async def load(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
+    async def load(self, lease: CacheLease, progress: LoadProgress | None = None) -> bool:
         """Reload a lease that `needs_load`. False: it is damaged or dropped, and has no tokens.
 
-        An I/O thread calls `on_progress(layer_count)`. Until then, the caller must not write to
-        those layers either: the block of the first new position is loaded whole.
+        An I/O thread reports each layer to `progress`. Until then, the caller must not write to
+        that layer either: the block of the first new position is loaded whole.
 
         Raises UnavailableError if that thread is stalled. The caller must then release `lease`.
         """
-        task = self._load_tasks[lease] = asyncio.create_task(self._load_blocks(lease, on_progress))
+        first_block = len(lease.entry.block_ids)
+        block_ids = lease.block_table[first_block : count_blocks(lease.num_cached_tokens)].tolist()
+        read = self._start_read(lease, block_ids, progress)
+        task = asyncio.create_task(self._finish_load(lease, read, len(block_ids)))
+        self._load_tasks[lease] = task
         return await asyncio.shield(task)
 
     def release(self, lease: CacheLease, computed_token_ids: TokenIds) -> None:
@@ -327,7 +333,7 @@ class KvCacheManager:
         missing = range(len(resident_ids), len(block_indices))
         arguments = entry.file, block_indices[missing.start], blocks, missing, layers
         self._watchdog.raise_if_stalled()
-        read = self._readers.submit(self._store.read_blocks, *arguments)
+        read = self._reader.submit_read(self._store.plan_read(*arguments))
         await self._watchdog.wait_for_io(read, blocks.size)
         blocks[:, : missing.start] = resident
         return blocks
@@ -351,15 +357,6 @@ class KvCacheManager:
 
     def _prefault_blocks(self, lease: CacheLease) -> None:
         self.prefaulter.extend_resident_range(int(lease.block_table.max(initial=0)) + 1)
-
-    async def _start_reader_threads(self) -> None:
-        """If `submit` cannot start a thread, it raises, but its read may still run later."""
-        barrier = threading.Barrier(_READER_THREAD_COUNT)
-        try:
-            waits = [self._readers.submit(barrier.wait) for _ in range(_READER_THREAD_COUNT)]
-            await asyncio.gather(*map(asyncio.wrap_future, waits))
-        finally:
-            barrier.abort()
 
     async def _free_space_for_log(self) -> None:
         while True:
@@ -388,23 +385,36 @@ class KvCacheManager:
         await asyncio.gather(asyncio.wrap_future(read), return_exceptions=True)
         self._index.free_detached_blocks(block_ids)
 
-    async def _load_blocks(self, lease: CacheLease, on_progress: Callable[[int], None]) -> bool:
-        file, first_block = lease.entry.file, len(lease.entry.block_ids)
-        block_ids = lease.block_table[first_block : count_blocks(lease.num_cached_tokens)].tolist()
+    def _start_read(
+        self, lease: CacheLease, block_ids: list[int], progress: LoadProgress | None
+    ) -> Future[None] | None:
+        if lease.entry.file is None or self.is_disk_stalled:
+            return None
+        # A stalled read may outlive the caller's descriptor, whose number would then be reused.
+        progress = progress and LoadProgress(progress.kv_lengths, os.dup(progress.wakeup_fd))
+        read = self._store.plan_read(
+            lease.entry.file,
+            len(lease.entry.block_ids),
+            self.pool,
+            block_ids,
+            range(len(self.pool)),
+            progress,
+            lease.num_cached_tokens,
+        )
+        future = self._reader.submit_read(read)
+        if progress:
+            future.add_done_callback(lambda _future: os.close(progress.wakeup_fd))
+        return future
 
-        def read_layers() -> None:
-            if file is None:
-                raise OSError("the cache was dropped")
-            for layers in self.layer_groups:
-                target = self.pool[layers.start : layers.stop]
-                self._store.read_blocks(file, first_block, target, block_ids, layers, on_progress)
-
-        is_intact, read = False, None
+    async def _finish_load(
+        self, lease: CacheLease, read: Future[None] | None, block_count: int
+    ) -> bool:
+        is_intact = False
         try:
-            self._watchdog.raise_if_stalled()
-            read = self._readers.submit(read_layers)
-            await self._watchdog.wait_for_io(read, len(block_ids) * self._stride_bytes)
-            self._counters["loaded_bytes"] += len(block_ids) * self._stride_bytes
+            if read is None:
+                raise OSError("the cache was dropped, or the disk is stalled")
+            await self._watchdog.wait_for_io(read, block_count * self._stride_bytes)
+            self._counters["loaded_bytes"] += block_count * self._stride_bytes
             is_intact = True
         except OSError as error:
             if not lease.is_dropped:

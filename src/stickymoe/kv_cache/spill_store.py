@@ -1,4 +1,4 @@
-"""The spill file format. Every method blocks, and is called from an I/O thread.
+"""The spill file format. Every method that does I/O blocks, and is called from an I/O thread.
 
 A cache has two files, each in block order. Prefill starts once the small head file is read, and
 its first layers hide the time to read the other.
@@ -24,19 +24,30 @@ import numpy as np
 import xxhash
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION, get_block_bytes
+from stickymoe.kv_cache.block_io import BlockRead, SegmentFile, compute_checksums
 from stickymoe.kv_cache.block_mask import BlockMask
 from stickymoe.kv_cache.direct_io import (
     ALIGNMENT_BYTES,
+    MAX_BUFFERS_PER_CALL,
     map_anonymous_pages,
     open_uncached,
     transfer_buffers,
 )
-from stickymoe.kv_cache.entry import CacheEntry, Checksums, Pool, SpillFile, TokenIds, count_blocks
+from stickymoe.kv_cache.entry import (
+    CacheEntry,
+    Checksums,
+    LoadProgress,
+    Pool,
+    SpillFile,
+    TokenIds,
+    count_blocks,
+)
 from stickymoe.model.config import ModelConfig
+from stickymoe.native.pointer import get_pointer
 
 logger = logging.getLogger(__name__)
 
-_FORMAT_VERSION = 3
+_FORMAT_VERSION = 4
 _HEAD_LAYER_FRACTION = 1 / 6
 _FOOTER = struct.Struct("<IIQ")  # format version, manifest bytes, manifest checksum
 _MAX_MANIFEST_BYTES = 4 << 20
@@ -114,9 +125,11 @@ class SpillStore:
                 for start, blocks in runs:
                     offset = self._get_offset(segment, start)
                     transfer_buffers(os.pwritev, descriptor, [blocks.reshape(-1).data], offset)
-                    buffers = [row.data for row in blocks.reshape(-1, self._block_bytes)]
-                    written = np.array(_compute_checksums(buffers), np.uint64)
-                    checksums[start:, layers][: len(blocks)] = written.reshape(len(blocks), -1)
+                    written = np.empty(blocks.shape[:2], np.uint64)
+                    compute_checksums(
+                        get_pointer(blocks), self._block_bytes, written.size, get_pointer(written)
+                    )
+                    checksums[start:, layers][: len(blocks)] = written
         return checksums
 
     def write_manifest(self, file: SpillFile, key: str, token_ids: TokenIds, epoch: str) -> None:
@@ -135,25 +148,41 @@ class SpillStore:
             os.ftruncate(descriptor, offset + len(buffer))
         os.truncate(self._get_path(file, self._head), self._get_offset(self._head, block_count))
 
-    def read_blocks(
+    def plan_read(
         self,
         file: SpillFile,
         first_block: int,
         pool: Pool,
         block_ids: Sequence[int],
         layers: range,
-        on_progress: Callable[[int], None] = lambda _layer_count: None,
-    ) -> None:
-        """Read and verify a run of blocks into `pool`, which has only `layers`. Raises OSError.
+        progress: LoadProgress | None = None,
+        token_count: int = 0,
+    ) -> BlockRead:
+        """Describe the read of a run of blocks into `pool`, which has only `layers`.
 
-        Calls `on_progress(layer + 1)` for each verified layer, in order.
+        `progress` gets `token_count` for each verified layer, in order.
         """
-        expected = file.checksums[first_block : first_block + len(block_ids)]
-        for layer in self._read_layers(file, first_block, pool, block_ids, layers):
-            buffers = _get_buffers(pool[None, layer - layers.start], block_ids)
-            if _compute_checksums(buffers) != expected[:, layer].tolist():
-                raise DamagedSpillError(f"checksum mismatch in layer {layer} of {file.name}")
-            on_progress(layer + 1)
+        checksums = file.checksums[first_block : first_block + len(block_ids)]
+        assert len(checksums) == len(block_ids)
+        progress = progress or LoadProgress(np.zeros(len(self._layers), np.int64), -1)
+        return BlockRead(
+            head=self._describe_file(file, self._head),
+            tail=self._describe_file(file, self._tail),
+            first_layer=layers.start,
+            end_layer=layers.stop,
+            group_size=len(self.layer_groups[0]),
+            first_block=first_block,
+            block_count=len(block_ids),
+            checksums=checksums,
+            pool=pool,
+            layer_bytes=pool.shape[1] * self._block_bytes,
+            block_bytes=self._block_bytes,
+            block_ids=np.array(block_ids, np.int32),
+            vectors=np.empty(2 * MAX_BUFFERS_PER_CALL, np.int64),
+            kv_lengths=progress.kv_lengths,
+            token_count=token_count,
+            wakeup_fd=progress.wakeup_fd,
+        )
 
     def delete_file(self, file: SpillFile) -> bool:
         """Return whether both files are gone."""
@@ -203,26 +232,11 @@ class SpillStore:
             self._mask.zero_unused_positions(blocks.swapaxes(0, 1), token_count)
             yield first_block + index, blocks
 
-    def _read_layers(
-        self, file: SpillFile, first_block: int, pool: Pool, block_ids: Sequence[int], layers: range
-    ) -> Iterator[int]:
-        """Yield each layer once it is in `pool`. A file is read when its first layer is needed."""
-        for segment in self._segments:
-            part = range(
-                max(layers.start, segment.layers.start), min(layers.stop, segment.layers.stop)
-            )
-            if not part:
-                continue
-            buffers = _get_buffers(pool[part.start - layers.start :][: len(part)], block_ids)
-            run_length = len(buffers) if part == segment.layers else len(part)
-            offset = self._get_offset(segment, first_block)
-            offset += (part.start - segment.layers.start) * self._block_bytes
-            with open_uncached(self._get_path(file, segment), os.O_RDONLY) as descriptor:
-                for start in range(0, len(buffers), run_length):
-                    run = buffers[start : start + run_length]
-                    transfer_buffers(os.preadv, descriptor, run, offset)
-                    offset += self._get_offset(segment, 1)
-            yield from part
+    def _describe_file(self, file: SpillFile, segment: _Segment) -> SegmentFile:
+        path = np.frombuffer(bytes(self._get_path(file, segment)) + b"\0", np.uint8)
+        return SegmentFile(
+            path=path, first_layer=segment.layers.start, end_layer=segment.layers.stop
+        )
 
     def _recover_entry(self, file: SpillFile, epoch: str) -> CacheEntry:
         head_path, path = (self._get_path(file, segment) for segment in self._segments)
@@ -246,18 +260,6 @@ class SpillStore:
 
     def _get_offset(self, segment: _Segment, block_index: int) -> int:
         return block_index * len(segment.layers) * self._block_bytes
-
-
-def _get_buffers(pool: Pool, block_ids: Sequence[int]) -> list[memoryview]:
-    memory, layers = pool.reshape(-1).data, range(len(pool))
-    layer_bytes, block_bytes = pool.shape[1] * pool.shape[2], pool.shape[2]
-    starts = (layer * layer_bytes + block * block_bytes for block in block_ids for layer in layers)
-    return [memory[start : start + block_bytes] for start in starts]
-
-
-def _compute_checksums(buffers: Sequence[memoryview]) -> list[int]:
-    # Unlike `map`, a comprehension lets the event loop's thread take the GIL between buffers.
-    return [xxhash.xxh3_64_intdigest(buffer) for buffer in buffers]
 
 
 def _allocate_trailer(manifest_bytes: int) -> memoryview:

@@ -1,14 +1,11 @@
 """The kernels through which Python changes or reads the scheduler's state under its lock."""
 
-import numpy as np
-
 from stickymoe.engine.step_loop.batching import finish_sequence
 from stickymoe.engine.step_loop.idle_workers import unlock_and_wake_poller
 from stickymoe.engine.step_loop.state import FINISHED_ABORTED, Scheduler, Sequence
 from stickymoe.experts.wire.sockets import lock_exchange
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, remove_index
-from stickymoe.native.pointer import Pointer
 
 
 @kernel
@@ -34,15 +31,4 @@ def set_kv_stream_open(scheduler: Scheduler, stream_index: int, is_open: bool) -
         append_index(scheduler.exchange.open_kv_streams, stream_index)
     else:
         remove_index(scheduler.exchange.open_kv_streams, stream_index)
-    unlock_and_wake_poller(scheduler, scheduler.exchange.now_ns)
-
-
-@kernel
-def mark_layers_loaded(
-    scheduler: Scheduler, kv_lengths: Pointer[np.int64], layer_count: int, token_count: int
-) -> None:
-    """Let prefill enter the first `layer_count` layers, which now hold `token_count` tokens."""
-    lock_exchange(scheduler.exchange)
-    for layer in range(layer_count):
-        kv_lengths[layer] = max(kv_lengths[layer], token_count)
     unlock_and_wake_poller(scheduler, scheduler.exchange.now_ns)
