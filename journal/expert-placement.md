@@ -100,3 +100,36 @@ be repaired by placement; it needs fewer dialogues or more tokens per pass.
 - A batch reads each expert that it calls once, whichever replica serves it, so replicas add no reads.
 - Expert load is 0.7-1.2 times the mean. In a full run the three sites with the shortest passes were
   among the four with the most expert time, so it was left uneven.
+
+## Unequal zones and link capacity
+
+A run with zones of unequal size was only 51-86% good. The computed floors showed two causes. Each figure
+below is a 64-row cohort's floor in ms, for sites of 32 cores and 384 slots, with 2-5 ms inside a zone.
+
+**A small zone slowed the one that it joined.** Its sites had a near neighbor, so they counted as central
+and received only copies. The search cannot undo that: a layer gains nothing until both of its halves
+have moved. Now a zone that holds the model keeps every only copy, and each other zone starts with
+whole layers of its own. A home's weight uses the same bound, its cohort's slowest round trip per layer.
+
+| Sites per zone; round trip between | First zone, before | After | Second zone, before | After |
+| --- | --- | --- | --- | --- |
+| 5 + 2; 10 ms | 107-128 | 81-104 | 196 | 191 |
+| 5 + 2; 20 ms | 146-168, **no site met the SLO** | 80-104 | 311 | 387, no home either way |
+| 5 + 3; 10 ms | 97-119 | 83-105 | 137-157 | 122-146 |
+| 4 + 3; 10 ms | 114-130 | 89-101 | 152-174 | 140-158 |
+| 3 + 3; 10 ms | 121-148 | 104-140 | 157-176 | 134-152 |
+
+**The planner saw a link's serialization, but not its load.** The objective now adds an M/D/1 wait for each
+direction, at the row rate of fully loaded cores: 1,000 rows per core and second for `synthetic-small`, as
+measured at 145 dialogues per core. That rate is capped at half of the links' total, because admission
+stops earlier on thin links, and planning for an impossible load would only lengthen round trips.
+
+| Five sites | Busiest link's utilization, before | After | Mean floor without queues, before | After |
+| --- | --- | --- | --- | --- |
+| `dunmere.toml`, 8 groups and 3 popularities | 0.53 | 0.49 | 92.8 | 93.7 |
+| Two 2 ms links of 250 Mbit/s | 1.78 | 0.67 | 80 | 95 |
+| Every link 500 Mbit/s | 0.98 | 0.78 | 94 | 98 |
+| Two sites of 8 nodes, one of 4 and two of 1 | 1.05 | 0.72 | 89 | 94 |
+
+These are computed, not run. A thin link's plan is slower while the cluster is idle. Planning for the measured
+load would avoid that, but would move experts at the peak. Flows that share a relay's link are not added up.

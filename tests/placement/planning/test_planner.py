@@ -2,7 +2,9 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from stickymoe.config.topology import LinkRule
 from stickymoe.placement.planning.coverage import add_replicas, cover_experts
 from stickymoe.placement.planning.forecast import compute_forecast, compute_shares
 from stickymoe.placement.planning.network import Network
@@ -24,6 +26,7 @@ from tests.support.placement import (
     load_scenario,
 )
 
+EDGE_LIMITS = {"expert_slots": 384, "max_experts_per_layer": 32}
 POLICIES = ["latency", "striped", "eplb"]
 POPULARITY = create_skewed_popularity()
 
@@ -178,3 +181,55 @@ def test_sites_without_a_spare_slot_get_no_plan_that_cannot_start():
     problem = create_network(topology).create_problem(POPULARITY, has_backup=True)
     current = plan_placement(problem, "striped")
     assert replan_placement(problem, "latency", current, THOROUGH_MOVE_COUNT) is current
+
+
+def create_two_zone_network(first_count, second_count, rtt_ms):
+    topology = create_topology(first_count + second_count, EDGE_LIMITS, {"rtt_ms": 3})
+    far_sites = tuple(replace(site, zone="far") for site in topology.sites[first_count:])
+    links = (
+        *topology.links,
+        LinkRule(between=("far", "far"), rtt_ms=3),
+        LinkRule(between=("far", "metro"), rtt_ms=rtt_ms),
+    )
+    sites = topology.sites[:first_count] + far_sites
+    return create_network(replace(topology, sites=sites, links=links))
+
+
+def list_cohort_waits_ms(network, placement):
+    forecasts = (compute_forecast(network, placement, POPULARITY, i) for i in range(len(placement)))
+    return [1000 * forecast.cohort_token_gap_s for forecast in forecasts]
+
+
+@pytest.mark.parametrize(
+    ("first_count", "second_count", "rtt_ms"), [(5, 2, 20), (4, 3, 10), (3, 3, 10)]
+)
+def test_each_zone_of_a_group_holds_as_many_whole_layers_as_fit(first_count, second_count, rtt_ms):
+    network = create_two_zone_network(first_count, second_count, rtt_ms)
+    problem = network.create_problem(POPULARITY, has_backup=True)
+    near_layers = np.repeat(
+        np.minimum([6 * first_count, 6 * second_count], 24), [first_count, second_count]
+    )
+    bounds_ms = 3 * near_layers + rtt_ms * (24 - near_layers)
+    assert 1000 * problem.min_cohort_waits_s == pytest.approx(bounds_ms, rel=0.05)
+    waits_ms = list_cohort_waits_ms(network, plan_placement(problem, "latency"))
+    assert (waits_ms < 1.15 * bounds_ms).all()
+
+
+def test_a_zone_repairs_a_loss_without_relying_on_a_small_distant_zone():
+    problem = create_two_zone_network(5, 2, 20).create_problem(POPULARITY, has_backup=True)
+    current = plan_placement(problem, "latency")[1:]
+    problem = create_two_zone_network(4, 2, 20).create_problem(POPULARITY, has_backup=True)
+    target = replan_placement(problem, "latency", current, move_count=0)
+    assert run_transition(problem, current, target)[-1][:4].any(0).all()
+
+
+def test_the_nearest_link_is_not_loaded_beyond_its_capacity():
+    site_fields = EDGE_LIMITS | {"node_count": 4, "cores_per_node": 8}
+    topology = create_topology(5, site_fields, {"rtt_ms": 4, "bandwidth_mbps": 1000})
+    thin_link = LinkRule(between=("edge-1", "edge-2"), rtt_ms=2, bandwidth_mbps=250)
+    network = create_network(replace(topology, links=(*topology.links, thin_link)))
+    problem = network.create_problem(POPULARITY, has_backup=True)
+    placement = plan_placement(problem, "latency")
+    shares = np.array([compute_shares(placement, POPULARITY, row) for row in problem.delays_s])
+    rates = (1 - (1 - shares) ** 2).sum(1) * problem.row_rates[:, None]
+    assert (rates * problem.request_row_s + rates.T * problem.response_row_s).max() < 0.85

@@ -17,15 +17,46 @@ from stickymoe.placement.planning.problem import (
 def cover_experts(problem: PlacementProblem, current: Placement, chunk_size: int) -> Placement:
     """Return one copy of as many experts as the limits allow, reusing copies in `current`.
 
-    Central sites are filled first. Missing experts go to the least occupied site, `chunk_size` at
-    a time: 1 stripes each layer over all sites, and a large value concentrates it on few.
+    Central sites are filled first, from the main zone. Missing experts go to the least occupied
+    site, `chunk_size` at a time: 1 stripes each layer, and a large value concentrates it on few.
     """
     placement = np.zeros_like(current)
-    for is_usable in (problem.is_central, np.ones_like(problem.is_central)):
-        _reuse_copies(problem, placement, current & is_usable[:, None, None])
-        quotas = _assign_quotas(problem, placement.sum(2), is_usable, chunk_size)
-        _apply_quotas(placement, quotas)
+    is_central = problem.is_central
+    site_sets = [is_central, np.ones_like(is_central)]
+    if chunk_size > 1 and not current.any():
+        site_sets.insert(0, is_central & problem.is_in_main_zone)
+    for is_usable in site_sets:
+        _fill_sites(problem, placement, current, is_usable, chunk_size)
     return placement
+
+
+def complete_layers(
+    problem: PlacementProblem, placement: Placement, current: Placement
+) -> Placement:
+    """Fill each minor zone of several sites with whole layers, at which its homes call no other.
+
+    The search cannot find this, because a layer gains nothing until its last expert has arrived.
+    """
+    placement = placement.copy()
+    for zone in np.unique(problem.zone_indices[~problem.is_in_main_zone]):
+        is_usable = (problem.zone_indices == zone) & ~problem.holds_most_experts
+        if is_usable.sum() > 1:
+            zone_placement = placement & is_usable[:, None, None]
+            _fill_sites(problem, zone_placement, current, is_usable, problem.shape[2])
+            placement |= zone_placement
+    return placement
+
+
+def _fill_sites(
+    problem: PlacementProblem,
+    placement: Placement,
+    current: Placement,
+    is_usable: BoolArray,
+    chunk_size: int,
+) -> None:
+    """Add the experts that `placement` lacks to the `is_usable` sites, as far as they fit."""
+    _reuse_copies(problem, placement, current & is_usable[:, None, None])
+    _apply_quotas(placement, _assign_quotas(problem, placement.sum(2), is_usable, chunk_size))
 
 
 def add_replicas(

@@ -8,7 +8,7 @@ import numpy as np
 
 from stickymoe.config.policies import Policies
 from stickymoe.config.topology import Link, Site, Topology
-from stickymoe.model.config import ModelConfig
+from stickymoe.model.config import GEMM_MACS_PER_NS, ModelConfig
 from stickymoe.placement.planning.groups import count_model_copies, get_layer_limit
 from stickymoe.placement.planning.problem import FloatArray, IntArray, PlacementProblem
 
@@ -17,6 +17,9 @@ RELAY_OVERHEAD_S = 0.001
 # Paths are compared for a call between the sizes of a decode cohort and a prefill chunk.
 _REFERENCE_ROW_COUNT = 32
 _PACKET_BYTES = 1500
+_TYPICAL_SUM_BYTES = 2.2
+# At full load, the experts' arithmetic takes this much of the cores, and attention far more.
+_EXPERT_CPU_FRACTION = 0.04
 
 
 @dataclass(frozen=True)
@@ -41,7 +44,11 @@ class Network:
     @property
     def row_bytes(self) -> int:
         """The bytes of one row in a call: int8 input, scale, routing, and the int32 partial sum."""
-        return 5 * self.model_config.hidden_size + 4 + 6 * self.model_config.num_experts_per_tok
+        return self._request_row_bytes + 4 * self.model_config.hidden_size
+
+    @property
+    def _request_row_bytes(self) -> int:
+        return self.model_config.hidden_size + 4 + 6 * self.model_config.num_experts_per_tok
 
     def set_measured_rtts(self, caller: int, rtts_s: Mapping[str, float]) -> None:
         """Override the round trips from `sites[caller]` to the sites named in `rtts_s`."""
@@ -72,11 +79,22 @@ class Network:
     def create_problem(self, popularity: FloatArray, has_backup: bool) -> PlacementProblem:
         """Return the placement problem of these sites. `has_backup`: another group has a copy."""
         model_config, sites = self.model_config, self.sites
+        first_hops, delays_s = self.choose_paths()
+        homes, callees = np.indices(first_hops.shape)
+        byte_s = np.maximum(
+            self.seconds_per_byte[homes, first_hops], self.seconds_per_byte[first_hops, callees]
+        )
+        call_count = model_config.num_layers * model_config.num_experts_per_tok
+        expert_s = call_count * model_config.expert_bytes / GEMM_MACS_PER_NS / 1e9
         return PlacementProblem(
             slot_limits=np.array([site.expert_slots for site in sites]),
             layer_limits=np.array([get_layer_limit(site, model_config) for site in sites]),
             core_counts=np.array([site.node_count * site.cores_per_node for site in sites], float),
-            delays_s=self.choose_paths()[1],
+            delays_s=delays_s,
+            request_row_s=byte_s * self._request_row_bytes,
+            response_row_s=byte_s * model_config.hidden_size * _TYPICAL_SUM_BYTES,
+            rows_per_core_s=_EXPERT_CPU_FRACTION / expert_s,
+            zone_indices=np.unique([site.zone for site in sites], return_inverse=True)[1],
             popularity=popularity,
             num_experts_per_tok=model_config.num_experts_per_tok,
             needs_second_copy=not has_backup and count_model_copies(sites, model_config) >= 2,

@@ -3,7 +3,8 @@
 A layer waits for its slowest call. For each home, the sites are ranked by delay, and each expert
 is served by its holder of lowest rank. If the experts served at rank r or beyond receive a share
 t of the calls, then n calls reach that rank with probability 1 - (1 - t)^n. Summing over ranks
-gives the expected slowest call. Only IEEE operations are used, so every node computes equal costs.
+gives the expected slowest call. A call also waits in its link's queues, which all homes fill.
+Only IEEE operations are used, so every node computes equal costs.
 """
 
 import math
@@ -21,6 +22,9 @@ SHARE_SCALE = 2**30
 _DECODE_WEIGHT, _LOADED_DECODE_WEIGHT, _PREFILL_WEIGHT = 0.15, 0.6, 0.25
 # The cost of each site that a cohort calls in a layer: a frame's CPU time and exposure to jitter.
 _FRAME_COST_S = 0.0003
+# A link is an M/D/1 queue of bursts with this many rows, continued linearly above this utilization.
+_BURST_ROW_COUNT = 512
+_MAX_LINK_UTILIZATION = 0.9
 # Fractions of the latency cost: per unit of load variance, and per expert loaded or not replicated.
 _IMBALANCE_PENALTY = 0.1
 _LOAD_PENALTY = 4e-5
@@ -41,6 +45,9 @@ class Objective(Struct):
     core_shares: Pointer[np.float64]  # [site]
     ranks: Pointer[np.int64]  # [home, site]
     ranked_delays_s: Pointer[np.float64]  # [home, rank]
+    request_row_s: Pointer[np.float64]  # [home, site]
+    response_row_s: Pointer[np.float64]  # [home, site]
+    row_rates: Pointer[np.float64]  # [home]
     needs_load: Pointer[np.uint8]  # [site, layer, expert]
 
     is_held: Pointer[np.uint8]  # [site, layer, expert]
@@ -50,6 +57,10 @@ class Objective(Struct):
     holder_bits: Pointer[np.int64]  # [layer, expert, home]: bit r is set if rank r holds it
     shares: Pointer[np.int64]  # [layer, home, rank]: the popularity served at that rank
     total_shares: Pointer[np.int64]  # [home, rank]: `shares` summed over layers
+    sent_rows: Pointer[np.int64]  # [layer, home, rank]: the probability that a row is sent there
+    sent_frames: Pointer[np.int64]  # [layer, home, rank]: the same for any row of a cohort
+    total_sent_rows: Pointer[np.int64]  # [home, rank]: summed over layers
+    total_sent_frames: Pointer[np.int64]  # [home, rank]
     layer_costs_s: Pointer[np.float64]  # [home, layer]
     is_layer_stale: Pointer[np.uint8]  # [layer]
     load_count: int
@@ -101,7 +112,7 @@ def compute_cost(objective: Objective) -> float:
                 objective.layer_costs_s[home * layer_count + layer] = cost_s
     power_sum = 0.0
     for home in range(site_count):
-        latency_s = _FRAME_COST_S
+        latency_s = _FRAME_COST_S + _compute_link_cost(objective, home)
         for layer in range(layer_count):
             latency_s += objective.layer_costs_s[home * layer_count + layer]
         power_sum += objective.home_weights[home] * latency_s**4
@@ -125,10 +136,10 @@ def _compute_layer_cost(objective: Objective, layer: int, home: int) -> float:
     delays_s = objective.ranked_delays_s + home * objective.site_count
     cost_s, nearer_share, farther_probability = 0.0, 1.0, 0.0
     for rank in range(objective.site_count - 1, 0, -1):
+        row_is_nearer, row_skips_site = 1.0, 1.0
         if shares[rank]:
             share = shares[rank] / SHARE_SCALE
             nearer_share -= share
-            row_is_nearer, row_skips_site = 1.0, 1.0
             for _ in range(objective.num_experts_per_tok):
                 row_is_nearer *= nearer_share
                 row_skips_site *= 1.0 - share
@@ -138,8 +149,57 @@ def _compute_layer_cost(objective: Objective, layer: int, home: int) -> float:
                 + _PREFILL_WEIGHT * row_is_nearer**PREFILL_ROW_COUNT
             )
             cost_s += delays_s[rank] * (probability - farther_probability)
-            cost_s += _FRAME_COST_S * (1.0 - row_skips_site**COHORT_ROW_COUNT)
             farther_probability = probability
+        _set_traffic(objective, layer, home * objective.site_count + rank, row_skips_site)
+    return cost_s
+
+
+@inline_kernel
+def _set_traffic(objective: Objective, layer: int, total_index: int, row_skips_site: float) -> None:
+    index = layer * objective.site_count**2 + total_index
+    rows = int((1.0 - row_skips_site) * SHARE_SCALE)
+    frames = int((1.0 - row_skips_site**COHORT_ROW_COUNT) * SHARE_SCALE) if rows else 0
+    objective.total_sent_rows[total_index] += rows - objective.sent_rows[index]
+    objective.total_sent_frames[total_index] += frames - objective.sent_frames[index]
+    objective.sent_rows[index], objective.sent_frames[index] = rows, frames
+
+
+@inline_kernel
+def _get_row_rate(objective: Objective, home: int, site: int) -> float:
+    offset = home * objective.site_count
+    sent_rows: int = objective.total_sent_rows[offset + objective.ranks[offset + site]]
+    row_rate: float = objective.row_rates[home]
+    return row_rate * sent_rows / SHARE_SCALE
+
+
+@inline_kernel
+def _compute_queue_s(
+    request_rate: float, request_s: float, response_rate: float, response_s: float
+) -> float:
+    """Return the mean wait in one direction of a link. Rates are in rows per second."""
+    utilization = request_rate * request_s + response_rate * response_s
+    idle_fraction = 1.0 - min(utilization, _MAX_LINK_UTILIZATION)
+    excess = max(utilization - _MAX_LINK_UTILIZATION, 0.0)
+    burst_count = (1.0 - idle_fraction + excess / idle_fraction) / (2.0 * idle_fraction)
+    return burst_count * _BURST_ROW_COUNT * (request_s + response_s) / 2.0
+
+
+@inline_kernel
+def _compute_link_cost(objective: Objective, home: int) -> float:
+    """Return the cost of a pass's frames: their CPU time, and their waits in both directions."""
+    offset, cost_s = home * objective.site_count, 0.0
+    for site in range(objective.site_count):
+        frames = objective.total_sent_frames[offset + objective.ranks[offset + site]]
+        if frames:
+            own_rate, peer_rate = (
+                _get_row_rate(objective, home, site),
+                _get_row_rate(objective, site, home),
+            )
+            request_s = objective.request_row_s[offset + site]
+            response_s = objective.response_row_s[offset + site]
+            queue_s = _compute_queue_s(own_rate, request_s, peer_rate, response_s)
+            queue_s += _compute_queue_s(peer_rate, request_s, own_rate, response_s)
+            cost_s += frames / SHARE_SCALE * (_FRAME_COST_S + queue_s)
     return cost_s
 
 

@@ -5,7 +5,12 @@ import numpy as np
 from stickymoe.config.policies import PlacementPolicy
 from stickymoe.config.topology import Topology
 from stickymoe.model.config import ModelConfig
-from stickymoe.placement.planning.coverage import add_replicas, cover_experts, replace_replicas
+from stickymoe.placement.planning.coverage import (
+    add_replicas,
+    complete_layers,
+    cover_experts,
+    replace_replicas,
+)
 from stickymoe.placement.planning.groups import Group
 from stickymoe.placement.planning.network import Network
 from stickymoe.placement.planning.problem import BoolArray, FloatArray, Placement, PlacementProblem
@@ -38,7 +43,10 @@ def plan_group(
 def prepare_planner() -> None:
     """Compile the search kernels into the on-disk cache."""
     ones = np.ones(1, np.int64)
-    problem = PlacementProblem(ones, ones, np.ones(1), np.zeros((1, 1)), np.ones((1, 1)), 1, False)
+    zeros = np.zeros((1, 1))
+    problem = PlacementProblem(
+        ones, ones, np.ones(1), zeros, zeros, zeros, 0.0, ones, np.ones((1, 1)), 1, False
+    )
     plan_placement(problem, "latency")
 
 
@@ -119,6 +127,8 @@ def _construct_placement(
 ) -> Placement:
     chunk_size = problem.shape[2] if policy == "latency" else 1
     placement = cover_experts(problem, current, chunk_size)
+    if policy == "latency":
+        placement = complete_layers(problem, placement, current)
     placement = add_replicas(problem, placement, current, ~problem.is_central)
     lacks_copies = problem.needs_second_copy and placement.sum(0).min() < 2
     # Otherwise central spare slots stay empty: the search fills them better.

@@ -71,7 +71,11 @@ def _create_objective(problem: PlacementProblem) -> Objective:
         "copy_counts": (layer_count, expert_count),
         "holder_bits": (layer_count, expert_count, site_count),
         "shares": (layer_count, site_count, site_count),
+        "sent_rows": (layer_count, site_count, site_count),
+        "sent_frames": (layer_count, site_count, site_count),
         "total_shares": (site_count, site_count),
+        "total_sent_rows": (site_count, site_count),
+        "total_sent_frames": (site_count, site_count),
     }
     return Objective(
         site_count=site_count,
@@ -85,6 +89,9 @@ def _create_objective(problem: PlacementProblem) -> Objective:
         core_shares=problem.core_counts / problem.core_counts.sum(),
         ranks=np.argsort(site_order),
         ranked_delays_s=np.take_along_axis(problem.delays_s, site_order, 1),
+        request_row_s=problem.request_row_s,
+        response_row_s=problem.response_row_s,
+        row_rates=problem.row_rates,
         layer_costs_s=np.zeros((site_count, layer_count)),
         is_layer_stale=np.zeros(layer_count, np.uint8),
         **{name: np.zeros(shape, np.int64) for name, shape in counters.items()},
