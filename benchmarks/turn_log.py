@@ -29,7 +29,7 @@ from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import Read
 from stickymoe.turn_log.core.records import Ballot, Head, create_entry, get_last_digest
 from stickymoe.turn_log.core.shard_planner import create_shard_map
-from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import LogCluster
 from tests.turn_log.simulation.cluster import create_locations

@@ -20,7 +20,8 @@ from stickymoe.dialogues.request_claims import Claim
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.store import DamagedEntriesError
-from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
+from stickymoe.turn_log.data_directory import CORRUPT_FILE_NAME, LOG_FILE_NAME
+from stickymoe.turn_log.log_identity import LogIdentity
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
@@ -65,7 +66,6 @@ class SiteDisk:
 
 def read_site_disk(
     data_directories: Iterable[Path],
-    fingerprint: str,
     dialogue_keys: Collection[str],
     was_corrupted: bool,
     claim_keys: Collection[str] = (),
@@ -81,15 +81,14 @@ def read_site_disk(
                 )
                 disk.keys_with_text.update(b"/".join(marker).decode() for marker in markers)
             # A node keeps both files from finding injected damage until it is repaired.
-            for name in [LOG_FILE_NAME, QUARANTINE_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:
+            for name in [LOG_FILE_NAME, CORRUPT_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:
                 if (path := Path(copy_directory, name)).exists():
-                    _read_log_file(path, fingerprint, dialogue_keys, claim_keys, disk)
+                    _read_log_file(path, dialogue_keys, claim_keys, disk)
     return disk
 
 
 def _read_log_file(
     path: Path,
-    fingerprint: str,
     dialogue_keys: Collection[str],
     claim_keys: Collection[str],
     disk: SiteDisk,
@@ -99,7 +98,7 @@ def _read_log_file(
         translate_errors(),
         contextlib.closing(SqliteStore(path)) as store,
     ):
-        store.load_metadata(fingerprint)
+        store.load_metadata(LogIdentity())
         disk.shard_maps.append(store.shard_map)
         for dialogue_key in dialogue_keys:
             _read_dialogue(store, dialogue_key, disk)

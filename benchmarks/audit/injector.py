@@ -16,7 +16,6 @@ import numpy as np
 from benchmarks.audit.disks import SiteDisk, check_site_disk, list_completions, read_site_disk
 from benchmarks.audit.proxy import Direction, LinkProxy
 from benchmarks.audit.record import Fault, Finding, Operation
-from stickymoe.model.registry import load_model
 from tests.support.cluster import RunningCluster
 
 DATA_LOSS_ACTIONS = ("wipe", "old_disk", "corrupt_log")
@@ -52,7 +51,6 @@ class FaultInjector:
         self.proxy = proxy
         self._operations = operations
         self._rng = rng
-        self._fingerprint = load_model(cluster.local.description.model).fingerprint
         self._disk_check_times_s = dict.fromkeys(cluster.sites, 0.0)
 
     async def save_snapshot(self, site: str) -> None:
@@ -123,7 +121,6 @@ class FaultInjector:
         dialogue_keys = {item.dialogue_key for item in completions}
         return read_site_disk(
             self.list_data_directories(site),
-            self._fingerprint,
             dialogue_keys,
             site in self.corrupted_sites,
             claim_keys,

@@ -14,7 +14,7 @@ from benchmarks.audit.disks import check_site_disk, list_completions
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.record import Fault, Finding
 from benchmarks.audit.recorder import Recorder
-from stickymoe.turn_log.log_file import COPY_FILE_NAME, LOG_FILE_NAME
+from stickymoe.turn_log.data_directory import COPY_FILE_NAME, LOG_FILE_NAME
 
 DAMAGE_ACTION = "damage_entries"
 DAMAGE_MARKER = b"[damaged by the audit]"

@@ -95,7 +95,7 @@ def test_message_counts_as_text_but_key_between_angle_brackets_does_not(tmp_path
     message = client.create_request().message
     index_cell = b"\x04\x037\x02\x00\x8c<outsider/6bad7b18fa21>\xb2"
     (tmp_path / "turn-log.sqlite-wal").write_bytes(index_cell + message.encode())
-    disk = read_site_disk([tmp_path], "", (), was_corrupted=False)
+    disk = read_site_disk([tmp_path], (), was_corrupted=False)
     assert disk.keys_with_text == {"second/0123456789ab"}
     assert MESSAGE_TEXT_PATTERN.search(message)
 

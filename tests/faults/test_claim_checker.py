@@ -12,7 +12,7 @@ from stickymoe.dialogues.request_claims import Claim, build_claim_key
 from stickymoe.errors import BusyError
 from tests.faults.records import EDITED, FIRST, check_sequence
 from tests.faults.test_conversation_checker import create_post, create_read, remove_response
-from tests.support.dialogue_cluster import MODEL, run_dialogue_cluster
+from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.openai_clients import TurnSender
 
 CLAIM_KEY = build_claim_key("default", b"key")
@@ -83,7 +83,7 @@ async def test_release_is_read_from_the_disks(tmp_path):
         await sender.send(cluster.nodes[0], "saved", headers=headers)
     claim_key = build_claim_key("alice", b"key")
     disks = [
-        read_site_disk([Path(node.config.data_dir)], MODEL.fingerprint, (), False, [claim_key])
+        read_site_disk([Path(node.config.data_dir)], (), False, [claim_key])
         for node in cluster.nodes
     ]
     assert not check_attempts("lost conflict saved", merge_claim_logs(disks)[claim_key])

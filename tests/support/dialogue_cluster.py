@@ -155,7 +155,7 @@ class DialogueNode:
         self.copier = FakeCopier(self, self._cluster)
         self.transport = Transport(self.config, MODEL.fingerprint)
         self.membership = Membership(self.transport)
-        self.log = TurnLog(self.config, MODEL.fingerprint, self.transport, self.membership)
+        self.log = TurnLog(self.config, self.transport, self.membership)
         services = (self.transport, self.membership, self.log)
         self.dialogues = DialogueLayer(
             MODEL, *services, self.engine, lambda: self.forecast, self.copier, self.caches

@@ -28,7 +28,7 @@ class LogNode:
     async def start(self, fingerprint=FINGERPRINT, **options):
         self.transport = Transport(self.config, fingerprint)
         self.membership = Membership(self.transport)
-        self.log = TurnLog(self.config, fingerprint, self.transport, self.membership, **options)
+        self.log = TurnLog(self.config, self.transport, self.membership, **options)
         await self.transport.start()
         await self.membership.start()
         await self.log.start()

@@ -9,7 +9,7 @@ get_shard = SHARD_MAP.get_shard  # With the default of 1,024 shards.
 
 
 def create_log_file(directory):
-    return LogFile(directory, "fingerprint", lambda: SHARD_MAP)
+    return LogFile(directory, create_initial_map=lambda: SHARD_MAP)
 
 
 def write_payload(store, key, payload, replace_last=False):

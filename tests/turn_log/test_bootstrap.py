@@ -5,38 +5,30 @@ from contextlib import closing
 
 import pytest
 
-from stickymoe.turn_log import bootstrap, synchronizer
+from stickymoe.turn_log import recovery_service, synchronizer
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP
 from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster
 from tests.support.log_stores import write_payload
-from tests.support.transports import FINGERPRINT
 from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("has_surviving_map", [False, True])
 async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_surviving_map):
-    created_maps, create_shard_map = [], bootstrap.create_shard_map
-
-    def record_creation(*arguments):
-        created_maps.append(create_shard_map(*arguments))
-        return created_maps[-1]
-
-    monkeypatch.setattr(bootstrap, "create_shard_map", record_creation)
-    monkeypatch.setattr(bootstrap, "POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(recovery_service, "POLL_INTERVAL_S", 0.05)
     cluster = LogCluster(create_node_configs(tmp_path, create_topology(3)))
     cluster.retry_progress_requests(monkeypatch)
     first, second, last = cluster.nodes
     try:
         await asyncio.gather(first.start(is_joining=True), second.start(is_joining=True))
-        task = asyncio.create_task(bootstrap.create_missing_shard_map(first.transport, first.log))
+        task = asyncio.create_task(first.log.recovery.create_first_timeline())
         await asyncio.wait([task], timeout=0.5)
-        assert not task.done() and not created_maps
+        assert not task.done() and not first.log.shard_map.shards
         await last.start(is_joining=not has_surviving_map)
         await cluster.wait_until_caught_up()
         await wait_until(task.done)
-        assert bool(created_maps) != has_surviving_map
+        assert bool(first.log.shard_map.timeline) != has_surviving_map
         await second.append_payloads("alice/d", [b"turn"])
     finally:
         await cluster.stop()
@@ -53,7 +45,7 @@ async def test_only_the_last_node_of_a_new_cluster_waits_for_the_catch_up(tmp_pa
             await node.start(is_joining=True)
             await asyncio.wait_for(node.log.wait_for_first_syncs(), WAIT_TIMEOUT_S)
         await last.start(is_joining=True)
-        task = asyncio.create_task(bootstrap.create_missing_shard_map(first.transport, first.log))
+        task = asyncio.create_task(first.log.recovery.create_first_timeline())
         await asyncio.wait_for(last.log.wait_for_first_syncs(), WAIT_TIMEOUT_S)
 
         assert [node.log.catching_up_shards for node in cluster.nodes] == [0, 0, 0]
@@ -67,7 +59,7 @@ async def test_log_that_lost_its_map_keeps_its_turns(cluster):
     cluster.isolate_node(node)
     await node.run_on_store(lambda store: write_payload(store, "alice/d", b"only copy"))
     await node.stop()
-    with closing(LogFile(node.config.data_dir, FINGERPRINT, None).open_store()) as store:
+    with closing(LogFile(node.config.data_dir).open_store()) as store:
         store.commit_shard_map(UNKNOWN_SHARD_MAP)
 
     await node.start(is_joining=True)

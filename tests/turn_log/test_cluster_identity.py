@@ -1,29 +1,27 @@
 """A log belongs to the cluster that wrote it, whatever the names of its sites."""
 
 import shutil
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log import sqlite_store
-from stickymoe.turn_log.core.shard_map import ReplicaSet, ShardMap
+from stickymoe.errors import UsageError
 from stickymoe.turn_log.log_file import LogFile
-from stickymoe.turn_log.log_identity import read_authority_id
+from stickymoe.turn_log.log_identity import LogIdentity, encode_identity, read_authority_id
 from stickymoe.turn_log.scrubber import copy_store
 from tests.support.bit_flips import flip_bit
 from tests.support.configs import create_node_configs, create_topology
-from tests.support.disks import limit_file_size, read_file_bytes
-from tests.support.log_stores import SHARD_MAP, get_shard, write_payload
+from tests.support.disks import read_file_bytes
+from tests.support.log_stores import SHARD_MAP, write_payload
 
 PAYLOAD = b"<saved turn>"
 OWN_ID, OTHER_ID = "own-authority", "other-authority"
 
 
 def create_bound_file(directory, authority_id):
-    return LogFile(directory, "fingerprint", lambda: SHARD_MAP, authority_id)
+    return LogFile(directory, LogIdentity(authority_id), lambda: SHARD_MAP)
 
 
 def save_turn(directory, authority_id):
@@ -57,40 +55,6 @@ def test_log_of_another_cluster_is_refused_and_kept(tmp_path, has_damaged_header
     assert_only_owner_opens(tmp_path)  # After the owner's salvage.
 
 
-def test_unbound_log_joins_the_first_cluster_that_can_write_to_it(tmp_path):
-    save_turn(tmp_path, None)
-    (tmp_path / "accept-authority-none").touch()
-    with limit_file_size(0), pytest.raises(UnavailableError, match="storage failed"):
-        create_bound_file(tmp_path, OTHER_ID).open_store()
-
-    assert_turn_is_readable(tmp_path, OWN_ID)
-    assert_only_owner_opens(tmp_path)
-
-
-def test_upgraded_log_is_refused_by_the_previous_format(tmp_path, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
-        released_file = save_turn(tmp_path, None)
-    (tmp_path / "accept-authority-none").touch()
-    assert_turn_is_readable(tmp_path, OWN_ID)
-
-    with monkeypatch.context() as patch, pytest.raises(UsageError, match="has format_version=2"):
-        patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
-        released_file.open_store()
-    assert_turn_is_readable(tmp_path, OWN_ID)
-
-
-def test_log_that_an_earlier_release_of_another_cluster_wrote_is_refused(tmp_path, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(sqlite_store, "FORMAT_VERSION", 1)
-        save_turn(tmp_path / "other", None)
-    log_file = save_turn(tmp_path / "own", OWN_ID)
-    shutil.copytree(tmp_path / "other", tmp_path / "own", dirs_exist_ok=True)
-
-    with suppress(UsageError), closing(log_file.open_store()) as store:
-        assert store.get_entries("key", 0) == []
-
-
 def test_copy_keeps_the_cluster(tmp_path):
     log_file = save_turn(tmp_path, OWN_ID)
     with closing(log_file.open_store()) as store, log_file.open_copy() as copy:
@@ -100,18 +64,9 @@ def test_copy_keeps_the_cluster(tmp_path):
     assert_only_owner_opens(tmp_path)
 
 
-def test_salvage_does_not_take_a_row_of_empty_values_for_another_cluster(tmp_path):
-    log_file = save_turn(tmp_path, OWN_ID)
-    with closing(log_file.open_store()) as store:
-        store.connection.execute("CREATE TABLE garbage AS SELECT '', 0")
-    log_file.quarantine_file()
-
-    assert_turn_is_readable(tmp_path, OWN_ID)
-
-
 def test_damaged_authority_id_is_not_another_cluster(tmp_path):
     path = save_turn(tmp_path, OWN_ID).path
-    flip_bit(path, 8 * path.read_bytes().index(OWN_ID.encode()))
+    flip_bit(path, 8 * path.read_bytes().index(encode_identity(LogIdentity(OWN_ID))) + 100)
 
     assert_turn_is_readable(tmp_path, OWN_ID)
     assert_only_owner_opens(tmp_path)
@@ -143,30 +98,6 @@ def test_authority_id_survives_another_init_and_other_line_endings(tmp_path):
     assert read_authority_id(ca_file) == expected
 
 
-REBALANCED_LOG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="its shards may also have just moved"
-)
-
-
-@pytest.mark.parametrize("map_version", [0, pytest.param(1, marks=REBALANCED_LOG)])
-def test_log_without_fences_is_refused_by_a_node_that_holds_none_of_it(tmp_path, map_version):
-    owner = "owner-node"
-    shard_map = ShardMap(1, map_version, {}, {get_shard("key"): ReplicaSet((owner,))})
-    with closing(save_turn(tmp_path, authority_id=None).open_store()) as store:
-        store.commit_shard_map(shard_map)
-
-    def open_as(node_name):
-        log_file = LogFile(tmp_path, "fingerprint", lambda: SHARD_MAP, OWN_ID, node_name)
-        log_file.confirm_file()
-        return closing(log_file.open_store())
-
-    for _ in range(2):
-        with pytest.raises(UsageError, match=f"belongs to another node.*{owner}"):
-            open_as("other-node")
-    with open_as(owner) as store:
-        assert [entry.payload for entry in store.get_entries("key", 0)] == [PAYLOAD]
-
-
 async def test_node_refuses_the_data_of_a_cluster_with_equal_sites(cluster, tmp_path):
     node = cluster.nodes[0]
     await cluster.stop()
@@ -191,13 +122,3 @@ async def test_node_refuses_and_keeps_the_data_of_another_node(cluster):
     await node.stop()
     await owner.start()
     assert await owner.get_stored_payloads("key") == [PAYLOAD]
-
-
-async def test_node_may_reuse_a_directory_without_dialogues(cluster):
-    previous_owner, node, *_ = cluster.nodes
-    await previous_owner.stop()
-    await node.stop()
-    node.config = replace(node.config, data_dir=previous_owner.config.data_dir)
-    await node.start()
-
-    assert node.log.shard_map.version == 0

@@ -9,7 +9,8 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log import scrubber
 from stickymoe.turn_log.core.messages import Accept
 from stickymoe.turn_log.core.records import create_entry
-from stickymoe.turn_log.log_file import COPY_FILE_NAME, LOG_FILE_NAME, LogFile
+from stickymoe.turn_log.data_directory import COPY_FILE_NAME, LOG_FILE_NAME
+from stickymoe.turn_log.log_file import LogFile
 from tests.support.waiting import wait_until
 
 KEY = "tenant/dialogue"

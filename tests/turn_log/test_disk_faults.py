@@ -22,7 +22,7 @@ from stickymoe.turn_log.core.records import (
     get_last_digest,
 )
 from stickymoe.turn_log.core.store import DiskFullError
-from stickymoe.turn_log.disk_reserve import MIN_RESERVE_BYTES, ReserveFloor
+from stickymoe.turn_log.disk_reserve import MIN_RESERVE_BYTES, PAGE_BYTES
 from stickymoe.turn_log.service import MAX_DIALOGUE_BYTES
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
@@ -162,30 +162,6 @@ def test_new_key_does_not_use_the_space_that_a_tombstone_freed(directory, limits
         assert store.get_head("new") == EMPTY_HEAD
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/tombstones-exhaust-reserve.md"
-)
-def test_restart_stores_fences_after_an_earlier_release_emptied_the_reserve(
-    directory, limits, monkeypatch
-):
-    limits.capacities[directory] = 4 * MIB
-    with open_store(directory) as store, monkeypatch.context() as patches:
-        patches.setattr(store, "_select_floor", lambda *_: ReserveFloor.ESSENTIAL)
-        limits.fill_disk(directory)
-        with suppress(UnavailableError):
-            for index in itertools.count():
-                store.put_head(f"tenant/{index:036}", PURGED_HEAD)
-                if index % 100 == 0:
-                    store.commit()
-        store.roll_back()
-    limits.fill_disk(directory)
-
-    with open_store(directory) as store:
-        with suppress(UnavailableError):
-            store.commit_fences({shard: {"node": Generation(0, 1, shard)} for shard in range(1024)})
-        assert store.write_error is None
-
-
 def test_crash_while_closing_keeps_the_blocks_of_the_wal(directory, limits):
     with open_store(directory) as store:
         write_payload(store, "key", b"<secret>")
@@ -226,7 +202,7 @@ def test_reserve_grows_with_the_log(directory, limits):
         while store.maintain_files():
             pass
         limits.fill_disk(directory)
-        assert 6000 * len(write_until_refused(store)) > 2 * MIN_RESERVE_BYTES
+        assert 2 * PAGE_BYTES * len(write_until_refused(store)) > 2 * MIN_RESERVE_BYTES
     shutil.rmtree(directory)
 
 
@@ -325,7 +301,7 @@ def test_salvage_without_space_keeps_the_file_and_continues_later(directory, lim
     limits.capacities[directory] = 8 * MIB
     with open_store(directory) as store:
         expected = dump_logs(store, write_until_refused(store))
-    create_log_file(directory).quarantine_file()
+    create_log_file(directory).rename_corrupt_file()
 
     with pytest.raises(UnavailableError, match=r"cannot salvage .*turn-log.corrupt"):
         open_store(directory)

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from stickymoe.turn_log.core.records import PURGED_HEAD, TOMBSTONE
+from stickymoe.turn_log.core.records import PURGED_HEAD
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
 from stickymoe.turn_log.scrubber import Scrubber, verify_store
 from stickymoe.turn_log.stray_data import scan_for_stray_data
 from tests.support.bit_flips import flip_bit
-from tests.support.disks import limit_file_size, read_file_bytes
+from tests.support.disks import read_file_bytes
 from tests.support.log_stores import create_log_file, dump_logs, write_payload
 
 
@@ -80,7 +80,7 @@ def test_concurrent_writes_are_not_mistaken_for_unreferenced_pages(log_file, see
 def test_scan_finds_text_on_pages_that_are_neither_used_nor_free(log_file, key_count):
     with closing(log_file.open_store()) as store:
         store.connection.executescript(
-            "CREATE TABLE leaked AS SELECT printf('%.3000c', 'x'); PRAGMA writable_schema = ON; "
+            "CREATE TABLE leaked AS SELECT printf('%.12000c', 'x'); PRAGMA writable_schema = ON; "
             "DELETE FROM sqlite_master WHERE name = 'leaked'"
         )
         Workload(store, 0, key_count)
@@ -101,21 +101,6 @@ def test_purges_are_listed_from_the_latest_after_a_restart(log_file):
         earlier_keys, before_id = store.list_purges(before_id, 100)
         assert (set(earlier_keys), set(latest_keys)) == (set(keys[:4]), set(keys[4:]))
         assert store.list_purges(before_id, 100) == ([], None)
-
-
-def test_log_of_an_earlier_release_gains_the_tombstone_index_once_it_can_be_written(log_file):
-    with closing(log_file.open_store()) as store:
-        for key, payload in (("live", b"text"), ("deleted", b"text"), ("deleted", TOMBSTONE)):
-            write_payload(store, key, payload)
-        store.connection.execute("DROP INDEX tombstones")
-        store.commit()
-        expected = dump_logs(store, ["live", "deleted"])
-
-    with limit_file_size(0), closing(log_file.open_store()) as store:
-        assert dump_logs(store, expected) == expected
-    with closing(log_file.open_store()) as store:
-        assert store.tombstoned_keys == {"deleted"}
-        assert dump_logs(store, expected) == expected
 
 
 def test_damaged_tombstone_index_is_repaired_by_a_copy(log_file):

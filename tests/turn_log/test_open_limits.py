@@ -26,7 +26,7 @@ from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import PURGED_HEAD, TOMBSTONE
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from stickymoe.turn_log.process_order import ProcessOrder
 from stickymoe.turn_log.replica_worker import MAX_BATCH_JOBS, MAX_QUEUED_JOBS
 from stickymoe.turn_log.sqlite_store import SqliteStore

@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import ranges
-from stickymoe.turn_log.log_file import LOG_FILE_NAME, QUARANTINE_FILE_NAME
+from stickymoe.turn_log.data_directory import CORRUPT_FILE_NAME, LOG_FILE_NAME
 from tests.support.disks import DiskLimits
 from tests.support.waiting import wait_until
 
@@ -72,7 +72,7 @@ async def test_replica_catches_up_after_disk_fault(cluster, tmp_path, monkeypatc
     for key in keys:
         assert await node.get_stored_payloads(key) == [b"first", key.encode()]
     assert await node.run_on_store(lambda store: store.get_head(deleted_key).is_purged)
-    await wait_until(lambda: not (node.config.data_dir / QUARANTINE_FILE_NAME).exists())
+    await wait_until(lambda: not (node.config.data_dir / CORRUPT_FILE_NAME).exists())
     assert b"confidential" not in node.read_disk_bytes()
 
 
@@ -138,13 +138,3 @@ async def test_refusal_names_the_full_disks(cluster, monkeypatch):
 
     with pytest.raises(UnavailableError, match=r"the disks of \['edge.* are full"):
         await replicas[0].append_payloads(KEY, [bytes(20_000)] * 100)
-
-
-async def test_log_of_another_model_is_refused_and_kept(cluster):
-    node = cluster.get_replicas(KEY)[0]
-    await node.append_payloads(KEY, [b"saved turn"])
-    await node.stop()
-
-    with pytest.raises(UsageError, match=r"fingerprint=test-fingerprint.*fingerprint=other"):
-        await node.start(fingerprint="other")
-    assert b"saved turn" in (node.config.data_dir / LOG_FILE_NAME).read_bytes()

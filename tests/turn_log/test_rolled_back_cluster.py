@@ -4,18 +4,17 @@ import shutil
 
 import pytest
 
-from tests.support.configs import create_node_configs
+from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster
-from tests.support.log_stores import get_shard
-from tests.support.waiting import wait_until
-from tests.turn_log.test_log_confirmer import (
+from tests.support.log_histories import (
     append_to_all_replicas,
-    convert_to_format_1,
     delete_at_all_replicas,
     restore_node,
     start_cluster,
     start_nodes,
 )
+from tests.support.log_stores import get_shard
+from tests.support.waiting import wait_until
 from tests.turn_log.test_rebalance import rebalance_until_complete
 
 KEY = "tenant/dialogue"
@@ -29,7 +28,9 @@ def expect_failure(topic):
 @pytest.fixture
 async def three_sites(tmp_path):
     """Its `cluster_id` is a hash of the nodes, as in the releases up to 29e2305."""
-    cluster = LogCluster(create_node_configs(tmp_path / "cluster"))
+    cluster = LogCluster(
+        create_node_configs(tmp_path / "cluster", create_topology(log_shards=1024))
+    )
     yield cluster
     await cluster.stop()
 
@@ -49,11 +50,10 @@ async def restore_cluster(cluster, directory):
         await restore_node(node, directory / node.name)
 
 
-async def start_with_one_copy(cluster, directory, caplog, is_format_1=False):
+async def start_with_one_copy(cluster, directory, caplog):
     """Restore the first node, and return whether its copy is refused."""
     restored = cluster.nodes[0]
     await restore_node(restored, directory / restored.name)
-    await convert_to_format_1([restored] * is_format_1)
     await start_nodes(cluster.nodes)
 
     def is_refused():
@@ -96,14 +96,14 @@ async def test_copy_of_the_common_history_is_merged(three_sites, tmp_path, caplo
     assert (await three_sites.nodes[1].read_dialogue(KEY)).payloads == [b"common", b"saved"]
 
 
-@pytest.mark.parametrize(("saved_count", "is_format_1"), [(1, False), (1, True), (3, False)])
+@pytest.mark.parametrize("saved_count", [1, 3])
 async def test_one_copy_replaces_no_turn_saved_after_a_rollback(
-    three_sites, tmp_path, caplog, saved_count, is_format_1
+    three_sites, tmp_path, caplog, saved_count
 ):
     cluster, restored = three_sites, three_sites.nodes[0]
     await fork_history(cluster, tmp_path, abandoned=2, saved=saved_count)
 
-    assert await start_with_one_copy(cluster, tmp_path / "abandoned", caplog, is_format_1)
+    assert await start_with_one_copy(cluster, tmp_path / "abandoned", caplog)
 
     assert await restored.get_stored_payloads(KEY) == [b"common", b"abandoned", b"abandoned"]
     await restored.wipe_disk()
@@ -142,15 +142,3 @@ async def test_copy_from_before_a_reset_by_an_earlier_release_replaces_no_turn(
     await record_history(three_sites, tmp_path / "saved", 1)
 
     assert await read_after_restore(three_sites, tmp_path / "abandoned", caplog) == [b"saved"]
-
-
-@expect_failure("other-clusters-log")
-async def test_later_turn_in_a_format_1_log_of_a_cloned_cluster_replaces_no_turn(
-    three_sites, tmp_path, caplog
-):
-    await fork_history(three_sites, tmp_path, saved=1, clone=1)
-    await restore_cluster(three_sites, tmp_path / "saved")
-
-    payloads = await read_after_restore(three_sites, tmp_path / "clone", caplog, is_format_1=True)
-
-    assert payloads == [b"common", b"saved"]

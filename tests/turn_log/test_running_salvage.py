@@ -12,8 +12,9 @@ import pytest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log import log_file, scrubber
 from stickymoe.turn_log.core.records import PURGED_HEAD
+from stickymoe.turn_log.data_directory import COPY_FILE_NAME, LOG_FILE_NAME
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
-from stickymoe.turn_log.log_file import COPY_FILE_NAME, LOG_FILE_NAME, LogFile
+from stickymoe.turn_log.log_file import LogFile
 from tests.support.log_stores import get_shard, write_payload
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import (
@@ -157,7 +158,7 @@ async def test_deferred_salvage_blocks_a_restarted_peer_only_on_the_damaged_shar
     await wait_until(lambda: restarted.log.catching_up_shards == expected)
 
 
-@pytest.mark.parametrize(("owner", "name"), [(Path, "replace"), (log_file, "_sync_directory")])
+@pytest.mark.parametrize(("owner", "name"), [(Path, "replace"), (log_file, "sync_directory")])
 async def test_failed_installation_of_a_copy_does_not_stop_voting(
     cluster, caplog, monkeypatch, owner, name
 ):

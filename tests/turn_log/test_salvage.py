@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
+from stickymoe.turn_log.data_directory import CORRUPT_FILE_NAME, UNREADABLE_FILE_PREFIX
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES
-from stickymoe.turn_log.log_file import QUARANTINE_FILE_NAME, UNREADABLE_FILE_PREFIX
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.bit_flips import flip_bit
 from tests.support.disks import read_file_bytes
@@ -37,7 +37,7 @@ def write_logs(store):
     for key in KEYS:
         write_payload(store, key, rng.choice([b"greeting", rng.randbytes(rng.randint(1, 3000))]))
     for key in rng.choices(KEYS, k=100):
-        write_payload(store, key, rng.randbytes(rng.choice([1, 1019, 1020, 1021, 2040])))
+        write_payload(store, key, rng.randbytes(rng.choice([1, 4091, 4092, 4093, 8184])))
     store.put_head(KEYS[1], PURGED_HEAD)
     store.commit()
     return dump_logs(store, KEYS)
@@ -85,10 +85,10 @@ def test_destroyed_root_page_loses_nothing(log_file, expected, table):
         root_pages = dict(connection.execute("SELECT name, rootpage FROM sqlite_master"))
     page_number = (root_pages | {"sqlite_master": 1})[table]
     overwrite_bytes(log_file.path, (page_number - 1) * PAGE_BYTES, b"\xff" * PAGE_BYTES)
-    log_file.quarantine_file()
+    log_file.rename_corrupt_file()
 
     assert read_logs(log_file) == expected
-    assert not log_file.path.with_name(QUARANTINE_FILE_NAME).exists()
+    assert not log_file.path.with_name(CORRUPT_FILE_NAME).exists()
 
 
 def test_file_without_schema_rows_is_not_taken_for_a_new_one(log_file, expected):
@@ -128,7 +128,7 @@ def test_turns_before_a_damaged_one_are_kept(log_file):
         store.commit()
         entries = store.get_entries("key", 0)
     overwrite_bytes(log_file.path, log_file.path.read_bytes().index(b"<third>"), b"?")
-    log_file.quarantine_file()
+    log_file.rename_corrupt_file()
 
     with closing(log_file.open_store()) as store:
         assert store.get_entries("key", 0) == entries[:2]
@@ -147,9 +147,9 @@ def test_salvage_includes_the_committed_frames_of_the_wal(log_file, tmp_path, is
     assert b"<committed>" not in crashed.path.read_bytes()
     assert b"<uncommitted>" in Path(f"{crashed.path}-wal").read_bytes()
     if is_interrupted:
-        crashed.path.rename(crashed.path.with_name(QUARANTINE_FILE_NAME))
+        crashed.path.rename(crashed.path.with_name(CORRUPT_FILE_NAME))
     else:
-        crashed.quarantine_file()
+        crashed.rename_corrupt_file()
 
     assert read_logs(crashed) == expected
 
@@ -174,7 +174,7 @@ def test_read_errors_that_sqlite_reports_as_corruption_lose_nothing(
 
 def test_salvage_with_a_read_error_keeps_the_file(log_file, expected, monkeypatch):
     failing_offset = log_file.path.stat().st_size // PAGE_BYTES // 2 * PAGE_BYTES
-    log_file.quarantine_file()
+    log_file.rename_corrupt_file()
     pread = os.pread
 
     def read_or_fail(descriptor, byte_count, offset):
@@ -203,7 +203,7 @@ def test_deletion_during_a_salvage_erases_its_text(log_file):
 
 
 def test_second_quarantine_does_not_replace_an_unsalvaged_file(log_file, expected):
-    log_file.quarantine_file()
+    log_file.rename_corrupt_file()
     log_file.path.write_bytes(b"?" * PAGE_BYTES)
 
     with pytest.raises(UnavailableError, match="still needs a salvage"):

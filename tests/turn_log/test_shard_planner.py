@@ -1,12 +1,10 @@
 """Properties of the first shard map and of each sequence of changes."""
 
 import random
-import zlib
 from collections import Counter
 from itertools import permutations
 from pathlib import Path
 
-import msgspec
 import pytest
 from xxhash import xxh3_64_hexdigest
 
@@ -18,7 +16,6 @@ from stickymoe.turn_log.core.messages import ReplicaReport
 from stickymoe.turn_log.core.shard_map import (
     DEFAULT_SHARD_COUNT,
     Location,
-    decode_shard_map,
     get_bucket,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map, plan_next_map
@@ -191,15 +188,3 @@ def test_recovery_during_a_move_keeps_every_surviving_source(seed):
     for shard, replicas in shard_map.shards.items():
         assert set(replicas.sources) - lost <= set(recovered.shards[shard].sources)
     assert apply_all_steps(recovered, targets, lost)[0].locations == targets
-
-
-def test_maps_without_epochs_share_no_epoch():
-    def decode_replicas(version, *replica_set):
-        data = zlib.compress(msgspec.msgpack.encode([7, version, {}, {0: replica_set}]))
-        return decode_shard_map(data).shards[0]
-
-    copying = decode_replicas(1, ["a", "b", "c"], "d", "c", [])
-    joining = decode_replicas(2, ["a", "b", "d"], None, "c", ["d"])
-
-    assert (copying.epoch, copying.is_transitional) == (1, False)
-    assert (joining.epoch, joining.is_transitional, joining.old_members) == (2, True, tuple("abc"))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import sqlite_store
 from stickymoe.turn_log.core.fences import Generation
+from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
@@ -21,6 +22,7 @@ from stickymoe.turn_log.core.records import (
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, ReplicaSet, ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
+from stickymoe.turn_log.log_identity import LogIdentity
 from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store, verify_store
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from tests.support.disks import limit_file_size, read_file_bytes
@@ -70,7 +72,7 @@ def test_fences_survive_reopening_a_copy_and_a_salvage(log_file):
         installed = log_file.install_copy(store, copy)
     with closing(installed):
         assert installed.fences == FENCES
-    log_file.quarantine_file()
+    log_file.rename_corrupt_file()
     with closing(log_file.open_store()) as store:
         assert store.fences == FENCES
 
@@ -195,12 +197,30 @@ def test_store_opens_and_reads_while_the_kernel_refuses_writes(log_file):
         assert [entry.payload for entry in store.get_entries("key", 0)] == [b"first", b"second"]
 
 
-def test_other_format_version_is_refused(log_file, monkeypatch):
-    log_file.open_store().close()
-    monkeypatch.setattr(sqlite_store, "FORMAT_VERSION", 99)
+def test_later_format_version_is_refused(log_file):
+    with closing(log_file.open_store()) as store:
+        store.commit_identity(LogIdentity(format_version=99))
 
-    with pytest.raises(UsageError, match=r"format_version=2 .*format_version=99"):
+    with pytest.raises(UsageError, match=r"format_version=99.*format_version=3"):
         log_file.open_store()
+
+
+def test_file_can_grow_to_16_terabytes(log_file):
+    with closing(log_file.open_store()) as store:
+        [(page_count,)] = store.connection.execute("PRAGMA max_page_count")
+        [(page_bytes,)] = store.connection.execute("PRAGMA page_size")
+    assert page_count * page_bytes > 16e12
+
+
+def test_metadata_survives_reopening_a_copy_and_a_salvage(log_file):
+    metadata = ReplicaMetadata(attempt=7, next_map=SHARD_MAP)
+    with closing(log_file.open_store()) as store, log_file.open_copy() as copy:
+        store.commit_metadata(metadata)
+        log_file.install_copy(store, copy).close()
+    log_file.rename_corrupt_file()
+
+    with closing(log_file.open_store()) as store:
+        assert store.metadata == metadata
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -237,7 +257,7 @@ def test_interrupted_salvage_resumes_and_keeps_later_writes(log_file, monkeypatc
             write_payload(store, key, b"payload")
         store.commit()
         expected = dump_logs(store, keys)
-    log_file.quarantine_file()
+    log_file.rename_corrupt_file()
     with monkeypatch.context() as patch, pytest.raises(SystemExit):
         patch.setattr(sqlite_store.SqliteStore, "put_head", lambda *_: sys.exit())
         log_file.open_store()
@@ -272,7 +292,7 @@ def test_purge_after_a_salvage_leaves_no_text(log_file):
     with closing(log_file.open_store()) as store:
         write_payload(store, "key", b"<secret>")
         store.commit()
-    log_file.quarantine_file()
+    log_file.rename_corrupt_file()
 
     with closing(log_file.open_store()) as store:
         store.put_head("key", PURGED_HEAD)
@@ -285,7 +305,7 @@ def test_purge_of_a_repaired_dialogue_does_not_wait_for_the_copy(log_file, is_po
     payloads = [("key", b"<damaged>"), ("key", b"<intact.>"), ("other", b"<foreign>")]
     with closing(log_file.open_store()) as store:
         for key, payload in payloads:
-            write_payload(store, key, payload * 340)  # Exactly three overflow pages.
+            write_payload(store, key, payload * 1364)  # Exactly three overflow pages.
         store.commit()
         expected = dump_logs(store, ["key", "other"])
     contents = bytearray(log_file.path.read_bytes())

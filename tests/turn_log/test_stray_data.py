@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from stickymoe.turn_log.stray_data import scan_for_stray_data
 from tests.support.waiting import wait_until
 

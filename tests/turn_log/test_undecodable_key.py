@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from tests.support.bit_flips import flip_bit
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, PAYLOADS, save_on_all_replicas, wait_until_repaired

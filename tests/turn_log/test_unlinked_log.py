@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.log_file import LOG_FILE_NAME
+from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from tests.support.waiting import wait_until
 
 KEY = "tenant/dialogue"

@@ -19,7 +19,7 @@ from stickymoe.client import create_session
 from tests.support.cluster import TIMEOUT_S
 from tests.support.configs import create_topology
 
-RELEASES = ("4ef07f7", "5d0fafb", "29e2305", "21ed652", "8a7cc97")
+RELEASES = ("4ef07f7", "5d0fafb", "8a7cc97")
 RELEASES_WITH_END_USERS = RELEASES[1:]
 RELEASES_WITH_FORMAT_2 = RELEASES[2:]
 END_USERS = ("ann", "bob", "cyd", "dee")

@@ -16,11 +16,13 @@ from stickymoe.cli import (
     plan,
     prepare,
     rebalance,
+    recover,
     reference,
     serve,
     status,
     tokenizer,
     up,
+    upgrade,
 )
 from stickymoe.cluster.process import set_parent_death_signal
 from stickymoe.errors import UsageError
@@ -39,6 +41,8 @@ app.command("prepare")(prepare.prepare_model)
 app.command("serve")(serve.serve_node)
 app.command("drain")(drain.drain_site)
 app.command("rebalance")(rebalance.run_rebalance)
+app.command("recover")(recover.run_recovery)
+app.command("upgrade")(upgrade.run_upgrade)
 app.command("bench")(bench.run_bench)
 app.command("capacity")(bench.search_capacity)
 app.command("bench-merge")(bench.merge_shard_files)

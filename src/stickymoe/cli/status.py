@@ -9,6 +9,7 @@ import typer
 from stickymoe.cli import options
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode, load_cluster_file
 from stickymoe.errors import ServiceError
+from stickymoe.turn_log.data_directory import ORIGINAL_FILE_PREFIX, QUARANTINED_FILE_PREFIX
 
 STATUS_TIMEOUT_S = 5.0
 MIB = 1 << 20
@@ -95,6 +96,9 @@ def _list_problems(status: NodeStatus) -> list[str]:
         problems.append("the turn log's disk is full; free space on it or delete dialogues")
     if status["catching_up_shards"]:
         problems.append(f"{status['catching_up_shards']} log shards are catching up")
+    if log.get("is_frozen"):
+        problems.append("the turn log is frozen: once every node runs, run `stickymoe recover`")
+    problems += (_describe_kept_file(name, status) for name in log.get("kept_files", ()))
     if log.get("needs_confirmation"):
         from stickymoe.turn_log.core.directory_trust import CONFIRMATION_HINT
 
@@ -125,6 +129,20 @@ def _list_problems(status: NodeStatus) -> list[str]:
     for operation, count in status.get("failure_counts", {}).items():
         problems.append(f"{count} failures of {operation!r} since its start; see its log")
     return problems
+
+
+def _describe_kept_file(name: str, status: NodeStatus) -> str:
+    has_map = status["shard_map_version"] >= 0
+    if name.startswith(ORIGINAL_FILE_PREFIX):
+        if has_map:
+            return f"no deletion reaches {name}; delete it with `stickymoe upgrade --finish`"
+        return f"{name} has an earlier format: stop the node, and run `stickymoe upgrade`"
+    if name.startswith(QUARANTINED_FILE_PREFIX):
+        return (
+            f"{name} has keys that the log's voters are not known to have; "
+            "merge it with `stickymoe recover`, or stop the node and delete it"
+        )
+    return f"{name} is unreadable, and no deletion reaches it; restore, move or delete it"
 
 
 def _print_retention_mismatch(statuses: dict[str, NodeStatus]) -> None:

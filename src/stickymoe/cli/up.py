@@ -35,7 +35,7 @@ def run_cluster(
     ):
         cluster.prepare_model()
         _print_line(f"Starting {len(cluster.nodes)} nodes")
-        cluster.start_cluster()
+        cluster.start_cluster(_print_line)
         _print_summary(cluster.description, cluster.directory.cluster_file)
         while True:
             time.sleep(EXIT_POLL_INTERVAL_S)

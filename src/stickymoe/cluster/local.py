@@ -1,17 +1,20 @@
 """Runs all nodes of a topology as child processes on loopback."""
 
+import asyncio
 import contextlib
 import http.client
 import json
 import os
 import re
+import secrets
 import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from msgspec.structs import asdict, replace
@@ -24,11 +27,14 @@ from stickymoe.cluster.manifest import read_model_revision, update_manifest
 from stickymoe.cluster.preflight import check_capacity, check_ports
 from stickymoe.cluster.process import build_command, describe_exit, run_child, start_child
 from stickymoe.cluster.provision import provision_cluster, resolve_addresses
+from stickymoe.cluster.recovery import finish_upgrade, recover_cluster
+from stickymoe.cluster.upgrade import upgrade_node
 from stickymoe.config.cluster_file import ClusterFile, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
 from stickymoe.model.registry import load_model, resolve_revision
+from stickymoe.turn_log.recovery_schema import RecoveryOptions
 
 READY_TIMEOUT_S = 600.0
 CATCH_UP_TIMEOUT_S = 30.0
@@ -36,6 +42,8 @@ STOP_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.05
 LOG_TAIL_BYTES = 4096
 RESERVE_BYTES = 256 << 10
+
+ResultT = TypeVar("ResultT")
 
 
 class LocalCluster:
@@ -62,15 +70,38 @@ class LocalCluster:
         if return_code != 0:
             raise UsageError(f"`stickymoe prepare` {describe_exit(return_code)}")
 
-    def start_cluster(self) -> None:
-        """Start every node, and write cluster.json once the cluster can tolerate a site's loss."""
+    def start_cluster(self, on_progress: Callable[[str], object] = lambda _text: None) -> None:
+        """Start every node, and write cluster.json once the cluster can tolerate a site's loss.
+
+        Upgrades and recovers the turn log if it needs that, and no decision of the operator.
+        """
+        for name in self.nodes:
+            if upgrade_node(self.directory.get_config_file(name)):
+                on_progress(f"Upgraded the turn log of {name}")
         self.start_nodes(self.nodes)
         self.wait_until_ready(self.nodes)
-        deadline = time.monotonic() + CATCH_UP_TIMEOUT_S
-        for name in self.nodes:
-            while self._is_catching_up(name) and time.monotonic() < deadline:
-                time.sleep(POLL_INTERVAL_S)
+        try:
+            if not self._wait_for_catch_up(0) and self._recover_log(on_progress):
+                if self._wait_for_catch_up(CATCH_UP_TIMEOUT_S):
+                    _run_coroutine(finish_upgrade(self.description))
+            else:
+                self._wait_for_catch_up(CATCH_UP_TIMEOUT_S)
+        except UsageError as error:
+            on_progress(f"warning: see `stickymoe recover` and `stickymoe status`: {error}")
         self.write_cluster_file()
+
+    def _recover_log(self, on_progress: Callable[[str], object]) -> bool:
+        options = RecoveryOptions(secrets.token_hex(8), only_if_blocked=True)
+        return _run_coroutine(recover_cluster(self.description, options, on_progress)).timeline > 0
+
+    def _wait_for_catch_up(self, timeout_s: float) -> bool:
+        deadline = time.monotonic() + timeout_s
+        for name in self.nodes:
+            while self._is_catching_up(name):
+                if time.monotonic() >= deadline:
+                    return False
+                time.sleep(POLL_INTERVAL_S)
+        return True
 
     def write_cluster_file(self) -> None:
         with lock_keys(self.directory), contextlib.ExitStack() as stack:
@@ -227,6 +258,15 @@ def _release_reserved_space(directory: ClusterDirectory) -> Iterator[None]:
             with contextlib.suppress(OSError):  # A partial write keeps what space there is.
                 path.touch(mode=0o600)
                 path.write_bytes(bytes(RESERVE_BYTES))
+
+
+def _run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """The calling thread may already run an event loop, and must stay interruptible."""
+    executor = ThreadPoolExecutor(1)
+    try:
+        return executor.submit(asyncio.run, coroutine).result()
+    finally:
+        executor.shutdown(wait=False)
 
 
 def _is_written_by_init(cluster_file: Path) -> bool:

@@ -45,7 +45,7 @@ class Abstentions:
     def _abstains_on_all_shards(self) -> bool:
         """The shard map is also unknown while the log opens."""
         status = self._worker.status
-        return bool(status.write_error) or not status.shard_map.shards
+        return bool(status.write_error) or status.is_frozen or not status.shard_map.shards
 
     async def _read_shard_mask(self) -> int:
         if self._abstains_on_all_shards():

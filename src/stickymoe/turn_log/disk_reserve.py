@@ -17,17 +17,17 @@ from pathlib import Path
 from stickymoe.turn_log.core.store import DiskFullError
 from stickymoe.turn_log.wal_file import WalFile
 
-PAGE_BYTES = 1024
+PAGE_BYTES = 4096  # SQLite allows 2**32 pages, so a file ends at 17.6 TB.
 MIN_RESERVE_BYTES = 512 << 10
 MAX_RESERVE_BYTES = 64 << 20
 MIN_WAL_BYTES = 1 << 20
-# Deleting a dialogue of 16 MiB in 65,535 padded entries writes up to 92 MiB of frames.
-MAX_WAL_BYTES = 128 << 20
+# Deleting a dialogue of 16 MiB in 65,535 padded entries writes up to 310 MiB of frames.
+MAX_WAL_BYTES = 384 << 20
 
 _RESERVE_FRACTION_OF_LOG = 1 / 16
 _MAX_CHECKPOINT_BYTES = 4 << 20
 _ROW_BYTES = 32 << 10
-_PAGE_SPLIT_BYTES = 24 << 10  # The most that b-tree splits add to one write.
+_PAGE_SPLIT_BYTES = 12 * PAGE_BYTES  # The most that b-tree splits add to one write.
 _GROWTH_STEP_BYTES = 64 << 10
 _NO_SPACE_CODES = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 

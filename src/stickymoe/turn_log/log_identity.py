@@ -1,36 +1,25 @@
-"""The format, model and cluster to which a log file belongs."""
+"""The format, cluster and node to which a log file belongs."""
 
 import hashlib
+import re
 import zlib
-from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from stickymoe.errors import UsageError
-from stickymoe.turn_log.core.records import Record
-from stickymoe.turn_log.sqlite_database import CorruptLogError
 
-NO_AUTHORITY_ID = "none"
+FORMAT_VERSION = 3
 
 
-class LogSummary(Record, frozen=True):
-    """Logs that share an item of `origin_ids` or `first_digests` were written by one cluster."""
+class LogIdentity(NamedTuple):
+    """In an expected identity, an empty field matches any value."""
 
-    origin_ids: set[int]
-    first_digests: dict[str, bytes]
-    has_data: bool
-
-
-class UnconfirmedLogError(UsageError):
-    def __init__(self, path: Path) -> None:
-        super().__init__(
-            f"turn log {path} names no cluster, and no other site has confirmed that it is this "
-            "cluster's: start the other nodes; if they run, use this node's own or an empty data "
-            "directory, or, if you are certain that this cluster wrote the log, "
-            f"create the empty file {get_acceptance_path(path, NO_AUTHORITY_ID)}"
-        )
+    authority_id: str = ""
+    node_name: str = ""
+    format_version: int = FORMAT_VERSION
 
 
 def read_authority_id(ca_file: Path) -> str:
@@ -40,8 +29,19 @@ def read_authority_id(ca_file: Path) -> str:
     return hashlib.sha256(encoded).hexdigest()[:16]
 
 
-def encode_cluster_row(authority_id: str) -> tuple[str, int]:
-    return authority_id, zlib.crc32(authority_id.encode())
+def encode_identity(identity: LogIdentity) -> bytes:
+    """Every format stores compressed text that begins with its version."""
+    authority_id, node_name, format_version = identity
+    text = f"format_version={format_version} authority={authority_id} node={node_name}"
+    return zlib.compress(text.encode())
+
+
+def decode_identity(data: bytes) -> LogIdentity:
+    """Raises zlib.error for a damaged value. Of another format, only the version is decoded."""
+    text = zlib.decompress(data).decode(errors="replace")
+    if not (match := re.match(r"format_version=(\d+)(?: authority=(\S*) node=(\S*))?", text)):
+        raise zlib.error("the value is not an identity")
+    return LogIdentity(match[2] or "", match[3] or "", int(match[1]))
 
 
 def get_acceptance_path(log_path: Path, previous_id: object) -> Path:
@@ -49,39 +49,23 @@ def get_acceptance_path(log_path: Path, previous_id: object) -> Path:
     return log_path.with_name(f"accept-authority-{previous_id}")
 
 
-def check_cluster_row(path: Path, row: tuple[object, object], authority_id: str) -> None:
-    """Raise UsageError if `row` names another cluster, and CorruptLogError if it is damaged."""
-    if not row[0] or row != encode_cluster_row(str(row[0])):  # An empty id has the checksum 0.
-        raise CorruptLogError("the row of table cluster does not match its checksum")
-    acceptance_path = get_acceptance_path(path, row[0])
-    if row[0] != authority_id and not acceptance_path.exists():
+def check_identity(path: Path, stored: LogIdentity, expected: LogIdentity) -> None:
+    """Raise UsageError for the file of another format, cluster or node."""
+    if stored.format_version != expected.format_version:
+        raise UsageError(
+            f"turn log {path} has format_version={stored.format_version}, but this node has "
+            f"format_version={expected.format_version}: use the release that wrote it"
+        )
+    acceptance_path = get_acceptance_path(path, stored.authority_id)
+    if expected.authority_id not in ("", stored.authority_id) and not acceptance_path.exists():
         raise UsageError(
             f"turn log {path} belongs to another cluster: it was written under the certificate "
-            f"authority {row[0]}, but this node's is {authority_id}; "
+            f"authority {stored.authority_id}, but this node's is {expected.authority_id}; "
             "use this node's own data directory, or, if it is that and you have replaced the "
             f"cluster's authority, keep the data and create the empty file {acceptance_path}"
         )
-
-
-def check_owner(path: Path, shard_holders: Iterable[set[str]], node_name: str) -> None:
-    """Raise UsageError for another node's file, whose shards `node_name` would erase as moved.
-
-    Each set of `shard_holders` is empty, or includes the node that stored one of those shards.
-    """
-    holder_sets = [holders for holders in shard_holders if holders]
-    if any(node_name not in holders for holders in holder_sets):
-        owners = " or ".join(sorted(set.intersection(*holder_sets)))
+    if expected.node_name not in ("", stored.node_name):
         raise UsageError(
-            f"turn log {path} belongs to another node: it was written by {owners}, but this node "
-            f"is {node_name}; use this node's own or an empty data directory"
-        )
-
-
-def check_identity(path: Path, compressed_identity: bytes, identities: Sequence[str]) -> None:
-    """Raise UsageError for another format or model, and zlib.error for a damaged value."""
-    stored_identity = zlib.decompress(compressed_identity).decode()
-    if stored_identity not in identities:
-        raise UsageError(
-            f"turn log {path} has {stored_identity}, but this node has {identities[0]}: "
-            "use the model and release that wrote it, or another data directory"
+            f"turn log {path} belongs to another node: it was written by {stored.node_name}, but "
+            f"this node is {expected.node_name}; use this node's own or an empty data directory"
         )

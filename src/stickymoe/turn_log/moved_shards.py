@@ -149,7 +149,9 @@ def _list_stored_purges(replica: Replica, query: StoredPurgeQuery) -> StoredPurg
 
 
 def _list_moved_shards(replica: Replica) -> set[int]:
-    return replica.store.digests.shards.keys() - replica.shards.keys()
+    return (
+        set() if replica.is_frozen else replica.store.digests.shards.keys() - replica.shards.keys()
+    )
 
 
 def _list_members_of_moved_shards(replica: Replica) -> set[str]:
@@ -162,7 +164,7 @@ def _list_members_of_moved_shards(replica: Replica) -> set[str]:
 
 
 def _erase_moved_keys(replica: Replica, keys: Iterable[str]) -> None:
-    get_shard = replica.store.shard_map.get_shard
+    get_shard, moved_shards = replica.store.shard_map.get_shard, _list_moved_shards(replica)
     for key in keys:
-        if get_shard(key) not in replica.shards and replica.store.get_head(key) != EMPTY_HEAD:
+        if get_shard(key) in moved_shards and replica.store.get_head(key) != EMPTY_HEAD:
             replica.store.put_head(key, EMPTY_HEAD)

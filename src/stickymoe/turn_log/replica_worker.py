@@ -18,7 +18,6 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.disk_thread import DiskThread
 from stickymoe.turn_log.log_file import LogFile
-from stickymoe.turn_log.log_identity import UnconfirmedLogError
 from stickymoe.turn_log.reopening import resume_replica
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
@@ -52,6 +51,7 @@ class ReplicaStatus(NamedTuple):
     is_full: bool = False
     write_error: str | None = None
     has_residue: bool = False
+    is_frozen: bool = False
 
 
 class _QueuedJob(NamedTuple):
@@ -87,6 +87,7 @@ class ReplicaWorker:
         self._captured_status = self.status
         self._purged_keys: deque[str] = deque()
         self._file_bytes = self._disk_free_bytes = 0
+        self._kept_files: list[str] = []
         # Only the storage thread uses these.
         self._replica: Replica | None = None  # None while the file is closed.
         self._latest_replica: Replica | None = None
@@ -142,6 +143,7 @@ class ReplicaWorker:
         """Update the sizes in `get_statistics`. Needs `run_between_batches`."""
         self._disk_free_bytes = shutil.disk_usage(self._log_file.path.parent).free
         self._file_bytes = self._log_file.path.stat().st_size
+        self._kept_files = self._log_file.list_kept_files()
 
     def get_statistics(self, catching_up_shards: int) -> LogStatistics:
         status = self.status
@@ -156,6 +158,9 @@ class ReplicaWorker:
             is_full=status.is_full,
             write_error=status.write_error,
             has_residue=status.has_residue,
+            timeline=status.shard_map.timeline,
+            is_frozen=status.is_frozen,
+            kept_files=self._kept_files,
         )
 
     def install_copy(self, copy: SqliteStore) -> None:
@@ -170,8 +175,18 @@ class ReplicaWorker:
         """Salvage the file in one step, as at a start. Needs `run_between_batches`."""
         self._log_file.check_free_space()
         self._close_replica()
-        self._log_file.quarantine_file()
-        self._log_file.confirm_file()  # The damage may include the rows that name the cluster.
+        self._log_file.rename_corrupt_file()
+        self._open_replica()
+
+    def restart_replica(self) -> None:
+        """Forget all state in memory, as a new process would. Needs `run_between_batches`."""
+        self._replica = self._latest_replica = Replica(self._name, create_incarnation(), self.store)
+
+    def quarantine_store(self) -> None:
+        """Continue on an empty file. Needs `run_between_batches`."""
+        self._replica = self._latest_replica = None  # After an error, the next batch reopens.
+        with closing(self.store):
+            self._log_file.quarantine_store(self.store)
         self._open_replica()
 
     def find_damaged_shards(self) -> set[int]:
@@ -203,6 +218,7 @@ class ReplicaWorker:
                 self._drain_task.cancel()
             await asyncio.wait([self._drain_task])
         self._thread.submit_function(self._close_replica)
+        self._thread.submit_function(self._log_file.close_quarantined)
         await self._thread.close()
 
     def _check_open(self) -> None:
@@ -290,6 +306,7 @@ class ReplicaWorker:
             self.store.is_full,
             self.store.write_error,
             self.store.has_residue or is_damaged,
+            replica.is_frozen,
         )
 
     def _run_batches(self, jobs: list[Job], time_limit_s: float) -> list[Any]:
@@ -337,8 +354,6 @@ class ReplicaWorker:
             if self._replica is None:
                 self._captured_status = self._captured_status._replace(write_error=error.message)
             raise
-        except UnconfirmedLogError as error:
-            raise UnavailableError(f"the turn log of {self._name} is not confirmed") from error
         except CorruptLogError as error:
             self.structural_damage = str(error)
             raise UnavailableError(f"the turn log of {self._name} is corrupt: {error}") from error

@@ -2,7 +2,7 @@
 
 import zlib
 from array import array
-from collections.abc import Generator, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,57 +12,51 @@ from msgspec.structs import replace
 
 from stickymoe.turn_log.core.acceptor import merge_suffix
 from stickymoe.turn_log.core.messages import LogSuffix
+from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import ROOT_DIGEST, Entry, Head, create_entry
 from stickymoe.turn_log.core.shard_map import decode_shard_map
-from stickymoe.turn_log.log_identity import check_cluster_row, check_identity
+from stickymoe.turn_log.log_identity import LogIdentity, decode_identity
+from stickymoe.turn_log.metadata_tables import decode_fences, decode_metadata
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
-from stickymoe.turn_log.sqlite_pages import PageReader, Row
-from stickymoe.turn_log.sqlite_store import SqliteStore, decode_fences, decode_head
+from stickymoe.turn_log.sqlite_pages import PageReader, Row, open_pages
+from stickymoe.turn_log.sqlite_store import SqliteStore, decode_head
 
 _DIGEST_PREFIX_BYTES = 7
 
 
-def copy_intact_records(
-    path: Path, pages: PageReader, destination: SqliteStore, authority_id: str | None
-) -> Generator[None, None, bool]:
-    """Yield after each page and each key of the file at `path`, which must not change.
+def read_identity(path: Path) -> LogIdentity | None:
+    """Return None if no page identifies the file as a log. Raises OSError for any failed read."""
+    with open_pages(path) as pages:
+        for page_number in range(1, pages.page_count + 1):
+            for position, prefix in pages.list_row_prefixes(page_number):
+                match pages.read_row(position) if len(prefix) == 2 else None:
+                    case [bytes(identity), bytes()]:
+                        with suppress(zlib.error):
+                            return decode_identity(identity)
+    return None
 
-    Returns whether the file was recognized as a log, by a row with its identity.
-    Raises OSError for any failed read, and UsageError for a foreign file.
-    """
-    index = _RowIndex(pages)
+
+def copy_intact_records(pages: PageReader, destination: SqliteStore) -> Iterator[None]:
+    """Yield after each page and each key of `pages`. Raises OSError for any failed read."""
+    index = RowIndex(pages)
     yield from index.scan_pages()
-    is_bound = is_recognized = False
-    for row in map(pages.read_row, index.metadata_positions):
-        with suppress(CorruptLogError), translate_errors():
-            match row:
-                case [str(stored_id), checksum] if authority_id is not None:
-                    check_cluster_row(path, (stored_id, checksum), authority_id)
-                    is_bound = True
-                case [bytes(identity), bytes()]:
-                    check_identity(path, identity, destination.identities)
-                    is_recognized = True
-                    is_bound |= zlib.decompress(identity).decode() == destination.identities[0]
-        yield
-    if is_bound and authority_id is not None:
-        destination.commit_cluster(authority_id)
     for row in map(pages.read_row, index.metadata_positions):
         _copy_metadata(row, destination)
         yield
     for row in map(pages.read_row, index.head_positions):
-        _copy_dialogue(row, index, destination)
+        if decoded := _decode_intact_head(row):
+            copy_dialogue(*decoded, index, destination)
         yield
     destination.commit()
-    return is_recognized
 
 
-class _RowIndex:
+class RowIndex:
     """The position of every row. Column types tell the tables apart, and digests link entries."""
 
     def __init__(self, pages: PageReader) -> None:
         self.head_positions, self.metadata_positions = array("q"), array("q")
         self._pages = pages
-        self._entry_positions = array("q")
+        self.entry_positions = array("q")
 
     def scan_pages(self) -> Iterator[None]:
         digest_prefixes = array("q")
@@ -72,7 +66,7 @@ class _RowIndex:
                     case [_, _, str(), _, _]:
                         self.head_positions.append(position)
                     case [_, _, bytes(digest), _, _]:
-                        self._entry_positions.append(position)
+                        self.entry_positions.append(position)
                         digest_prefixes.append(_get_digest_prefix(digest))
                     case [_] | [_, _]:
                         self.metadata_positions.append(position)
@@ -102,7 +96,7 @@ class _RowIndex:
         prefix = _get_digest_prefix(digest)
         bounds = self._digest_prefixes.searchsorted([prefix, prefix + 1], sorter=self._entry_order)
         for entry_index in self._entry_order[slice(*bounds)]:
-            match self._pages.read_row(self._entry_positions[entry_index]):
+            match self._pages.read_row(self.entry_positions[entry_index]):
                 case [_, bytes(parent_digest), stored, _, bytes(payload)] if stored == digest:
                     yield Entry(parent_digest, digest, payload)
 
@@ -120,27 +114,21 @@ def _copy_metadata(row: Row, destination: SqliteStore) -> None:
                     destination.commit_shard_map(shard_map)
             case [bytes(encoded_fences)] if not destination.fences:
                 destination.commit_fences(decode_fences(encoded_fences))
+            case [int(), bytes(metadata)] if destination.metadata == ReplicaMetadata():
+                destination.commit_metadata(decode_metadata(metadata))
 
 
-def _copy_dialogue(head_row: Row, index: _RowIndex, destination: SqliteStore) -> None:
+def _decode_intact_head(row: Row) -> tuple[str, Head] | None:
+    with suppress(CorruptLogError), translate_errors():
+        return decode_head(*row[2:])
+    return None
+
+
+def copy_dialogue(key: str, head: Head, index: RowIndex, destination: SqliteStore) -> None:
     """A shortened log has only decided entries, which are valid under any ballot."""
-    try:
-        with translate_errors():
-            key, head = decode_head(*head_row[2:])
-    except CorruptLogError:
-        return
     entries = index.read_intact_prefix(head)
     if len(entries) < head.length:
         if not entries:
             return
         head = replace(head, length=len(entries), digest=entries[-1].digest)
     merge_suffix(destination, LogSuffix(key, head, 0, entries))
-
-
-def run_steps(steps: Generator[None, None, bool]) -> bool:
-    """Exhaust `steps`, and return its result."""
-    try:
-        while True:
-            next(steps)
-    except StopIteration as stop:
-        return bool(stop.value)

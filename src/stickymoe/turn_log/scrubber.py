@@ -227,10 +227,8 @@ class Scrubber:
 
 def verify_store(store: SqliteStore) -> Steps:
     """Read every record, which fills `store.damaged_keys` or raises CorruptLogError."""
-    _verify_replaceable_row(store, lambda: store.read_fences() == store.fences)
     _verify_replaceable_row(store, lambda: has_intact_header(store.reserve.fileno()))
-    for table in ("metadata", "metadata_copy"):
-        _verify_replaceable_row(store, partial(store.has_intact_metadata, table))
+    _verify_replaceable_row(store, store.has_intact_metadata)
     _verify_replaceable_row(store, store.has_intact_tombstone_index)
     for key in store.iterate_keys():
         with suppress(DamagedEntriesError):

@@ -34,15 +34,14 @@ from stickymoe.turn_log.core.records import TOMBSTONE, Entry, get_last_digest
 from stickymoe.turn_log.core.shard_map import (
     SHARD_MAP_KEY,
     UNKNOWN_SHARD_MAP,
-    Location,
     ShardMap,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
-from stickymoe.turn_log.log_confirmer import LogConfirmer
 from stickymoe.turn_log.log_file import LogFile
-from stickymoe.turn_log.log_identity import read_authority_id
+from stickymoe.turn_log.log_identity import LogIdentity, read_authority_id
 from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
 from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, METHODS, NodeEnvironment
+from stickymoe.turn_log.recovery_service import RecoveryService, get_locations
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.scrubber import Scrubber
 from stickymoe.turn_log.shared_proposer import (
@@ -195,13 +194,12 @@ class TurnLog:
     """A node's replica of its shards, and its client of all shards.
 
     Without a stored shard map, it computes version 0 from `config.nodes`, or with `is_joining`
-    gets the map from a peer or from bootstrap.py.
+    gets the map from a peer or from a recovery.
     """
 
     def __init__(
         self,
         config: NodeConfig,
-        fingerprint: str,
         transport: Transport,
         membership: Membership,
         *,
@@ -212,22 +210,17 @@ class TurnLog:
                 return UNKNOWN_SHARD_MAP
             topology = config.topology
             return create_shard_map(
-                _get_locations(config), topology.log_shards, topology.get_log_replicas()
+                get_locations(config), topology.log_shards, topology.get_log_replicas()
             )
 
         self._transport = transport
         self._membership = membership
         self._peer_shard_map = UNKNOWN_SHARD_MAP
-        self._log_file = LogFile(
-            config.data_dir,
-            fingerprint,
-            create_initial_map,
-            read_authority_id(config.ca_file),
-            config.name,
-        )
+        identity = LogIdentity(read_authority_id(config.ca_file), config.name)
+        self._log_file = LogFile(config.data_dir, identity, create_initial_map)
         self._worker = ReplicaWorker(config.name, self._log_file)
-        self._confirmer = LogConfirmer(transport, self._worker, self._log_file)
         self._environment = NodeEnvironment(config.name, transport, self._worker)
+        self.recovery = RecoveryService(transport, self._worker, self._log_file)
         self.abstentions = Abstentions(membership, self._worker)
         self._proposers = ProposerPool(self._environment)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
@@ -251,7 +244,8 @@ class TurnLog:
         """Includes shards with damaged entries. A node without the shard map counts every shard."""
         status = self._worker.status
         shard_count = self._transport.config.topology.log_shards
-        return status.catching_up_shards if status.shard_map.shards else shard_count
+        is_active = status.shard_map.shards and not status.is_frozen
+        return status.catching_up_shards if is_active else shard_count
 
     @property
     def is_fenced(self) -> bool:
@@ -272,16 +266,17 @@ class TurnLog:
         tasks.spawn_essential_task(self.abstentions.publish_periodically())
         tasks.spawn_task(self._fetch_peer_maps_until_open())
         try:
-            await self._confirmer.open_log()
+            await self._worker.run_job(lambda _replica: None)
         except UnavailableError as error:
             raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
         self._membership.subscribe_liveness(self._handle_liveness_change)
+        tasks.spawn_essential_task(self.recovery.commit_periodically())
         tasks.spawn_essential_task(self._eraser.erase_periodically())
         tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
         await asyncio.gather(self._synchronizer.start(), self._scrubber.start())
 
     async def wait_for_first_syncs(self) -> None:
-        """Call this after `start`, while bootstrap.py can create a new cluster's shard map."""
+        """Call this after `start`, while `recovery` can create a new cluster's shard map."""
         await self._synchronizer.wait_for_first_syncs()
 
     async def close(self) -> None:
@@ -355,7 +350,7 @@ class TurnLog:
         Repeat the call, at any node, until the status is complete. `retiring_sites` must run
         until then; `lost_sites` need not. Raises UsageError for an impossible goal.
         """
-        configured = _get_locations(self._transport.config)
+        configured = get_locations(self._transport.config)
         known = self.shard_map.locations | configured
         retiring = {node for node in known if known[node].site in retiring_sites}
         lost = {node for node in known if known[node].site in lost_sites}
@@ -386,7 +381,7 @@ class TurnLog:
         def find_vote(votes: list[Vote]) -> Vote | None:
             return next((vote for vote in votes if vote.generation is not None), None)
 
-        recovery_epoch = self.shard_map.get_replicas(key).recovery_epoch
+        recovery_epoch = self.shard_map.get_recovery_epoch(key)
         requests = dict.fromkeys(nodes, Read(key, start_index=None, recovery_epoch=recovery_epoch))
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
@@ -447,10 +442,3 @@ class TurnLog:
     def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
         if is_alive:
             self._synchronizer.request_sync(node)
-
-
-def _get_locations(config: NodeConfig) -> dict[str, Location]:
-    topology = config.topology
-    return {
-        node.name: Location(node.site, topology.get_site(node.site).zone) for node in config.nodes
-    }

@@ -2,9 +2,8 @@
 
 import math
 import sqlite3
-import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from functools import partial, reduce
 from itertools import starmap
 from operator import ne, xor
@@ -12,7 +11,6 @@ from pathlib import Path
 
 import msgspec
 
-from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.key_ranges import KeyRange, is_range_start
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
@@ -26,45 +24,29 @@ from stickymoe.turn_log.core.records import (
 )
 from stickymoe.turn_log.core.shard_map import (
     SHARD_MAP_KEY,
-    UNKNOWN_SHARD_MAP,
-    ShardMap,
-    decode_shard_map,
-    encode_shard_map,
     get_bucket,
 )
-from stickymoe.turn_log.core.store import DamagedEntriesError, RangeDigests
+from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.directory_id import read_directory_id
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES, ReserveFloor
 from stickymoe.turn_log.key_hashes import KeyHashes
-from stickymoe.turn_log.log_identity import (
-    LogSummary,
-    check_cluster_row,
-    check_identity,
-    encode_cluster_row,
-)
+from stickymoe.turn_log.log_identity import LogIdentity
+from stickymoe.turn_log.metadata_tables import MetadataTables
 from stickymoe.turn_log.row_id_set import RowIdSet
-from stickymoe.turn_log.sqlite_database import CorruptLogError, SqliteDatabase, translate_errors
+from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
 
-# Version 2 only adds tables. Its number keeps the releases that would ignore them from the file.
-FORMAT_VERSION = 2
-_PREVIOUS_FORMAT_VERSION = 1
 MAX_ENTRY_COUNT = 1 << 16
 
 _KEYS_PER_QUERY = 256
-_SUMMARY_DIALOGUE_COUNT = 64
 # Occurs in the keys of index records and of the shard map, and in no dialogue's.
 _RECORD_KEY_MARKER = "#"
 # A payload with more wrong bytes than this may have been read from the pages of another row.
 _MAX_FLIPPED_BYTES = 8
 
-# SQLite maintains it under any release, so it needs no format version.
-_TOMBSTONE_INDEX = "CREATE INDEX tombstones ON entries (id) WHERE length(payload) = 0"
 _SELECT_TOMBSTONES = "SELECT id FROM entries INDEXED BY tombstones WHERE length(payload) = 0"
 # entries.id is heads.id * MAX_ENTRY_COUNT + the slot index, so a log is one range of rows.
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE metadata (identity BLOB, shard_map BLOB);
+_SCHEMA = """
 CREATE TABLE heads (
     id INTEGER PRIMARY KEY, bucket INTEGER, key TEXT, head BLOB, checksum INTEGER,
     UNIQUE (bucket, key)
@@ -72,26 +54,23 @@ CREATE TABLE heads (
 CREATE TABLE entries (
     id INTEGER PRIMARY KEY, parent_digest BLOB, digest BLOB, padding BLOB, payload BLOB
 );
-{_TOMBSTONE_INDEX};
+CREATE INDEX tombstones ON entries (id) WHERE length(payload) = 0;
 """
 # A blob sorts after all text, so a NULL end_key is unbounded.
 _IN_KEY_RANGE = "bucket = ? AND key >= ? AND key < coalesce(?, x'')"
+_PURGED_PREFIX = msgspec.msgpack.encode(PURGED_HEAD)[:-1]  # Without `deletion_time_s`.
 _HEAD_DECODER = msgspec.msgpack.Decoder(Head)
 
 
-class SqliteStore(SqliteDatabase):
+class SqliteStore(MetadataTables):
     """Implements core.store.Store."""
 
     def __init__(self, path: Path) -> None:
         self.directory_id = read_directory_id(path.parent)
         super().__init__(path)
-        self.shard_map = UNKNOWN_SHARD_MAP
-        self.fences: FenceTable = {}
-        self.digests = RangeDigests()
         self.key_hashes = KeyHashes()
         self.has_checked_page_references = False
         self.dialogue_row_ids = RowIdSet()  # The heads of the dialogues that have entries.
-        self.ballot_incarnations: set[int] = set()  # Of all heads that were loaded or written.
         self.damaged_keys: set[str] = set()
         self.damaged_shards: set[int] = set()  # Those in which the scrubber found damaged heads.
         self.tombstoned_keys: set[str] = set()  # Seen with a last entry that is a tombstone.
@@ -100,90 +79,9 @@ class SqliteStore(SqliteDatabase):
         self.uncopied_erasures: set[str] = set()
         self.on_purge: Callable[[str], None] = lambda key: None
 
-    def load_metadata(self, fingerprint: str) -> None:
-        """Create or identify the file. Raises UsageError for another format or model."""
-        self.identities = [
-            f"format_version={version} and model fingerprint={fingerprint}"
-            for version in (FORMAT_VERSION, _PREVIOUS_FORMAT_VERSION)
-        ]
-        self._apply_settings()
-        if self.connection.execute("SELECT count(*) FROM sqlite_master").fetchone() == (0,):
-            if self.connection.execute("PRAGMA page_count").fetchone() > (1,):
-                raise CorruptLogError("the schema is missing")
-            self.connection.executescript(_SCHEMA)
-            row = self._encode_metadata(UNKNOWN_SHARD_MAP)
-            self.connection.execute("INSERT INTO metadata VALUES (?, ?)", row)
-            self.connection.commit()
-        match self.connection.execute("SELECT identity, shard_map FROM metadata").fetchall():
-            case [(bytes(compressed_identity), bytes(encoded_map))]:
-                check_identity(self._path, compressed_identity, self.identities)
-            case _:
-                raise CorruptLogError("the metadata row is missing")
-        self._set_shard_map(decode_shard_map(encoded_map))
-        self._prepare_writes()
-
-    def has_cluster(self) -> bool:
-        return bool(self.connection.execute("PRAGMA table_info(cluster)").fetchall())
-
-    def create_summary(self, keys: Iterable[str] | None = None) -> LogSummary:
-        """Include the first entries of `keys`, or else of the oldest dialogues."""
-        if keys is None:
-            keys = [key for _, key in self.list_dialogue_keys(0, _SUMMARY_DIALOGUE_COUNT)]
-        first_digests = {}
-        for key in keys:
-            with suppress(DamagedEntriesError):
-                if (entries := self.get_entries(key, 0, max_bytes=1)) and entries[0].payload:
-                    first_digests[key] = entries[0].digest
-        fence_ids = {fence.incarnation for row in self.fences.values() for fence in row.values()}
-        incarnations = (self.ballot_incarnations | fence_ids) - {0}
-        digests = set(self.digests.shards.values())
-        # A log without fences whose keys are all purged has no incarnation.
-        return LogSummary(incarnations or digests, first_digests, bool(incarnations and digests))
-
-    def check_cluster(self, authority_id: str) -> bool:
-        """Return whether the file names `authority_id`. Raises UsageError for a foreign one."""
-        if not self.has_cluster():
-            return False
-        match self.connection.execute("SELECT authority_id, checksum FROM cluster").fetchall():
-            case [row]:
-                check_cluster_row(self._path, row, authority_id)
-                return bool(row[0] == authority_id)
-        raise CorruptLogError("the row of table cluster is missing")
-
-    def commit_cluster(self, authority_id: str) -> None:
-        """Bind a new file, or one of an earlier release or authority, to a cluster."""
-        row = encode_cluster_row(authority_id)
-        with self._write_rows():
-            self.connection.execute(
-                "CREATE TABLE IF NOT EXISTS cluster (authority_id TEXT, checksum INTEGER)"
-            )
-            self.connection.execute("DELETE FROM cluster")
-            self.connection.execute("INSERT INTO cluster VALUES (?, ?)", row)
-        self.commit_shard_map(self.shard_map)  # Raises the format version in the same transaction.
-
-    def read_fences(self) -> FenceTable:
-        """Also verifies the copy: replacing a damaged row could free the pages of other rows."""
-        self._read_fence_table("fences_copy")
-        return self._read_fence_table("fences")
-
-    def _read_fence_table(self, table: str) -> FenceTable:
-        """The first `commit_fences` creates the table."""
-        if not self.connection.execute(f"PRAGMA table_info({table})").fetchall():
-            return {}
-        match self.connection.execute(f"SELECT fences FROM {table}").fetchall():
-            case [(bytes(compressed),)]:
-                return decode_fences(compressed)
-        raise CorruptLogError(f"the row of table {table} is missing")
-
-    def has_intact_metadata(self, table: str) -> bool:
-        """`table` is metadata or metadata_copy, which may not exist yet."""
-        if not self.connection.execute(f"PRAGMA table_info({table})").fetchall():
-            return True
-        match self.connection.execute(f"SELECT identity, shard_map FROM {table}").fetchall():
-            case [(bytes(identity), bytes(encoded_map))]:
-                stored = zlib.decompress(identity).decode(), decode_shard_map(encoded_map)
-                return stored == (self.identities[0], self.shard_map)
-        return False
+    def load_metadata(self, expected: LogIdentity) -> None:
+        """Create or identify the file. Raises UsageError for a foreign one."""
+        self._load_tables(expected, _SCHEMA)
 
     def load_digests(self) -> None:
         """Verify every head and its index entry, so that a later lookup cannot miss a key."""
@@ -202,23 +100,10 @@ class SqliteStore(SqliteDatabase):
                 raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
             self.digests.toggle_checksum(bucket, key, row[-1])
             self.key_hashes.add_key(bucket, key)
-            self._record_ballots(head)
             if head.length and _RECORD_KEY_MARKER not in key:
                 self.dialogue_row_ids.set_membership(head_id, True)
 
-    def _has_tombstone_index(self) -> bool:
-        return bool(self.connection.execute("PRAGMA index_info(tombstones)").fetchall())
-
-    def create_tombstone_index(self) -> None:
-        """Add it to a file of an earlier release."""
-        if not self._has_tombstone_index():
-            with self._write_rows(floor=ReserveFloor.PAYLOAD):
-                self.connection.execute(_TOMBSTONE_INDEX)
-            self.commit()
-
     def has_intact_tombstone_index(self) -> bool:
-        if not self._has_tombstone_index():
-            return True
         return all(
             self.connection.execute(
                 "SELECT length(payload) FROM entries WHERE id = ?", row
@@ -234,9 +119,6 @@ class SqliteStore(SqliteDatabase):
         )
         self.tombstoned_keys.update(key for (key,) in rows)
 
-    def _record_ballots(self, head: Head) -> None:
-        self.ballot_incarnations.update((head.promised.incarnation, head.accepted.incarnation))
-
     def get_head(self, key: str) -> Head:
         return self._find_head(key)[1]
 
@@ -246,10 +128,10 @@ class SqliteStore(SqliteDatabase):
             return set()
         rows = self.connection.execute(
             f"SELECT key FROM (VALUES {', '.join(['(?, ?)'] * len(keys))}) "
-            "CROSS JOIN heads ON bucket = column1 AND key = column2 WHERE head = ?",
+            "CROSS JOIN heads ON bucket = column1 AND key = column2 WHERE instr(head, ?) = 1",
             [
                 *(value for key in keys for value in (get_bucket(key), key)),
-                msgspec.msgpack.encode(PURGED_HEAD),
+                _PURGED_PREFIX,
             ],
         )
         return {key for (key,) in rows}
@@ -260,9 +142,10 @@ class SqliteStore(SqliteDatabase):
         The result is one row, because each row of a cursor waits for the GIL.
         """
         [(encoded_keys, first_id)] = self.connection.execute(
-            "SELECT json_group_array(key) FILTER (WHERE head = ? AND typeof(key) = 'text'), "
+            "SELECT json_group_array(key) "
+            "FILTER (WHERE instr(head, ?) = 1 AND typeof(key) = 'text'), "
             "min(id) FROM (SELECT id, key, head FROM heads WHERE id < ? ORDER BY id DESC LIMIT ?)",
-            (msgspec.msgpack.encode(PURGED_HEAD), before_id or math.inf, row_count),
+            (_PURGED_PREFIX, before_id or math.inf, row_count),
         ).fetchall()
         return msgspec.json.decode(encoded_keys, type=list[str]), first_id
 
@@ -377,7 +260,6 @@ class SqliteStore(SqliteDatabase):
             raise DamagedEntriesError(f"turn log entries are damaged: {error}") from error
 
     def put_head(self, key: str, head: Head, last_entries: Sequence[Entry] = ()) -> None:
-        self._record_ballots(head)
         if head.is_purged:
             self.on_purge(key)
         if last_entries and not last_entries[-1].payload:
@@ -522,43 +404,6 @@ class SqliteStore(SqliteDatabase):
             set_membership = partial(self.dialogue_row_ids.set_membership, head_id)
             set_membership(is_added)
             self._undo_actions.append(partial(set_membership, not is_added))
-
-    def commit_shard_map(self, shard_map: ShardMap) -> None:
-        """Also writes a copy for a salvage: a replica that has lost its map erases its shards."""
-        row = self._encode_metadata(shard_map)
-        with self._write_rows(2 * sum(map(len, row))):
-            self.connection.execute("UPDATE metadata SET identity = ?, shard_map = ?", row)
-            self.connection.execute(
-                "CREATE TABLE IF NOT EXISTS metadata_copy (identity BLOB, shard_map BLOB)"
-            )
-            self.connection.execute(
-                "REPLACE INTO metadata_copy (rowid, identity, shard_map) VALUES (1, ?, ?)", row
-            )
-        self.commit()
-        self._set_shard_map(shard_map)
-
-    def _set_shard_map(self, shard_map: ShardMap) -> None:
-        self.shard_map = shard_map
-        self.digests.set_shard_count(shard_map.shard_count)
-
-    def _encode_metadata(self, shard_map: ShardMap) -> tuple[bytes, bytes]:
-        return zlib.compress(self.identities[0].encode()), encode_shard_map(shard_map)
-
-    def commit_fences(self, fences: FenceTable) -> None:
-        """Also writes a copy for a salvage: without its fences, a data directory counts as new."""
-        encoded = zlib.compress(msgspec.msgpack.encode(fences), level=1)
-        with self._write_rows(2 * len(encoded)):
-            for table in ("fences", "fences_copy"):
-                self.connection.execute(f"CREATE TABLE IF NOT EXISTS {table} (fences BLOB)")
-                self.connection.execute(
-                    f"REPLACE INTO {table} (rowid, fences) VALUES (1, ?)", (encoded,)
-                )
-        self.commit()
-        self.fences = fences
-
-
-def decode_fences(compressed: bytes) -> FenceTable:
-    return msgspec.msgpack.decode(zlib.decompress(compressed), type=FenceTable)
 
 
 def decode_head(key: object, data: object, checksum: object) -> tuple[str, Head]:

@@ -16,6 +16,11 @@ class LogStatistics(msgspec.Struct, frozen=True, kw_only=True):
     is_full: bool
     write_error: str | None
     has_residue: bool
+    timeline: int = 0
+    is_frozen: bool = False
+    """The file waits for `stickymoe recover`, after an upgrade or an interrupted recovery."""
+    kept_files: list[str] = []
+    """The quarantined, original and unreadable logs in the data directory."""
     needs_confirmation: bool = False
     """Some shards wait for `rebalance --accept-data-loss`: see core/directory_trust.py."""
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.key_ranges import KeyRange, is_range_start
+from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError, RangeDigests
@@ -32,6 +33,7 @@ class DiskImage(NamedTuple):
     fences: Mapping = MappingProxyType({})
     unreadable_slots: frozenset = frozenset()
     directory_id: int = 0
+    metadata: ReplicaMetadata = ReplicaMetadata()
 
     def get_log(self, key):
         """Return (head, entries)."""
@@ -49,6 +51,7 @@ class MemoryStore:
         self.durable_image = image
         self.directory_id = image.directory_id
         self.fences = image.fences
+        self.metadata = image.metadata
         self.shard_map = image.shard_map
         self.digests = RangeDigests()
         self.damaged_keys = set()
@@ -147,9 +150,19 @@ class MemoryStore:
         self.fences = fences
         self.commit()
 
+    def commit_metadata(self, metadata):
+        self._check_writable()
+        self.metadata = metadata
+        self.commit()
+
     def commit(self):
         self.durable_image = DiskImage(
-            self.shard_map, dict(self._logs), self.fences, self.unreadable_slots, self.directory_id
+            self.shard_map,
+            dict(self._logs),
+            self.fences,
+            self.unreadable_slots,
+            self.directory_id,
+            self.metadata,
         )
 
     def has_uncommitted_writes(self):

@@ -77,6 +77,8 @@ class Accept(VoteRequest, frozen=True):
 class Purge(VoteRequest, frozen=True):
     """A tombstone is decided: erase the entries, and refuse all later proposals."""
 
+    deletion_time_s: int = 0
+
 
 class ProcessAge(Record, frozen=True):
     """The sender of a message, and its uptime when it sent it."""

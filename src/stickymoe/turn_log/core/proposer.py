@@ -39,7 +39,7 @@ class Proposer:
         self.home: str | None = None
         self.saved_on: list[str] = []
         self.full_replicas: list[str] = []
-        self.recovery_epoch = environment.shard_map.get_replicas(key).recovery_epoch
+        self.recovery_epoch = environment.shard_map.get_recovery_epoch(key)
         self.reset_count = 0  # How often a data loss has invalidated `entries`.
         self.reader = EntryReader(environment, key, self.recovery_epoch)
         self._has_quorum = False
@@ -74,7 +74,7 @@ class Proposer:
         await self._retry_operation(self._try_delete)
 
     def get_current_recovery_epoch(self) -> int:
-        return self._environment.shard_map.get_replicas(self._key).recovery_epoch
+        return self._environment.shard_map.get_recovery_epoch(self._key)
 
     def reset_history(self) -> None:
         """Forget the entries and the ballot: the replicas that held them may be lost."""
@@ -171,7 +171,7 @@ class Proposer:
         """
         heads = [vote.head for vote in quorum]
         if any(head.is_purged for head in heads):
-            return await self._try_purge()
+            return await self._try_purge(max(head.deletion_time_s for head in heads))
         self.home = max(heads, key=lambda head: head.home_ballot).home
         latest = max(quorum, key=lambda vote: vote.head.rank)
         if latest.head.digest == get_last_digest(self.entries):
@@ -214,15 +214,16 @@ class Proposer:
 
     async def _try_adopt(self, entries: list[Entry]) -> bool:
         """Record `entries`, which the latest quorum proved to be decided."""
-        if entries[-1].payload == TOMBSTONE:
-            return await self._try_purge()
+        if entries[-1].payload == TOMBSTONE:  # Ballot rounds follow the clock, in microseconds.
+            return await self._try_purge(self._environment.create_ballot(0).round // 10**6)
         self.entries, self.saved_on = entries, self._quorum_sites
         return True
 
-    async def _try_purge(self) -> bool:
+    async def _try_purge(self, deletion_time_s: int) -> bool:
         self._ballot = None
         holders = self._environment.shard_map.get_replicas(self._key).holders
-        if await self._send_requests(dict.fromkeys(holders, Purge(self._key))) is None:
+        request = Purge(self._key, deletion_time_s)
+        if await self._send_requests(dict.fromkeys(holders, request)) is None:
             return False
         self.entries, self.reader.decided_entries, self.is_deleted = [], [], True
         return True

@@ -82,6 +82,8 @@ class Head(Record, frozen=True):
     home: str | None = None
     home_ballot: Ballot = NO_BALLOT
     is_purged: bool = False
+    deletion_time_s: int = 0
+    """The Unix time of a purge. It is the last field, so all purged heads share a prefix."""
 
     @property
     def rank(self) -> tuple[int, Ballot]:
@@ -101,7 +103,8 @@ PURGED_HEAD = Head(is_purged=True)
 def merge_heads(first: Head, second: Head) -> Head:
     """Return the least upper bound of two replicas' heads for one key."""
     if first.is_purged or second.is_purged:
-        return PURGED_HEAD
+        time_s = max(first.deletion_time_s, second.deletion_time_s)
+        return Head(is_purged=True, deletion_time_s=time_s)
     hint = first if first.home_ballot >= second.home_ballot else second
     return msgspec.structs.replace(
         first if first.rank >= second.rank else second,

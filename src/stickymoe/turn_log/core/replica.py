@@ -52,6 +52,7 @@ class Replica:
         self.incarnation = incarnation
         self.store = store
         self.is_fenced = False
+        self.is_frozen = store.metadata.is_frozen(store.shard_map)
         self.shards: dict[int, ShardState] = dict(intact_shards or {})
         self._accept_order = AcceptOrder()
         self._index_shard_map(store.shard_map)
@@ -59,7 +60,7 @@ class Replica:
     def _index_shard_map(self, previous: ShardMap) -> None:
         shard_map, shards, shards_by_node = self.store.shard_map, {}, defaultdict(list)
         for shard, replicas in shard_map.shards.items():
-            if self.name not in replicas.holders:
+            if self.is_frozen or self.name not in replicas.holders:
                 continue
             if shard in self.shards and shard_map.has_same_replica(previous, shard, self.name):
                 shards[shard] = self.shards[shard]
@@ -104,7 +105,8 @@ class Replica:
         A new replica starts empty. One whose disk has missed a recovery withholds its copy, which
         may have another history.
         """
-        self._check_cluster_id(shard_map.cluster_id)
+        self._check_frozen()
+        self._check_cluster_id(shard_map.cluster_id ^ shard_map.timeline)
         previous = self.store.shard_map
         if shard_map.version <= previous.version:
             return
@@ -174,12 +176,16 @@ class Replica:
         for shard in obsolete_shards:
             self.shards[shard].trust.is_withheld = False
 
+    def _check_frozen(self) -> None:
+        if self.is_frozen:
+            raise UnavailableError(f"the turn log of {self.name} waits for `stickymoe recover`")
+
     def _check_cluster_id(self, cluster_id: int) -> None:
-        own_id = self.store.shard_map.cluster_id
+        own_id = self.store.shard_map.cluster_id ^ self.store.shard_map.timeline
         if cluster_id != own_id and UNKNOWN_SHARD_MAP.cluster_id not in (cluster_id, own_id):
             raise UnavailableError(
                 f"cluster_id={cluster_id:x} differs from {own_id:x} of node {self.name}: "
-                "their turn logs were created from different lists of nodes"
+                "their turn logs are of different clusters or timelines"
             )
 
     def list_awaited_peers(self) -> list[str]:
@@ -188,6 +194,7 @@ class Replica:
 
     def begin_sync(self, peer: str, has_other_fences: bool) -> SyncSession:
         """Register only where that can change something, so that a repair pass stays small."""
+        self._check_frozen()
         self._promote_partial_voters()
         shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, [])
         generations = {}
@@ -200,7 +207,7 @@ class Replica:
             messages.Register(
                 self.name,
                 self.incarnation,
-                shard_map.cluster_id,
+                shard_map.cluster_id ^ shard_map.timeline,
                 shard_map.version,
                 self._compute_fence_digest(peer),
                 generations,
@@ -265,7 +272,7 @@ class Replica:
 
     def erase_moved_shards(self) -> bool:
         """Erase some keys of the shards that moved away. Returns whether any may remain."""
-        return ranges.erase_other_shards(self.store, self.shards)
+        return not self.is_frozen and ranges.erase_other_shards(self.store, self.shards)
 
     def _check_session(self, session: SyncSession, shards: Iterable[int]) -> None:
         shards = list(shards)
@@ -312,6 +319,7 @@ class Replica:
         return cast(ResponseT, self._dispatch_request(request))
 
     def _dispatch_request(self, request: Request[Any]) -> object:
+        self._check_frozen()
         if self.is_fenced:
             raise UnavailableError(f"another process has taken over the node name {self.name}")
         match request:
@@ -412,7 +420,7 @@ class Replica:
         store, key = self.store, request.key
         state = self.shards.get(store.shard_map.get_shard(key))
         if state is not None and isinstance(request, messages.Purge):
-            acceptor.apply_purge(store, key)
+            acceptor.apply_purge(store, key, request.deletion_time_s)
         if state is None or not self._can_vote(state, request):
             return Vote(self.name, store.shard_map.get_replicas(key).epoch, is_full=store.is_full)
         head = store.get_head(key)
@@ -445,7 +453,8 @@ class Replica:
         return (
             state.is_caught_up(request.key, self.store.get_head)
             and self.name in state.replicas.members
-            and request.recovery_epoch == state.replicas.recovery_epoch
+            and request.recovery_epoch
+            == self.store.shard_map.timeline + state.replicas.recovery_epoch
             and request.key not in self.store.damaged_keys
             and not (request.needs_space and self.store.is_full)
         )

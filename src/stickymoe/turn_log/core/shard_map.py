@@ -129,6 +129,11 @@ class ShardMap(Record, frozen=True):
     shard_count: int = DEFAULT_SHARD_COUNT
     """A power of two, at most DEFAULT_SHARD_COUNT."""
     timeline: int = 0
+    """Only a recovery changes it. Replicas of different timelines exchange nothing."""
+    is_recovered: bool = False
+    """Whether the timeline began with the keys of earlier files."""
+    released_model: str = ""
+    """The fingerprint of the model of upgraded turns, whose records name none."""
 
     @property
     def log_key(self) -> str:
@@ -145,7 +150,11 @@ class ShardMap(Record, frozen=True):
 
     def get_recovery_version(self) -> int:
         """Return the last version that accepted a data loss in any shard, or 0."""
-        return max((replicas.recovery_epoch for replicas in self.shards.values()), default=0)
+        epochs = (replicas.recovery_epoch for replicas in self.shards.values())
+        return max([self.timeline if self.is_recovered else 0, *epochs])
+
+    def get_recovery_epoch(self, key: str) -> int:
+        return self.timeline + self.get_replicas(key).recovery_epoch
 
     def get_shard(self, key: str) -> int:
         return get_bucket_shard(get_bucket(key), self.shard_count)
@@ -187,15 +196,5 @@ def encode_shard_map(shard_map: ShardMap) -> bytes:
 
 
 def decode_shard_map(data: bytes) -> ShardMap:
-    """Raises zlib.error if `data` fails its checksum.
-
-    A map that was stored without epochs begins an epoch of every shard.
-    """
-    shard_map = msgspec.msgpack.decode(zlib.decompress(data), type=ShardMap)
-    shards = {
-        shard: replace(replicas, epoch=shard_map.version)
-        if replicas.epoch == NO_EPOCH
-        else replicas
-        for shard, replicas in shard_map.shards.items()
-    }
-    return replace(shard_map, shards=shards)
+    """Raises zlib.error if `data` fails its checksum."""
+    return msgspec.msgpack.decode(zlib.decompress(data), type=ShardMap)

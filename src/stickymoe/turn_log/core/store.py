@@ -8,6 +8,7 @@ from typing import Protocol
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.key_ranges import BucketRanges, KeyRange
+from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import Entry, Head
 from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, ShardMap, get_bucket_shard
 
@@ -78,6 +79,7 @@ class Store(Protocol):
     """Differs between a data directory and its copies."""
     shard_map: ShardMap
     fences: FenceTable
+    metadata: ReplicaMetadata
     digests: RangeDigests
     damaged_keys: set[str]
     damaged_shards: set[int]
@@ -125,3 +127,6 @@ class Store(Protocol):
 
     def commit_fences(self, fences: FenceTable) -> None:
         """Replace `fences` durably, before returning."""
+
+    def commit_metadata(self, metadata: ReplicaMetadata) -> None:
+        """Replace `metadata` durably, before returning."""

@@ -1,4 +1,4 @@
-"""Creates the shard map of a cluster whose disks are all empty, under a random `cluster_id`.
+"""Reports a log with another `cluster_id`, which a cluster draws when it starts on empty disks.
 
 Replicas refuse a peer with another id. So a log from before an earlier start on empty disks cannot
 mix its turns, tombstones and fences with the present ones.
@@ -7,56 +7,18 @@ mix its turns, tombstones and fences with the present ones.
 import asyncio
 import contextlib
 import logging
-import secrets
 from collections import defaultdict
-
-from msgspec.structs import replace
 
 from stickymoe.errors import ServiceError, UsageError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.core.messages import ExchangeMaps
-from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.core.shard_planner import create_shard_map
-from stickymoe.turn_log.node_environment import METHODS
-from stickymoe.turn_log.service import TurnLog, _get_locations
+from stickymoe.turn_log.service import TurnLog
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_S = 0.25
 CHECK_INTERVAL_S = 5.0
 CALL_TIMEOUT_S = 10.0
 GET_CLUSTER_ID: Method[None, int] = Method("turn_log.get_cluster_id", type(None), int)
-
-
-async def create_missing_shard_map(transport: Transport, turn_log: TurnLog) -> None:
-    """Install version 0 once every configured node has answered that it has no map.
-
-    A node that does not answer may hold the cluster's data. Only the first node creates the map.
-    """
-    config = transport.config
-    names = sorted(node.name for node in config.nodes)
-    cluster_id = secrets.randbits(63) + 1
-
-    async def exchange_maps(node: str, shard_map: ShardMap) -> ShardMap | None:
-        response: ShardMap | None = None
-        with contextlib.suppress(ServiceError):
-            request = ExchangeMaps(shard_map)
-            response = await transport.call(node, METHODS[ExchangeMaps], request, CALL_TIMEOUT_S)
-        return response
-
-    while config.name == names[0] and not turn_log.shard_map.shards:
-        for name in names:
-            if await exchange_maps(name, UNKNOWN_SHARD_MAP) != UNKNOWN_SHARD_MAP:
-                break
-        else:
-            topology = config.topology
-            shard_map = create_shard_map(
-                _get_locations(config), topology.log_shards, topology.get_log_replicas()
-            )
-            shard_map = replace(shard_map, cluster_id=cluster_id)
-            await asyncio.gather(*(exchange_maps(name, shard_map) for name in names))
-        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 class ClusterIdChecker:
@@ -85,8 +47,12 @@ class ClusterIdChecker:
                     if peer_id is None
                 ]
                 logger.warning(
-                    "no shard map yet: a cluster with empty disks starts once every node runs",
-                    extra={"unreachable_nodes": names},
+                    "no shard map yet: a cluster with empty disks starts once every node runs; "
+                    "kept files need `stickymoe upgrade` if original, and `stickymoe recover`",
+                    extra={
+                        "unreachable_nodes": names,
+                        "kept_files": self._turn_log.get_statistics().kept_files,
+                    },
                 )
             elif own_id in sites_by_id:
                 return

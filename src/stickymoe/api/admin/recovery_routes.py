@@ -1,0 +1,82 @@
+"""Lets `stickymoe recover` and `stickymoe upgrade --finish` act through a node."""
+
+import asyncio
+import reprlib
+
+from aiohttp import web
+
+from stickymoe.api.http.protocol import authenticate_admin, create_json_response, read_body
+from stickymoe.config.api_keys import KeyStore
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.errors import InvalidRequestError, UnavailableError, UsageError
+from stickymoe.schema import decode_request
+from stickymoe.turn_log.core.recovery.coordinator import Recovery
+from stickymoe.turn_log.recovery_schema import (
+    FINISH_UPGRADE_PATH,
+    RECOVER_PATH,
+    RecoveryOptions,
+    RecoveryStatus,
+)
+from stickymoe.turn_log.service import TurnLog
+
+RESPONSE_TIMEOUT_S = 2.0
+
+
+class RecoveryRoutes:
+    def __init__(self, key_store: KeyStore, config: NodeConfig, turn_log: TurnLog) -> None:
+        self._key_store = key_store
+        self._names = {name for node in config.nodes for name in (node.name, node.site)}
+        self._turn_log = turn_log
+        self._service = turn_log.recovery
+        self._latest: tuple[RecoveryOptions, Recovery, asyncio.Task[str | None]] | None = None
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post(RECOVER_PATH, self._advance_recovery),
+            web.post(FINISH_UPGRADE_PATH, self._finish_upgrade),
+        ]
+
+    async def _advance_recovery(self, request: web.Request) -> web.Response:
+        authenticate_admin(request, self._key_store)
+        options = decode_request(await read_body(request), RecoveryOptions)
+        locations = self._turn_log.shard_map.locations  # A restored map can name a removed site.
+        mapped_names = {*locations, *(location.site for location in locations.values())}
+        if unknown_names := set(options.lost) - self._names - mapped_names:
+            raise InvalidRequestError(f"unknown site or node {reprlib.repr(min(unknown_names))}")
+        if self._latest is not None and self._latest[0] != options:
+            self._latest[2].cancel()
+            self._latest = None
+        if self._latest is None:
+            recovery = self._service.create_recovery(
+                options.lost,
+                options.excluded,
+                options.accept_conflicts,
+                options.accept_data_loss,
+                lambda inventory: not options.only_if_blocked or inventory.is_blocked(),
+            )
+            self._latest = options, recovery, asyncio.create_task(_run_recovery(recovery))
+        _, recovery, task = self._latest
+        await asyncio.wait([task], timeout=RESPONSE_TIMEOUT_S)
+        error = None
+        if task.done():
+            error = "another recovery has replaced this one" if task.cancelled() else task.result()
+        return create_json_response(RecoveryStatus(task.done(), recovery.progress, error))
+
+    async def _finish_upgrade(self, request: web.Request) -> web.Response:
+        authenticate_admin(request, self._key_store)
+        try:
+            await self._service.finish_upgrade()
+        except UsageError as error:
+            raise InvalidRequestError(str(error)) from None
+        return create_json_response({})
+
+
+async def _run_recovery(recovery: Recovery) -> str | None:
+    """Return the reason for a refusal or a failure."""
+    try:
+        await recovery.run_phases()
+    except UsageError as error:
+        return str(error)
+    except UnavailableError as error:
+        return f"{error.message}. A recovery needs every node that --lost does not name"
+    return None

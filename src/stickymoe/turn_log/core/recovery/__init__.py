@@ -1,0 +1,1 @@
+"""Starts a new timeline from the merge of all log files. No other code chooses a history."""

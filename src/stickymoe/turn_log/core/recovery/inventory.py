@@ -1,0 +1,146 @@
+"""Decides from the files' summaries which of them belong to the latest history."""
+
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+
+from stickymoe.errors import UsageError
+from stickymoe.turn_log.core.marks import is_outdated
+from stickymoe.turn_log.core.recovery.messages import MAIN_FILE, DiskSummary, FileSummary
+from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ReplicaSet
+
+
+@dataclass(eq=False)
+class SourceFile:
+    node: str
+    name: str
+    summary: FileSummary
+    is_current: bool = False
+    """It is of the latest timeline, and no other file proves it to be an old copy."""
+    origin: int = 0
+    """Current files with equal values are known to have been written by one cluster."""
+
+    @property
+    def label(self) -> str:
+        return f"{self.node}/{self.name}" if self.name != MAIN_FILE else self.node
+
+
+class Inventory:
+    """`earlier_disks` supply the marks of peers, which a running node may raise at any time."""
+
+    def __init__(
+        self,
+        disks: Mapping[str, DiskSummary],
+        earlier_disks: Mapping[str, DiskSummary],
+        excluded_labels: Collection[str],
+    ) -> None:
+        self.disks = disks
+        files = _list_files(disks)
+        if unknown := set(excluded_labels) - {file.label for file in files}:
+            raise UsageError(f"--exclude {min(unknown)} names no running node and no log file")
+        self.excluded_files = [
+            file for file in files if file.node in excluded_labels or file.label in excluded_labels
+        ]
+        self.files = [file for file in files if file not in self.excluded_files]
+        excluded = {file.label for file in self.excluded_files}
+        witnesses = [file for file in _list_files(earlier_disks) if file.label not in excluded]
+        outdated_files = {file for file in self.files if _is_outdated(file, witnesses)}
+
+        def rank_file(file: SourceFile) -> tuple[int, bool, int]:
+            shard_map = file.summary.shard_map
+            return shard_map.timeline, file not in outdated_files, shard_map.version
+
+        mapped_files = [file for file in self.files if file.summary.shard_map.shards]
+        latest = max(mapped_files, key=rank_file, default=None)
+        self.shard_map = UNKNOWN_SHARD_MAP if latest is None else latest.summary.shard_map
+        for file in mapped_files:
+            is_latest = latest is not None and _has_same_timeline(file, latest)
+            file.is_current = is_latest and file not in outdated_files
+        self.current_files = [file for file in self.files if file.is_current]
+        _assign_origins(self.current_files)
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether this is a new cluster."""
+        return not any(
+            disk.unread_files
+            or any(file.shard_map.shards or file.segment_digests for file in disk.files)
+            for disk in self.disks.values()
+        )
+
+    @property
+    def is_upgrade(self) -> bool:
+        return any(file.summary.metadata.origin_ids is not None for file in self.current_files)
+
+    def get_replicas(self, key: str) -> ReplicaSet:
+        return self.shard_map.get_replicas(key)
+
+    def count_incomplete_shards(self) -> int:
+        """Count the shards whose acknowledged writes may all be missing from the files."""
+        return self._count_shards_without_quorum(self.current_files)
+
+    def is_blocked(self) -> bool:
+        """Return whether some shard cannot serve again without a recovery."""
+        active_files = [
+            file
+            for file in self.current_files
+            if file.name == MAIN_FILE and not file.summary.metadata.is_frozen(self.shard_map)
+        ]
+        return not self.is_empty and self._count_shards_without_quorum(active_files) > 0
+
+    def _count_shards_without_quorum(self, files: list[SourceFile]) -> int:
+        if not self.shard_map.shards:
+            return 0 if self.is_empty else self.shard_map.shard_count
+        nodes_by_shard = {shard: set[str]() for shard in self.shard_map.shards}
+        for file in files:
+            shard_map = file.summary.shard_map
+            for shard in nodes_by_shard.keys() & file.summary.metadata.marks.complete_shards:
+                if self.shard_map.has_same_replica(shard_map, shard, file.node):
+                    nodes_by_shard[shard].add(file.node)
+        return sum(
+            any(
+                len(nodes_by_shard[shard].intersection(members)) < replicas.quorum_size
+                for members in replicas.memberships
+            )
+            for shard, replicas in self.shard_map.shards.items()
+        )
+
+    def has_quorum(self, key: str, files: Iterable[SourceFile]) -> bool:
+        """Return whether `files` are at a quorum of the members of `key`."""
+        replicas = self.get_replicas(key)
+        return len({file.node for file in files} & {*replicas.members}) >= replicas.quorum_size
+
+
+def _list_files(disks: Mapping[str, DiskSummary]) -> list[SourceFile]:
+    return [
+        SourceFile(node, summary.name, summary)
+        for node, disk in disks.items()
+        for summary in disk.files
+    ]
+
+
+def _has_same_timeline(first: SourceFile, second: SourceFile) -> bool:
+    maps = first.summary.shard_map, second.summary.shard_map
+    return (maps[0].cluster_id, maps[0].timeline) == (maps[1].cluster_id, maps[1].timeline)
+
+
+def _is_outdated(file: SourceFile, witnesses: Iterable[SourceFile]) -> bool:
+    return any(
+        is_outdated(file.node, file.summary.metadata.marks, witness.summary.metadata.marks)
+        for witness in witnesses
+        if _has_same_timeline(file, witness)
+    )
+
+
+def _assign_origins(files: list[SourceFile]) -> None:
+    """An upgraded file may name no cluster, so only shared `origin_ids` connect it to others."""
+    groups: list[tuple[set[int], list[SourceFile]]] = []
+    for file in files:
+        if (origin_ids := file.summary.metadata.origin_ids) is not None:
+            ids, members = set(origin_ids), [file]
+            for group in [group for group in groups if group[0] & origin_ids]:
+                groups.remove(group)
+                ids, members = ids | group[0], members + group[1]
+            groups.append((ids, members))
+    for origin, (_, members) in enumerate(groups, 1):
+        for file in members:
+            file.origin = origin
