@@ -27,7 +27,7 @@ from stickymoe.model.registry import load_model
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "scenarios"
 # The topology, and a load at which 8a7cc97 fails as it does on 43 sites at 80 dialogues per core.
-SIZES = {"small": ("noisy-small-metro.toml", 80), "large": ("noisy-metro.toml", 80)}
+SIZES = {"small": ("noisy-small-metro.toml", 115), "large": ("noisy-metro.toml", 115)}
 BENCH_DEFAULTS = (
     f"--workload={SCENARIO_DIRECTORY / 'noisy-workload.toml'}",
     "--history-templates",

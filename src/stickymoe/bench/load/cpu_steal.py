@@ -19,6 +19,8 @@ from stickymoe.bench.load.throttle import open_pidfds, send_signal
 
 MEDIAN_STEAL_FRACTION, STEAL_SIGMA = 0.09, 0.73
 CORRELATION_TIME_S = 300.0
+# Only a runnable CPU's time counts as stolen, and a stall of one CPU delays the others' work.
+STALLED_TO_STOLEN_RATIO = 1.5
 MEAN_RUN_S = 0.02
 STALL_SIGMA, MAX_STALL_S = 1.0, 0.2
 UPDATE_INTERVAL_S = 1.0
@@ -72,7 +74,7 @@ def _run_stalls(
     while not stop_event.wait(events[0][0] - time.monotonic()):
         now = time.monotonic()
         while now >= update_time:
-            fractions = np.minimum(scale * next(schedule), 0.9)
+            fractions = np.minimum(scale * STALLED_TO_STOLEN_RATIO * next(schedule), 0.9)
             update_time += UPDATE_INTERVAL_S
         _, index, stall_start = events[0]
         send_signal([pidfds[index]], signal.SIGCONT if stall_start else signal.SIGSTOP)
