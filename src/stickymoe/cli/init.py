@@ -1,10 +1,12 @@
 """`stickymoe init`: writes the configuration and credentials of every node."""
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from stickymoe.cli import options
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT, assign_addresses
@@ -14,15 +16,30 @@ from stickymoe.cluster.locks import lock_directory
 from stickymoe.cluster.manifest import read_model_revision, update_manifest
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import write_json_file
-from stickymoe.config.node_config import HttpsConfig
-from stickymoe.config.topology import DEFAULT_TOPOLOGY_PATH, load_topology
+from stickymoe.config.node_config import HttpsConfig, NodeConfig, load_node_config
+from stickymoe.config.topology import DEFAULT_MODEL, DEFAULT_TOPOLOGY_PATH, Topology, load_topology
 from stickymoe.errors import UsageError
 
 
 def initialize_cluster(
-    topology_file: options.TopologyOption = DEFAULT_TOPOLOGY_PATH,
+    topology_file: Annotated[
+        Path | None,
+        typer.Option(
+            "--topology",
+            metavar="FILE",
+            help="Topology file.",
+            show_default="built-in one-metro.toml",
+        ),
+    ] = None,
     data_directory: options.DataDirectoryOption = options.DEFAULT_DATA_DIRECTORY,
-    base_port: options.BasePortOption = DEFAULT_BASE_PORT,
+    base_port: Annotated[
+        int | None,
+        typer.Option(
+            metavar="N",
+            help="First port. Each node uses three.",
+            show_default=str(DEFAULT_BASE_PORT),
+        ),
+    ] = None,
     model_name: options.ModelOption = None,
     https_certificate: Annotated[
         Path | None, typer.Option(metavar="FILE", help="PEM certificate chain's path on each node.")
@@ -30,20 +47,31 @@ def initialize_cluster(
     https_key: Annotated[
         Path | None, typer.Option(metavar="FILE", help="PEM private key's path on each node.")
     ] = None,
+    no_https: Annotated[bool, typer.Option("--no-https", help="Return to plain HTTP.")] = False,
     change_sites: Annotated[
         bool, typer.Option("--change-sites", help="Add or remove sites of the running cluster.")
     ] = False,
 ) -> None:
-    """Write each node's configuration and credentials. Existing keys and data are kept."""
+    """Write each node's configuration and credentials.
+
+    Run again, it keeps all keys and data, and the earlier value of each omitted option.
+    """
     from stickymoe.cluster.preflight import check_capacity
     from stickymoe.cluster.provision import provision_cluster, resolve_addresses
     from stickymoe.cluster.site_changes import check_shard_holders
     from stickymoe.model.registry import load_model, resolve_revision
 
     https = _create_https_config(https_certificate, https_key)
-    topology = load_topology(topology_file, model_name)
-    node_names = [address.name for address in assign_addresses(topology, base_port)]
+    if https is not None and no_https:
+        raise UsageError("--no-https excludes --https-certificate and --https-key")
     directory = ClusterDirectory(data_directory)
+    earlier = _load_earlier_config(directory)
+    topology = _select_topology(topology_file, model_name, earlier)
+    if earlier is not None:
+        https = None if no_https else https or earlier.https
+    if base_port is None:
+        base_port = min(node.http_port for node in earlier.nodes) if earlier else DEFAULT_BASE_PORT
+    node_names = [address.name for address in assign_addresses(topology, base_port)]
     revision = read_model_revision(directory, topology.model)
     model = load_model(topology.model, revision)
     revision = revision or resolve_revision(topology.model)
@@ -66,6 +94,26 @@ def initialize_cluster(
     print(f"Client addresses and keys: {directory.cluster_file}")
     if https is None and topology.sites[0].hosts:
         typer.echo("warning: the API uses plain HTTP; see --https-certificate", err=True)
+
+
+def _load_earlier_config(directory: ClusterDirectory) -> NodeConfig | None:
+    """The files of removed nodes remain, so the latest one has the settings."""
+    paths = sorted(directory.list_config_files(), key=lambda path: -path.stat().st_mtime_ns)
+    for path in paths:
+        with suppress(UsageError):
+            return load_node_config(path)
+    return None
+
+
+def _select_topology(
+    topology_file: Path | None, model_name: str | None, earlier: NodeConfig | None
+) -> Topology:
+    topology = load_topology(topology_file or DEFAULT_TOPOLOGY_PATH, model_name)
+    if earlier is None:
+        return topology
+    has_model = model_name is not None or topology.model != DEFAULT_MODEL
+    model = topology.model if has_model else earlier.topology.model
+    return replace(topology if topology_file else earlier.topology, model=model)
 
 
 def _refuse_local_cluster(directory: ClusterDirectory) -> None:
