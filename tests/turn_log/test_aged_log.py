@@ -76,7 +76,7 @@ def test_hidden_key_is_detected_after_a_rollback_and_a_copy(log_file, store):
 
 
 def test_keys_with_equal_hashes_are_distinct(tmp_path, monkeypatch):
-    monkeypatch.setattr(key_hashes, "_hash_key", lambda _key: 1)
+    monkeypatch.setattr(key_hashes.KeyHashes, "_hash_key", lambda _hashes, _key: 1)
     with closing(create_log_file(tmp_path).open_store()) as store:
         monkeypatch.setattr(sqlite_store, "get_bucket", lambda _key: BUCKET)
         for key, head in [("hidden", PURGED_HEAD), ("erased", PURGED_HEAD), ("erased", EMPTY_HEAD)]:

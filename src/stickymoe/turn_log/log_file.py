@@ -33,6 +33,7 @@ from stickymoe.turn_log.salvage import copy_intact_records, read_identity
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import PageReader, open_pages
 from stickymoe.turn_log.sqlite_store import SqliteStore
+from stickymoe.turn_log.start_cache import load_start_cache, save_start_cache, take_start_cache
 
 logger = logging.getLogger(__name__)
 
@@ -70,6 +71,13 @@ class LogFile:
                 self.report_damage(str(error))
             self.rename_corrupt_file()
             return self._open_verified_store()
+
+    def close_store(self, store: SqliteStore) -> None:
+        """Close `store`, which has no known damage, and prepare a fast start."""
+        store.roll_back()
+        store.close()
+        with suppress(OSError):
+            save_start_cache(self.path, store)
 
     def has_earlier_format(self) -> bool:
         with translate_errors():
@@ -237,10 +245,14 @@ class LogFile:
             delete_database(self._copy_path)
         with translate_errors(), ExitStack() as cleanup:
             self.classify_corrupt_file()
+            start_cache = take_start_cache(self.path)
             store = cleanup.enter_context(closing(SqliteStore(self.path)))
             self.path.chmod(0o600)
             store.load_metadata(self._identity)
-            store.load_digests()
+            if start_cache is None:
+                store.load_digests()
+            else:
+                load_start_cache(store, start_cache)
             is_new = store.shard_map == UNKNOWN_SHARD_MAP and not self.list_quarantined()
             if is_new and (shard_map := self._create_initial_map()) != UNKNOWN_SHARD_MAP:
                 store.commit_shard_map(shard_map)

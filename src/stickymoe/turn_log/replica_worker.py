@@ -217,7 +217,7 @@ class ReplicaWorker:
             if not self.status.incarnation:  # Its job opens the file, and has no stall detection.
                 self._drain_task.cancel()
             await asyncio.wait([self._drain_task])
-        self._thread.submit_function(self._close_replica)
+        self._thread.submit_function(self._close_for_restart)
         self._thread.submit_function(self._log_file.close_quarantined)
         await self._thread.close()
 
@@ -384,6 +384,12 @@ class ReplicaWorker:
                 self._open_error = str(error)
                 self._next_open_s = time.monotonic() + REOPEN_INTERVAL_S
         raise UnavailableError(self._open_error)
+
+    def _close_for_restart(self) -> None:
+        if self._replica is not None and not (self.structural_damage or self.find_damaged_shards()):
+            self._replica = None
+            self._log_file.close_store(self.store)
+        self._close_replica()
 
     def _close_replica(self) -> None:
         if self._replica is not None:

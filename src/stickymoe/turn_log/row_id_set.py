@@ -10,6 +10,12 @@ class RowIdSet:
     def __init__(self) -> None:
         self._chunks: dict[int, array[int]] = {}
 
+    def encode_chunks(self) -> dict[int, bytes]:
+        return {index: offsets.tobytes() for index, offsets in self._chunks.items()}
+
+    def load_chunks(self, chunks: dict[int, bytes]) -> None:
+        self._chunks = {index: array("H", data) for index, data in chunks.items()}
+
     def set_membership(self, row_id: int, is_member: bool) -> None:
         chunk_index, offset = divmod(row_id, _CHUNK_SIZE)
         offsets = self._chunks.setdefault(chunk_index, array("H"))
