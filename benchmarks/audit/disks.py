@@ -10,13 +10,10 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
-import msgspec
-
-from benchmarks.audit.openai_checker import OPENAI_METHODS, ClaimLogs
+from benchmarks.audit.openai_checker import OPENAI_METHODS
 from benchmarks.audit.record import Finding, Operation
 from benchmarks.audit.stored_text import append_decompressed_text
 from stickymoe.bench.history import MIN_SAVED_SITES
-from stickymoe.dialogues.request_claims import Claim
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.store import DamagedEntriesError
@@ -37,7 +34,6 @@ class SiteDisk:
     damaged_keys: set[str] = field(default_factory=set)
     keys_with_text: set[str] = field(default_factory=set)
     shard_maps: list[ShardMap] = field(default_factory=list)
-    claim_logs: list[tuple[str, list[Claim]]] = field(default_factory=list)
 
     @cached_property
     def _turns_without_digests(self) -> set[tuple[str, int, str]]:
@@ -68,7 +64,6 @@ def read_site_disk(
     data_directories: Iterable[Path],
     dialogue_keys: Collection[str],
     was_corrupted: bool,
-    claim_keys: Collection[str] = (),
 ) -> SiteDisk:
     """Read copies of the files, so that recovering the write-ahead log is left to the node."""
     disk = SiteDisk()
@@ -83,16 +78,11 @@ def read_site_disk(
             # A node keeps both files from finding injected damage until it is repaired.
             for name in [LOG_FILE_NAME, CORRUPT_FILE_NAME] if was_corrupted else [LOG_FILE_NAME]:
                 if (path := Path(copy_directory, name)).exists():
-                    _read_log_file(path, dialogue_keys, claim_keys, disk)
+                    _read_log_file(path, dialogue_keys, disk)
     return disk
 
 
-def _read_log_file(
-    path: Path,
-    dialogue_keys: Collection[str],
-    claim_keys: Collection[str],
-    disk: SiteDisk,
-) -> None:
+def _read_log_file(path: Path, dialogue_keys: Collection[str], disk: SiteDisk) -> None:
     with (
         contextlib.suppress(CorruptLogError),
         translate_errors(),
@@ -102,11 +92,6 @@ def _read_log_file(
         disk.shard_maps.append(store.shard_map)
         for dialogue_key in dialogue_keys:
             _read_dialogue(store, dialogue_key, disk)
-        for claim_key in claim_keys:
-            with contextlib.suppress(DamagedEntriesError):
-                payloads = (entry.payload for entry in store.get_entries(claim_key, 0))
-                claims = [msgspec.msgpack.decode(item, type=Claim) for item in payloads if item]
-                disk.claim_logs.append((claim_key, claims))
 
 
 def _read_dialogue(store: SqliteStore, dialogue_key: str, disk: SiteDisk) -> None:
@@ -120,11 +105,6 @@ def _read_dialogue(store: SqliteStore, dialogue_key: str, disk: SiteDisk) -> Non
         if entry.payload:
             record = decode_record(entry.payload)
             disk.turns.add((dialogue_key, index, record.reply, record.state_digest))
-
-
-def merge_claim_logs(disks: Iterable[SiteDisk]) -> ClaimLogs:
-    logs = [log for disk in disks for log in disk.claim_logs]
-    return dict(sorted(logs, key=lambda log: len(log[1])))
 
 
 def list_completions(operations: Sequence[Operation]) -> list[Operation]:

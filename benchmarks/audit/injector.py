@@ -8,7 +8,6 @@ import resource
 import shutil
 import signal
 import time
-from collections.abc import Collection
 from pathlib import Path
 
 import numpy as np
@@ -115,15 +114,12 @@ class FaultInjector:
                 self._set_file_size_limit(site, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
         fault.end_s = time.monotonic()
 
-    def read_disk(
-        self, site: str, completions: list[Operation], claim_keys: Collection[str] = ()
-    ) -> SiteDisk:
+    def read_disk(self, site: str, completions: list[Operation]) -> SiteDisk:
         dialogue_keys = {item.dialogue_key for item in completions}
         return read_site_disk(
             self.list_data_directories(site),
             dialogue_keys,
             site in self.corrupted_sites,
-            claim_keys,
         )
 
     def _check_recent_turns(self, site: str) -> None:

@@ -14,26 +14,19 @@ from msgspec.structs import replace
 from benchmarks.audit.checker import POSSIBLY_APPLIED_OUTCOMES, check_status, is_saved_request
 from benchmarks.audit.clients import RETRYABLE_OUTCOMES
 from benchmarks.audit.record import FRESH_SEED, Finding, Operation
-from stickymoe.dialogues.chat import REFUSALS
-from stickymoe.dialogues.request_claims import Claim, build_claim_key
 from stickymoe.schema import Turn, TurnRequest
 
 # The API names no sites. `disks.check_all_disks` counts the sites that have the turn.
 UNNAMED_SITES = ["unnamed site 1", "unnamed site 2"]
 OPENAI_METHODS = ("POST", "GET_RESPONSE")
-UNANSWERED_OUTCOMES = ("no_response", "disconnected")
 # From aiohttp's ClientConnectorError. No node has received such an attempt.
 UNSENT_REQUEST_MESSAGE = "Cannot connect to host"
 
 Histories = Mapping[str, Sequence[Turn]]
 """The longest history that a GET returned, by dialogue key."""
-ClaimLogs = Mapping[str, Sequence[Claim]]
-"""The longest log of an Idempotency-Key on any disk, by claim key."""
 
 
-def convert_posts(
-    operations: Sequence[Operation], claim_logs: ClaimLogs | None = None
-) -> tuple[list[Operation], list[Finding]]:
+def convert_posts(operations: Sequence[Operation]) -> tuple[list[Operation], list[Finding]]:
     """Return only PUT, GET and DELETE operations, and the violations that those cannot show."""
     histories: dict[str, Sequence[Turn]] = defaultdict(list)
     for item in operations:
@@ -61,12 +54,11 @@ def convert_posts(
         first = next((item for item in attempts if item.event), None)
         if key and first:
             saved_s = min(item.end_s for item in attempts if item.event)
-            claims = (claim_logs or {}).get(build_claim_key(tenant, key.encode()), ())
-            refusals = _list_other_refusals(first, posts_by_key[tenant, key], claims)
+            rivals = _list_rival_attempts(first, posts_by_key[tenant, key])
             converted += (
                 _convert_attempt(item, first.dialogue_id, first.index, histories)
                 for item in attempts
-                if item.start_s >= saved_s or not _was_key_held(item, refusals)
+                if item.start_s >= saved_s or not _was_key_held(item, rivals)
             )
         elif not (key and attempts[-1].outcome == "turn_conflict"):
             dialogue_ids = named_ids[tenant, conversation] | unnamed_ids[tenant, attempts[0].user]
@@ -75,43 +67,20 @@ def convert_posts(
     return sorted(converted, key=lambda item: item.start_s), findings
 
 
-def list_conflicting_claim_keys(operations: Iterable[Operation]) -> set[str]:
-    return {
-        build_claim_key(item.tenant, item.idempotency_key.encode())
-        for item in operations
-        if item.idempotency_key and item.outcome == "turn_conflict"
-    }
-
-
-def _list_other_refusals(
-    saved: Operation, posts: Iterable[Operation], claims: Sequence[Claim]
-) -> list[Operation]:
-    """Return the attempts of other requests with the key of `saved` that may have released it.
-
-    A release names no attempt that a client knows. So attempts without a response count only if
-    `claims` has a release for each of them and for each refusal. A crash leaves no release.
-    """
-    others = [
+def _list_rival_attempts(saved: Operation, posts: Iterable[Operation]) -> list[Operation]:
+    """Return the attempts of other requests with the key of `saved` that a node has received."""
+    return [
         item
         for item in posts
         if replace(item.request, stream=saved.request.stream) != saved.request
         and UNSENT_REQUEST_MESSAGE not in item.error_message
     ]
-    refusals = [item for item in others if item.outcome == "busy"]
-    release_count = sum(
-        claim.is_released and claim.request_digest != claims[-1].request_digest for claim in claims
-    )
-    releasing_outcomes = {*UNANSWERED_OUTCOMES, *(error_type.code for error_type in REFUSALS)}
-    earlier = [item for item in others if item.start_s < saved.end_s]
-    if release_count >= sum(item.outcome in releasing_outcomes for item in earlier):
-        refusals += (item for item in earlier if item.outcome in UNANSWERED_OUTCOMES)
-    return refusals
 
 
-def _was_key_held(attempt: Operation, refusals: Iterable[Operation]) -> bool:
-    """A different request holds the Idempotency-Key until it gets `busy`, and then frees it."""
+def _was_key_held(attempt: Operation, rivals: Iterable[Operation]) -> bool:
+    """A different request holds the Idempotency-Key while it runs, and frees it unless saved."""
     return (attempt.outcome, attempt.dialogue_id) == ("turn_conflict", "") and any(
-        item.start_s < attempt.end_s and attempt.start_s < item.end_s for item in refusals
+        item.start_s < attempt.end_s and attempt.start_s < item.end_s for item in rivals
     )
 
 
@@ -130,7 +99,7 @@ def _check_idempotency_keys(requests: Sequence[Sequence[Operation]]) -> Iterator
     served_counts = Counter(
         (attempts[0].tenant, attempts[0].idempotency_key)
         for attempts in requests
-        if any(item.idempotency_key and item.dialogue_id for item in attempts)
+        if any(item.idempotency_key and item.event for item in attempts)
     )
     for (tenant, key), count in served_counts.items():
         if count > 1:
@@ -144,11 +113,8 @@ def _check_idempotency_keys(requests: Sequence[Sequence[Operation]]) -> Iterator
             yield Finding(
                 "doubled", last.tenant, f"Idempotency-Key={last.idempotency_key} is at {positions}"
             )
-        # A 409 before any response named a dialogue means that the key has another request.
         has_key_conflict = (
-            last.outcome == "turn_conflict"
-            and not any(item.dialogue_id for item in attempts)
-            and served_counts[last.tenant, last.idempotency_key]
+            last.outcome == "turn_conflict" and served_counts[last.tenant, last.idempotency_key]
         )
         # A client itself reports a request whose retries time out.
         if not (positions or has_key_conflict or last.outcome in RETRYABLE_OUTCOMES):
@@ -229,6 +195,4 @@ def _convert_attempt(
     if put.event:
         digest = saved_turn.state_digest if saved_turn else ""
         put.event = replace(put.event, state_digest=digest, saved_on=UNNAMED_SITES)
-    if put.outcome == "turn_conflict" and attempt.dialogue_id:
-        put.outcome = "disconnected"  # The stream lost its first position; a retry branches.
     return put

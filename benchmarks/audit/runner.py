@@ -25,14 +25,14 @@ from benchmarks.audit.coverage import (
     sample_nodes,
 )
 from benchmarks.audit.deletions import DELETION_ACTION, DeletionRound
-from benchmarks.audit.disks import check_all_disks, list_completions, merge_claim_logs
+from benchmarks.audit.disks import check_all_disks, list_completions
 from benchmarks.audit.full_disks import FILL_ACTION, FullDiskRound, mount_data_directories
 from benchmarks.audit.injector import FaultInjector
 from benchmarks.audit.kernel_caches import KERNEL_DAMAGE_ACTION, KernelCacheRound
 from benchmarks.audit.load import generate_load
 from benchmarks.audit.log_repairs import DAMAGE_ACTION, LogRepairRound
 from benchmarks.audit.nodes import check_node_logs, check_nodes_are_idle
-from benchmarks.audit.openai_checker import ClaimLogs, convert_posts, list_conflicting_claim_keys
+from benchmarks.audit.openai_checker import convert_posts
 from benchmarks.audit.partial_partitions import HOME_PARTITION_ACTION, PartialPartitionRound
 from benchmarks.audit.proxy import LinkProxy, run_link_proxy
 from benchmarks.audit.purge import check_purge
@@ -150,8 +150,7 @@ async def audit_local_cluster(
         cluster.kill(*cluster.sites)
         operations, _ = convert_posts(convert_user_deletions(recorder.operations))
         completions = list_completions(operations)
-        claim_keys = list_conflicting_claim_keys(recorder.operations)
-        disks = {site: injector.read_disk(site, completions, claim_keys) for site in cluster.sites}
+        disks = {site: injector.read_disk(site, completions) for site in cluster.sites}
         findings += check_all_disks(
             disks, operations, injector.corrupted_sites, injector.rebalance_end_s
         )
@@ -160,8 +159,7 @@ async def audit_local_cluster(
         coverage["nodes that became slow without a slowdown"] = count_unexpected_slow_nodes(
             cluster, injector.faults
         )
-    claim_logs = merge_claim_logs(disks.values())
-    return _create_report(recorder, injector.faults, findings, coverage, options, claim_logs)
+    return _create_report(recorder, injector.faults, findings, coverage, options)
 
 
 async def audit_running_cluster(
@@ -281,22 +279,19 @@ async def read_all_dialogues(recorder: Recorder, rng: random.Random) -> None:
     await run_bounded(read_dialogue, sorted(keys), READ_CONCURRENCY)
 
 
-def check_record(recorder: Recorder, claim_logs: ClaimLogs | None = None) -> list[Finding]:
+def check_record(recorder: Recorder) -> list[Finding]:
     """Call after `read_all_dialogues`."""
     model_name, max_context_tokens = recorder.cluster.model, recorder.max_context_tokens
-    return recorder.findings + check_operations(
-        recorder.operations, model_name, max_context_tokens, claim_logs
-    )
+    return recorder.findings + check_operations(recorder.operations, model_name, max_context_tokens)
 
 
 def check_operations(
     operations: Sequence[Operation],
     model_name: str,
     max_context_tokens: int,
-    claim_logs: ClaimLogs | None = None,
 ) -> list[Finding]:
     operations = convert_user_deletions(operations)
-    converted, findings = convert_posts(operations, claim_logs)
+    converted, findings = convert_posts(operations)
     findings += check_tenant_isolation(operations)
     findings += check_conversations(operations, load_model(model_name).tokenizer.encode_text)
     dialogues = list(group_by_dialogue(converted).values())
@@ -311,7 +306,6 @@ def _create_report(
     findings: list[Finding],
     coverage: Counter[str],
     options: AuditOptions,
-    claim_logs: ClaimLogs,
 ) -> Report:
     outcomes = Counter(f"{item.method} {item.outcome}" for item in recorder.operations)
     turns = {
@@ -331,5 +325,5 @@ def _create_report(
         faults=dict(Counter(fault.action for fault in faults)),
         faults_in_phase=sum(fault.phase == fault.observed_phase for fault in faults),
         coverage=dict(sorted((coverage + count_responses(recorder.operations, faults)).items())),
-        findings=findings + check_record(recorder, claim_logs),
+        findings=findings + check_record(recorder),
     )

@@ -52,11 +52,11 @@ def create_delete(outcome="ok"):
     return Operation("DELETE", "d", "node", outcome=outcome)
 
 
-def check_sequence(*operations, claim_logs=None):
+def check_sequence(*operations):
     """Return the kinds of violation in `operations`, run one after another."""
     record = [
         replace(operation, start_s=index, end_s=operation.end_s or index + 0.5)
         for index, operation in enumerate(operations)
     ]
-    findings = check_operations(record, "synthetic-small", CONTEXT_LIMIT, claim_logs)
+    findings = check_operations(record, "synthetic-small", CONTEXT_LIMIT)
     return {finding.kind for finding in findings}

@@ -15,6 +15,8 @@ from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.dialogues.balancing.balancer import LOAD_TOPIC
 from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.model.chat_input import to_chat_input
+from stickymoe.model.prompt import encode_messages
 from stickymoe.model.registry import load_model
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import TurnRequest
@@ -255,9 +257,7 @@ async def verify_history(node, dialogue_id, turn_count):
     assert [turn.index for turn in turns] == list(range(turn_count))
     context_ids = []
     for turn in turns:
-        context_ids.extend(
-            MODEL.tokenizer.encode_prompt(turn.message, turn.system, turn.index == 0)
-        )
+        context_ids.extend(encode_messages(MODEL, to_chat_input(turn).messages, turn.index == 0))
         sampling = SamplingParams(
             turn.max_tokens, turn.temperature, turn.top_p, turn.seed, turn.ignore_eos
         )

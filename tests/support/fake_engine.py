@@ -20,7 +20,8 @@ def compute_reply(context_ids, sampling):
 
 
 class FakeGeneration:
-    def __init__(self, generate):
+    def __init__(self, cache_key, generate):
+        self.cache_key = cache_key
         self.stop_token_count = None
         self.task = asyncio.create_task(generate(self))
 
@@ -75,11 +76,23 @@ class FakeEngine:
         if self.refusal is not None:
             raise copy.copy(self.refusal)
         self.requests.append(request)
-        self.generations.append(FakeGeneration(partial(self._generate_tokens, request, on_tokens)))
+        generate = partial(self._generate_tokens, request, on_tokens)
+        self.generations.append(FakeGeneration(request.cache_key, generate))
         return self.generations[-1]
 
     def drop_cache(self, cache_key):
         self.caches.pop(cache_key, None)
+
+    def rename_cache(self, cache_key, new_key, token_count):
+        if cache_key not in self.caches or self.is_using_cache(cache_key):
+            return False
+        self.caches[new_key] = self.caches.pop(cache_key)[:token_count]
+        return True
+
+    def is_using_cache(self, cache_key):
+        return any(
+            item.cache_key == cache_key and not item.task.done() for item in self.generations
+        )
 
     def get_load(self):
         return EngineLoad(
@@ -93,7 +106,8 @@ class FakeEngine:
 
     async def _generate_tokens(self, request, on_tokens, generation):
         context_ids = request.prompt_token_ids.tolist()
-        matches = map(operator.eq, self.caches.get(request.cache_key, []), context_ids)
+        parent_ids = self.caches.get(request.parent_cache_key, [])[: request.parent_token_count]
+        matches = map(operator.eq, self.caches.get(request.cache_key, parent_ids), context_ids)
         cached_count = sum(itertools.takewhile(bool, matches))
         self.standby_keys.discard(request.cache_key)
         cache = self.caches[request.cache_key] = list(context_ids)

@@ -11,10 +11,6 @@ from stickymoe.dialogues.messages import Redirect
 from stickymoe.schema import CompleteEvent
 
 
-class Started(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
-    """The home has confirmed the turns before this one. Only OpenAI requests need it."""
-
-
 class KeepAlive(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     """The turn is admitted, and has no new token yet."""
 
@@ -35,7 +31,7 @@ class Saved(msgspec.Struct, frozen=True, array_like=True, tag=3):
     token_ids: list[int]
 
 
-TurnEvent = Started | KeepAlive | Tokens
+TurnEvent = KeepAlive | Tokens
 TurnOutcome = Saved | Redirect
 
 EventSink = Callable[[TurnEvent], None]

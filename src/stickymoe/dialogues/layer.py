@@ -2,26 +2,24 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
-from stickymoe.dialogues.chat import ChatService
+from stickymoe.dialogues.entry.chat_service import ChatService
 from stickymoe.dialogues.entry.health import describe_outage
 from stickymoe.dialogues.entry.router import TurnRouter
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.entry.shedding import TurnShedder
 from stickymoe.dialogues.erasure.deletion import CachePurger, DialogueDeleter
 from stickymoe.dialogues.erasure.retention import RetentionSweeper
-from stickymoe.dialogues.history_index import HistoryIndex
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
+from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.standby import StandbyCaches
-from stickymoe.dialogues.legacy_index import LegacyIndex
 from stickymoe.dialogues.migration.cache_recovery import CacheRecovery
 from stickymoe.dialogues.migration.drain import Drainer
 from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
-from stickymoe.dialogues.record_writer import RecordWriter
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.storage.records import HistoryCodec
@@ -61,7 +59,6 @@ class DialogueLayer:
         costs = CopyCosts(config, model.config)
         standby = StandbyCaches(config, self.balancer, caches, copier, costs, tasks)
         self.clock = clock = ClusterClock(transport, membership)
-        record_writer = RecordWriter(turn_log, transport, membership)
         self.home = Home(
             config,
             codec,
@@ -70,9 +67,9 @@ class DialogueLayer:
             turn_log,
             self.balancer,
             standby,
+            ConversationHints(transport, membership, turn_log),
             clock,
             tasks,
-            record_writer,
         )
         self.home.user_index.connect_peers(transport, membership)
         watches = WatchClient(
@@ -88,14 +85,9 @@ class DialogueLayer:
         )
         self._deleter = DialogueDeleter(self.home)
         self.retention = RetentionSweeper(turn_log, clock, transport)
-        self._rebuilder = IndexRebuilder(config.name, turn_log, self._reindex_dialogue)
+        self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
-        self.legacy_index = LegacyIndex(
-            config.name, turn_log, self.home.user_index, self.home.openai_tenants, record_writer
-        )
-        self.chat_service = ChatService(
-            self.service, HistoryIndex(turn_log, record_writer), self.legacy_index
-        )
+        self.chat_service = ChatService(self.service, codec, self._rebuilder)
         self.drainer = Drainer(
             self.home,
             self.balancer,
@@ -118,7 +110,6 @@ class DialogueLayer:
             tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
             tasks.create_task(self._rebuilder.rebuild_after_recoveries())
-            tasks.create_task(self.legacy_index.index_local_dialogues())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
             tasks.create_task(self.drainer.move_dialogues_while_saturated())
 
@@ -144,8 +135,3 @@ class DialogueLayer:
             "outage": self.describe_outage(),
             "drain": self.drainer.get_status(),
         }
-
-    async def _reindex_dialogue(self, user_keys: Iterable[str], key: str) -> None:
-        await self.home.user_index.add_dialogue(user_keys, key)
-        await self.chat_service.reindex_dialogue(key)
-        await self.legacy_index.index_prompts(key)

@@ -165,6 +165,14 @@ class Engine:
         if generation := self._last_generations.get(cache_key):
             generation.task.add_done_callback(drop_state)  # Its sequence may not have started yet.
 
+    def rename_cache(self, cache_key: str, new_key: str, token_count: int) -> bool:
+        is_idle = self._last_generations.keys().isdisjoint((cache_key, new_key))
+        if not (is_idle and self._kv_cache.rename(cache_key, new_key, token_count)):
+            return False
+        self._executor.drafts.rename_residuals(cache_key, new_key)
+        self._parts.paused_replies.discard_reply(cache_key)
+        return True
+
     def start_cache_epoch(self, epoch: str) -> None:
         """Discard all KV, and fail the turns and segments that are using any."""
         self._kv_cache.start_epoch(epoch)

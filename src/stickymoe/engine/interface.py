@@ -135,6 +135,9 @@ class InferenceEngine(Protocol):
 
     def drop_cache(self, cache_key: str) -> None: ...
 
+    def rename_cache(self, cache_key: str, new_key: str, token_count: int) -> bool:
+        """Keep the first `token_count` tokens as `new_key`. False: it is missing or in use."""
+
     def get_load(self) -> EngineLoad: ...
 
     def get_statistics(self) -> dict[str, int]:

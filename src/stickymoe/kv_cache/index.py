@@ -208,6 +208,23 @@ class CacheIndex:
         self._add_entry(entry)
         return entry
 
+    def rename(self, key: str, new_key: str, token_count: int) -> bool:
+        """Keep the first `token_count` tokens of an idle entry, replacing any idle `new_key`."""
+        if key not in self.entries or key in self.leases or new_key in self.leases:
+            return False
+        self.drop(new_key)
+        entry = self.entries.pop(key)
+        self._dequeue_entry(entry)
+        self.on_key_removed(key)
+        entry.key, entry.version = new_key, random.getrandbits(63)
+        if token_count < len(entry.token_ids):
+            entry.truncate_tokens(token_count)
+            self._limit_write(entry, round_down_to_block(token_count))
+            self._free_blocks(entry, count_blocks(token_count))
+        self._add_entry(entry)
+        self._requeue_entry(entry)
+        return True
+
     def add_recovered_entry(self, entry: CacheEntry) -> None:
         """Add an entry that is only on disk, replacing any other of the same key."""
         assert entry.file is not None
@@ -221,6 +238,9 @@ class CacheIndex:
         if entry := self.entries.get(key):
             entry.is_standby = is_standby
             self._requeue_entry(entry)
+
+    def is_writing(self, entry: CacheEntry) -> bool:
+        return self._write is not None and self._write.entry is entry
 
     def require_writes(self) -> None:
         """Make every unsaved cache due for a write, at the expense of the idlest files."""

@@ -9,7 +9,6 @@ import aiohttp
 import pytest
 
 from stickymoe.api.openai import reply_writer
-from stickymoe.dialogues.chat import ChatService
 from stickymoe.errors import UnavailableError
 from tests.support.nginx import NGINX_PATH, run_nginx
 from tests.support.openai_clients import build_messages
@@ -89,24 +88,10 @@ async def test_late_failure_is_a_status_unless_padding_has_begun(cluster, monkey
     assert list(map(type, errors)) == [UnavailableError] + [aiohttp.ClientPayloadError] * 3
 
 
-async def test_padding_waits_for_the_history_lookup(cluster, monkeypatch):
-    monkeypatch.setattr("stickymoe.api.http.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
-    continue_history = ChatService.continue_history
-
-    async def continue_after_delay(*arguments):
-        await asyncio.sleep(0.05)
-        return await continue_history(*arguments)
-
-    monkeypatch.setattr(ChatService, "continue_history", continue_after_delay)
-    turns = start_turns(cluster, cluster.nodes[0].url)
-    await finish_turns(cluster, turns)
-
-
 async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cluster, monkeypatch):
     """An SDK retries a connection error, which would save the deleted history again."""
     cluster.configure_engines(forced_reply=REPLY.encode())
     node = cluster.nodes[0]
-    dialogue_id = await send_turn(cluster, node.url, REQUESTS[1])
     monkeypatch.setattr("stickymoe.api.http.unstreamed_reply.PADDING_INTERVAL_S", 0.001)
     cluster.configure_engines(token_limit=5)
     async with cluster.session.post(
@@ -115,7 +100,7 @@ async def test_a_deletion_ends_a_padded_completion_without_a_connection_error(cl
         headers={"Authorization": "Bearer alice"},
     ) as response:
         await wait_until_started(cluster)
-        await node.client.delete_dialogue(dialogue_id)
+        await node.client.delete_dialogue(response.headers["X-Dialogue-Id"])
         [body] = await asyncio.gather(response.read(), return_exceptions=True)
     # An SDK would return a JSON body as a success.
     assert isinstance(body, bytes) and body.lstrip().startswith(b"error: ")

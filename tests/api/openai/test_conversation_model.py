@@ -97,7 +97,7 @@ class Client:
         )
         request.reply = await self._send_request(request)
         conversation.requests.append(request)
-        self._event_counts.update(chained=is_chained, extended=request.reply.index > 0)
+        self._event_counts.update(chained=is_chained, cached=request.reply.cached_tokens > 0)
 
     async def _retry_request(self, request):
         conversation = self.conversations[-1]
@@ -108,7 +108,7 @@ class Client:
         elif request.key:
             assert await self._send_request(request) == request.reply
             self._event_counts["keyed retry"] += 1
-        elif None not in conversation.transcripts.values():
+        else:
             assert (await self._send_request(request)).text == request.reply.text
             self._event_counts["unkeyed retry"] += 1
 
@@ -123,8 +123,7 @@ class Client:
             **({"previous_response_id": request.previous.id} if request.previous else {}),
         )
         if not (request.key and request.reply):
-            expected = request.texts[:-1] if reply.index else None
-            assert conversation.transcripts.get(reply.dialogue_id) == expected
+            assert reply.dialogue_id not in conversation.transcripts
             conversation.transcripts[reply.dialogue_id] = [*request.texts, reply.text]
         return reply
 

@@ -1,19 +1,15 @@
 """Conversations with identical text: isolation, retries, seeds and cached tokens."""
 
 import asyncio
-import math
 
 import openai
 import pytest
 
-from stickymoe.dialogues.history_index import is_record_key
-from stickymoe.dialogues.request_claims import ClaimLog
-from stickymoe.errors import BusyError
+from stickymoe.dialogues.storage.record_keys import is_record_key
 from stickymoe.schema import PageQuery
 from stickymoe.turn_log.core.proposer import Proposer
 from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
-from tests.support.paused_responses import wait_until_started
 from tests.support.stored_text import count_stored_copies
 from tests.support.waiting import wait_until
 
@@ -52,6 +48,15 @@ async def test_identical_conversations_have_separate_handles(
     await wait_until(lambda: not count_stored_copies(cluster, "hello"))
 
 
+@pytest.mark.parametrize("sent_reply", ["yes", "yes ", "no"])
+async def test_history_of_another_conversation_never_extends_it(cluster, sender, sent_reply):
+    cluster.configure_engines(forced_reply=b"yes")
+    other = await sender.send(cluster.nodes[0], HELLO)
+    own = await sender.send(cluster.nodes[0], build_messages("hello", sent_reply, "secret"))
+    await cluster.nodes[1].client.delete_dialogue(own.dialogue_id)
+    assert await get_transcript(cluster.nodes[2], other.dialogue_id) == ["hello", "yes"]
+
+
 async def test_simultaneous_identical_requests_get_separate_dialogues(cluster):
     sender = TurnSender("chat", is_streamed=False)
     replies = await asyncio.gather(*(sender.send(node, HELLO) for node in cluster.nodes * 10))
@@ -72,18 +77,7 @@ async def test_index_writes_outlast_preemption_by_other_nodes(cluster, monkeypat
 
     monkeypatch.setattr(Proposer, "append", fail_once_per_record)
     await TurnSender("chat", is_streamed=False).send(cluster.nodes[0], HELLO, user="ann")
-    assert len(preempted_keys) == 4
-
-
-async def test_other_end_user_branches_from_a_response_id(cluster):
-    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
-    first = await sender.send(node, "hello", user="ann")
-    branch = await sender.send(node, "from ben", previous_response_id=first.id, user="ben")
-    second = await sender.send(node, "from ann", previous_response_id=first.id, user="ann")
-    expected = ["hello", first.text, "from ann", second.text]
-    assert await get_transcript(node, first.dialogue_id) == expected
-    await node.client.erase_dialogues("ann")
-    assert (await get_transcript(node, branch.dialogue_id))[2:] == ["from ben", branch.text]
+    assert len(preempted_keys) == 1
 
 
 @pytest.mark.parametrize("is_stream_first", [False, True])
@@ -108,13 +102,6 @@ async def test_text_of_an_unsaved_turn_does_not_continue_another_conversation(
     assert await get_transcript(node, other.dialogue_id) == texts
 
 
-async def test_regenerated_reply_is_continued_in_its_dialogue(cluster, sender):
-    for _ in range(3):
-        first = await sender.send(cluster.nodes[0], HELLO, seed=-1)
-    second = await sender.send(cluster.nodes[1], build_messages("hello", first.text, "next"))
-    assert second.dialogue_id == first.dialogue_id
-
-
 @pytest.mark.parametrize("headers", [None, KEY])
 @pytest.mark.parametrize("first_turn_count", [1, 2])
 async def test_turn_does_not_wait_for_another_reply(cluster, sender, headers, first_turn_count):
@@ -130,56 +117,21 @@ async def test_turn_does_not_wait_for_another_reply(cluster, sender, headers, fi
     assert retry == reply if headers else retry.text == reply.text
 
 
-async def test_keyed_request_is_saved_once_if_its_retry_takes_a_freed_index(cluster, monkeypatch):
-    sender = TurnSender("chat", is_streamed=False)
-    first = await sender.send(cluster.nodes[0], HELLO)
-    paused = await start_paused_turn(cluster, sender, build_messages("hello", first.text, "long"))
-    is_refused, may_branch, update_claim = asyncio.Event(), asyncio.Event(), ClaimLog.update_claim
-
-    async def delay_branch(claim_log, claim):
-        if claim.position is None:
-            is_refused.set()
-            await may_branch.wait()
-        return await update_claim(claim_log, claim)
-
-    monkeypatch.setattr(ClaimLog, "update_claim", delay_branch)
-    messages = build_messages("hello", first.text, "short")
-    original = asyncio.create_task(sender.send(cluster.nodes[1], messages, headers=KEY))
-    await is_refused.wait()
-    paused.cancel()
-    await cluster.wait_until_idle()
-    retry = await sender.send(cluster.nodes[2], messages, headers=KEY)
-    may_branch.set()
-    assert (await original, retry.index) == (retry, 1)
-
-
-async def test_conversation_is_stored_once_and_deleted_by_its_last_handle(
-    cluster, streaming_sender
-):
-    texts = []
+async def test_conversation_is_removed_by_deleting_each_of_its_ids(cluster, streaming_sender):
+    texts, dialogue_ids = [], []
     for index, node in enumerate(cluster.nodes * 3):
         texts.append(f"private message {index}")
         headers = {"Idempotency-Key": str(index)} if index % 2 else None
         reply = await streaming_sender.send(node, build_messages(*texts), headers=headers)
         texts.append(reply.text)
-    await verify_history(node, reply.dialogue_id, 9)
-    assert count_stored_copies(cluster, "private message")
-    await node.client.delete_dialogue(reply.dialogue_id)
+        dialogue_ids.append(reply.dialogue_id)
+    for dialogue_id in dialogue_ids:
+        assert count_stored_copies(cluster, "private message")
+        await node.client.delete_dialogue(dialogue_id)
     await wait_until(lambda: not count_stored_copies(cluster, "private message"))
 
 
-async def test_conversation_keeps_one_dialogue_after_a_shared_opening(cluster, streaming_sender):
-    for node in cluster.nodes:
-        first = await streaming_sender.send(node, HELLO)
-    texts = ["hello", first.text, "private"]
-    second = await streaming_sender.send(node, build_messages(*texts))
-    request = node.engine.requests[-1]
-    assert request.parent_cache_key == f"alice/{first.dialogue_id}"
-    third = await streaming_sender.send(node, build_messages(*texts, second.text, "more"))
-    assert (third.dialogue_id, third.index) == (second.dialogue_id, 1)
-
-
-async def test_unkeyed_retry_keeps_its_token_ids_after_others_are_deleted(cluster):
+async def test_unkeyed_retry_gets_the_same_reply_after_others_are_deleted(cluster):
     node, sender = cluster.nodes[0], TurnSender("chat", is_streamed=False)
     cluster.configure_engines(forced_reply=b"private \xff")
     first_replies = [await sender.send(node, HELLO) for _ in range(20)]
@@ -200,32 +152,11 @@ async def test_keyed_retry_of_a_deleted_turn_is_not_found(cluster, sender, index
     first = await sender.send(cluster.nodes[0], HELLO)
     messages = build_messages(*["hello", first.text] * index, "next")
     reply = await sender.send(cluster.nodes[0], messages, headers=KEY)
-    assert reply.index == index
     await cluster.nodes[0].client.delete_dialogue(reply.dialogue_id)
     for node in cluster.nodes:
         with pytest.raises(openai.NotFoundError):
             await sender.send(node, messages, headers=KEY)
     await sender.send(node, messages, headers={"Idempotency-Key": "new key"})
-
-
-async def test_keyed_retry_of_a_refused_turn_continues_its_dialogue(cluster, sender):
-    first = await sender.send(cluster.nodes[0], HELLO)
-    messages = build_messages("hello", first.text, "next")
-    cluster.configure_engines(refusal=BusyError("at capacity"))
-    with pytest.raises(openai.RateLimitError):
-        await sender.send(cluster.nodes[0], messages, headers=KEY)
-    cluster.configure_engines(refusal=None)
-    assert (await sender.send(cluster.nodes[1], messages, headers=KEY)).index == 1
-
-
-async def test_turn_whose_dialogue_is_deleted_does_not_save_its_history_again(cluster, sender):
-    first = await sender.send(cluster.nodes[0], HELLO)
-    turn = await start_paused_turn(cluster, sender, build_messages("hello", first.text, "next"))
-    await wait_until_started(cluster)
-    await cluster.nodes[1].client.delete_dialogue(first.dialogue_id)
-    cluster.configure_engines(token_limit=math.inf)
-    with pytest.raises(openai.APIError, match="deleted"):
-        await turn
 
 
 async def test_conversation_survives_the_expiry_of_its_shared_opening(cluster):

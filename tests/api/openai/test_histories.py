@@ -1,4 +1,4 @@
-"""Resent histories: continuation, branches, retries, isolation and failures."""
+"""Resent histories: retries, isolation and failures."""
 
 import asyncio
 import random
@@ -6,9 +6,8 @@ import random
 import openai
 import pytest
 
-from stickymoe.dialogues.history_index import HistoryIndex
-from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.errors import BusyError, NotFoundError, UnavailableError
+from stickymoe.turn_log.service import DialogueLog
 from tests.support.dialogue_cluster import MODEL, verify_history
 from tests.support.openai_clients import TurnSender, build_messages
 from tests.support.waiting import wait_until
@@ -35,35 +34,13 @@ def get_last_context(cluster, reply):
     return max((request.prompt_token_ids.tolist() for request in requests), key=len)
 
 
-async def test_resent_history_continues_its_dialogue_at_any_node(cluster, sender):
-    texts, replies = [], []
-    for index, node in enumerate(cluster.nodes):
-        texts.append(f"question {index}")
-        reply = await sender.send(node, build_messages(*texts, system="Be brief."), seed=index)
-        if replies:
-            assert (reply.dialogue_id, reply.index) == (replies[0].dialogue_id, index)
-            assert reply.cached_tokens == replies[-1].prompt_tokens + 12
-        texts.append(reply.text)
-        replies.append(reply)
-    turns = await verify_history(node, reply.dialogue_id, 3)
-    assert [turn.reply for turn in turns] == texts[1::2]
-    assert turns[0].system == "Be brief."
-
-
-async def test_echo_reuses_token_ids_and_stripped_text_does_not(cluster, sender):
-    reply_ids = " é歪🙂".encode() + b"\xf0\x9f"
-    cluster.configure_engines(forced_reply=reply_ids)
+async def test_resent_text_is_tokenized_whatever_is_cached(cluster, sender):
+    cluster.configure_engines(forced_reply=" é歪🙂".encode() + b"\xf0\x9f")
     first = await sender.send(cluster.nodes[0], HELLO)
     assert first.text == " é歪🙂\ufffd"
-    for message, expected_index in [("next", 1), ("another branch", 0)]:
-        reply = await sender.send(cluster.nodes[1], build_messages("hello", first.text, message))
-        assert reply.index == expected_index
-        assert get_last_context(cluster, reply) == encode_context("hello", reply_ids, message)
-    texts = ("hello", first.text.strip(), "next")
-    stripped = await sender.send(cluster.nodes[2], build_messages(*texts))
-    assert get_last_context(cluster, stripped) == encode_context(*texts)
-    turns = (await cluster.nodes[0].client.get_dialogue(first.dialogue_id)).turns
-    assert [turn.message for turn in turns] == ["hello", "next"]
+    for node, resent in zip(cluster.nodes, [first.text, first.text, first.text[1:]], strict=True):
+        reply = await sender.send(node, build_messages("hello", resent, "next"))
+        assert get_last_context(cluster, reply) == encode_context("hello", resent, "next")
 
 
 async def test_random_edits_run_on_the_sent_history_and_apply_once(cluster):
@@ -89,27 +66,6 @@ async def test_random_edits_run_on_the_sent_history_and_apply_once(cluster):
     assert len({reply.id for reply in replies.values()}) == len(replies)
 
 
-async def test_branch_is_continued_with_its_cache(cluster, streaming_sender):
-    texts = ["unseen", "invented reply", "question"]
-    first = await streaming_sender.send(cluster.nodes[0], build_messages(*texts))
-    second = await streaming_sender.send(
-        cluster.nodes[1], build_messages(*texts, first.text, "more")
-    )
-    assert (second.dialogue_id, second.index) == (first.dialogue_id, 1)
-    assert second.cached_tokens > first.prompt_tokens
-
-
-async def test_branch_starts_at_its_parents_home_if_that_has_headroom(cluster, monkeypatch):
-    (home, entry_node, _), sender = cluster.nodes, TurnSender("chat", is_streamed=True)
-    first = await sender.send(home, HELLO)
-    for message in ("next", "branch"):
-        await sender.send(entry_node, build_messages("hello", first.text, message))
-    assert home.engine.requests[-1].parent_cache_key == f"alice/{first.dialogue_id}"
-    monkeypatch.setattr(home.dialogues.balancer, "select_home", lambda *_: entry_node.config.name)
-    await sender.send(entry_node, build_messages("hello", first.text, "another branch"))
-    assert len(entry_node.engine.requests) == 1
-
-
 async def test_concurrent_requests_apply_once_each(cluster, streaming_sender):
     first = await streaming_sender.send(cluster.nodes[0], HELLO)
     replies = await asyncio.gather(
@@ -124,8 +80,8 @@ async def test_concurrent_requests_apply_once_each(cluster, streaming_sender):
         )
     )
     assert replies == [replies[0]] * 3 + [replies[3]] * 3
-    assert {reply.index for reply in replies} == {0, 1}
-    await verify_history(cluster.nodes[0], first.dialogue_id, 2)
+    assert replies[0].dialogue_id != replies[3].dialogue_id
+    await verify_history(cluster.nodes[0], first.dialogue_id, 1)
 
 
 async def test_overload_refuses_new_turns_and_replays_saved_ones(cluster, sender):
@@ -186,20 +142,17 @@ async def test_stream_continues_after_its_home_fails(cluster, streaming_sender):
     await wait_until(lambda: len("".join(streaming_sender.deltas)) == 5)
     await home.stop()
     reply = await turn
-    assert (await verify_history(entry_node, first.dialogue_id, 2))[1].reply == reply.text
+    assert (await verify_history(entry_node, reply.dialogue_id, 1))[0].reply == reply.text
 
 
-@pytest.mark.parametrize("method", [(Home, "_create_record"), (HistoryIndex, "add_turn")])
-async def test_failed_save_gives_an_error_instead_of_a_finish(
-    cluster, endpoint, monkeypatch, method
-):
+async def test_failed_save_gives_an_error_instead_of_a_finish(cluster, endpoint, monkeypatch):
     def fail_write(*_arguments):
         raise UnavailableError("no quorum")
 
     node, sender = cluster.nodes[0], TurnSender(endpoint, is_streamed=True)
     path, field = ("chat/completions", "messages") if endpoint == "chat" else ("responses", "input")
     with monkeypatch.context() as patch:
-        patch.setattr(*method, fail_write)
+        patch.setattr(DialogueLog, "append", fail_write)
         with pytest.raises(openai.APIError, match="no quorum"):
             await sender.send(node, HELLO, headers=KEY)
         async with cluster.session.post(
@@ -214,7 +167,6 @@ async def test_failed_save_gives_an_error_instead_of_a_finish(
     retry = await sender.send(cluster.nodes[1], HELLO, headers=KEY)
     assert retry.text == provisional_text
     await verify_history(node, retry.dialogue_id, 1)
-    assert (await sender.send(node, build_messages("hello", retry.text, "next"))).index == 1
 
 
 @pytest.mark.parametrize(
@@ -233,4 +185,4 @@ async def test_stop_string_is_never_streamed(cluster, streaming_sender, reply_id
     assert await streaming_sender.send(cluster.nodes[1], HELLO, headers=KEY, stop=stop) == reply
     texts = ("hello", reply.text, "next")
     second = await streaming_sender.send(cluster.nodes[2], build_messages(*texts))
-    assert (second.index, get_last_context(cluster, second)) == (1, encode_context(*texts))
+    assert get_last_context(cluster, second) == encode_context(*texts)

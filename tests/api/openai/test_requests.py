@@ -12,6 +12,7 @@ from stickymoe.api.openai.chat_completions import ChatRequest
 from stickymoe.api.openai.parameters import NEUTRAL_VALUES, decode_parameters
 from stickymoe.api.openai.responses import ResponseRequest
 from stickymoe.errors import InvalidRequestError
+from stickymoe.model.chat_input import ChatInput, to_chat_input
 from stickymoe.schema import Exchange, TurnInput
 from tests.support.openai_clients import MODEL_NAME, build_messages, create_client
 
@@ -60,7 +61,7 @@ def test_refusal_names_the_parameter(fields, fragment):
 
 def test_neutral_null_and_ignored_parameters_do_not_change_the_turn():
     fields = {"n": 1, "frequency_penalty": 0.0, "tools": [], "seed": None, "stop": [], "user": "u"}
-    assert decode_chat(**fields) == TurnInput(message="hello")
+    assert decode_chat(**fields) == to_chat_input(TurnInput(message="hello"))
 
 
 def test_consecutive_messages_and_content_parts_are_joined():
@@ -71,7 +72,7 @@ def test_consecutive_messages_and_content_parts_are_joined():
         for role, content in zip(roles, ["a", "b", "c", parts, "f"], strict=True)
     ]
     expected = TurnInput(system="a\n\nb", history=(Exchange("", "c"),), message="d\ne\n\nf")
-    assert decode_chat(messages=messages) == expected
+    assert decode_chat(messages=messages) == to_chat_input(expected)
 
 
 ANY_TEXT = st.text(st.characters(exclude_categories=()), max_size=5)
@@ -100,7 +101,7 @@ def test_any_body_gives_a_storable_turn_or_a_sendable_error(request_type, field,
         assert len(error.message.encode()) < 1000
     else:
         assert (
-            msgspec.msgpack.decode(msgspec.msgpack.encode(turn_input), type=TurnInput) == turn_input
+            msgspec.msgpack.decode(msgspec.msgpack.encode(turn_input), type=ChatInput) == turn_input
         )
 
 

@@ -23,15 +23,13 @@ async def test_previous_response_id_continues_retries_and_branches(cluster, send
         return {"previous_response_id": first.id, "seed": 0, "headers": {"Idempotency-Key": key}}
 
     second = await sender.send(nodes[1], "next", **build_fields("next"))
-    assert (second.dialogue_id, second.index) == (first.dialogue_id, 1)
     assert second.cached_tokens > first.prompt_tokens
     branch = await sender.send(nodes[2], "other", **build_fields("other"))
     assert await sender.send(nodes[0], "next", **build_fields("next")) == second
     assert await sender.send(nodes[0], "other", **build_fields("other")) == branch
     resent = await sender.send(nodes[1], build_messages("hello", first.text, "other"))
     assert resent.text == branch.text
-    assert (await sender.send(nodes[1], "more", previous_response_id=branch.id)).index == 1
-    await verify_history(nodes[0], first.dialogue_id, 2)
+    await verify_history(nodes[0], second.dialogue_id, 1)
 
     texts = ("question", "invented reply", "last")
     extended = await sender.send(nodes[0], build_messages(*texts), previous_response_id=branch.id)
@@ -43,13 +41,12 @@ async def test_previous_response_id_continues_retries_and_branches(cluster, send
 async def test_instructions_apply_to_one_response(cluster, system):
     node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
     reply = await sender.send(node, build_messages("hello", system=system), instructions="é")
-    for instructions, expected_index in [("é", 1), ("new", 0), (None, 0), (None, 1), ("é", 0)]:
+    for instructions in ["é", "new", None, None, "é"]:
         reply = await sender.send(
             node, "next", previous_response_id=reply.id, instructions=instructions
         )
         turns = (await node.client.get_dialogue(reply.dialogue_id)).turns
         assert turns[0].system == ("\n\n".join(filter(None, [instructions, system])) or None)
-        assert reply.index == expected_index
 
 
 async def test_empty_system_message_outlasts_the_instructions(cluster):
@@ -90,6 +87,20 @@ async def test_unknown_deleted_and_other_tenants_responses_are_not_found(cluster
         async with create_client(node.url, key) as client:
             with pytest.raises(openai.NotFoundError):
                 await client.responses.retrieve(response_id)
+
+
+async def test_delete_removes_one_response_of_its_own_tenant(cluster, sender):
+    node = cluster.nodes[0]
+    first = await sender.send(node, "hello")
+    second = await sender.send(node, "next", previous_response_id=first.id)
+    async with create_client(node.url, "bob") as outsider, create_client(node.url) as client:
+        with pytest.raises(openai.NotFoundError):
+            await outsider.responses.delete(first.id)
+        await client.responses.delete(first.id)
+        for operation in (client.responses.retrieve, client.responses.delete):
+            with pytest.raises(openai.NotFoundError):
+                await operation(first.id)
+        assert (await client.responses.retrieve(second.id)).output_text == second.text
 
 
 async def test_stream_helper_retrieval_and_echoed_output_items(cluster):

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.turn_saver import TurnSaver
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import MAX_HISTORY_EXCHANGES, Exchange, PageQuery
 from tests.support.openai_clients import TurnSender, build_messages
@@ -36,12 +36,12 @@ async def test_request_with_too_many_exchanges_is_refused(cluster):
 
 
 async def test_undecodable_record_is_not_saved(cluster, monkeypatch):
-    create_record = Home._create_record
+    create_record = TurnSaver._create_record
 
     async def create_invalid_record(*arguments):
         return replace(await create_record(*arguments), finish_reason="unknown")
 
-    monkeypatch.setattr(Home, "_create_record", create_invalid_record)
+    monkeypatch.setattr(TurnSaver, "_create_record", create_invalid_record)
     with pytest.raises(InvalidRequestError, match="cannot be saved"):
         await cluster.nodes[0].put_turn("d", 0)
     with pytest.raises(NotFoundError):

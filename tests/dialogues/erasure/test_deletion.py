@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.messages import DELETED_DURING_TURN, TurnCall
+from stickymoe.dialogues.messages import TurnCall
 from stickymoe.errors import NotFoundError
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.schema import Message
@@ -79,7 +79,7 @@ async def test_a_running_first_turn_is_aborted(cluster):
     turn = home.put_turn("d", 0)
     await turn.wait_for_tokens(1)
     await entry.client.delete_dialogue("d")
-    with pytest.raises(NotFoundError, match=DELETED_DURING_TURN):
+    with pytest.raises(NotFoundError, match="deleted"):
         await turn
     assert not has_state(home)
 

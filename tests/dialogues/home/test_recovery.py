@@ -165,7 +165,7 @@ async def test_cache_of_an_unreachable_home_is_purged_when_it_returns(cluster):
 async def test_graceful_stop_finishes_running_turns_and_redirects_new_ones(cluster):
     home, entry, _ = cluster.nodes
     for dialogue_id in ("local", "relayed", "idle"):
-        await home.put_turn(dialogue_id, 0)
+        await home.put_turn(dialogue_id, 0, "x" * 300)
     home.engine.token_limit = 5
     turns = [home.put_turn("local", 1), entry.put_turn("relayed", 1)]
     for turn in turns:
@@ -176,7 +176,7 @@ async def test_graceful_stop_finishes_running_turns_and_redirects_new_ones(clust
         lambda: all(node.dialogues.balancer.is_draining(home.config.name) for node in cluster.nodes)
     )
     redirected_turn = await entry.put_turn("idle", 1)
-    assert redirected_turn.home != home.site and redirected_turn.usage.cached_tokens == 19
+    assert redirected_turn.home != home.site and redirected_turn.usage.cached_tokens > 300
     home.engine.token_limit = math.inf
     assert [turn.home for turn in await asyncio.gather(*turns)] == [home.site] * 2
     await stop_task

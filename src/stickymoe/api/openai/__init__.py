@@ -1,1 +1,1 @@
-"""The OpenAI-compatible API: request and response formats over `dialogues.chat`."""
+"""The OpenAI-compatible API: request and response formats over `ChatService`."""

@@ -7,8 +7,9 @@ import msgspec
 from stickymoe.api.http.event_stream import encode_event
 from stickymoe.api.openai.messages import Messages, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
-from stickymoe.dialogues.request_claims import Position
-from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, TurnInput, Usage
+from stickymoe.dialogues.storage.request_ids import Position
+from stickymoe.model.chat_input import ChatInput, to_chat_input
+from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, Usage
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -18,9 +19,10 @@ class ChatRequest(CommonRequest, kw_only=True):
     max_completion_tokens: MaxTokens | None = None
     max_tokens: MaxTokens | None = None
 
-    def to_turn_input(self) -> TurnInput:
+    def to_turn_input(self) -> ChatInput:
         transcript = build_transcript("messages", self.messages)
-        return self.build_turn_input(transcript, self.max_completion_tokens or self.max_tokens)
+        max_tokens = self.max_completion_tokens or self.max_tokens
+        return to_chat_input(self.build_turn_input(transcript, max_tokens))
 
 
 class ChatEncoder:
@@ -31,7 +33,7 @@ class ChatEncoder:
     ) -> None:
         self._includes_usage = request.stream_options and request.stream_options.include_usage
         self._chunk_fields: dict[str, object] = {
-            "id": f"chatcmpl-{position.dialogue_id}{request_tag}-{position.index}",
+            "id": f"chatcmpl-{position.dialogue_id}{request_tag}-{position.turn_index}",
             "object": "chat.completion.chunk",
             "created": int(time.time()),
             "model": model_name,

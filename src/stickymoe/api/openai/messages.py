@@ -7,8 +7,8 @@ from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 
-from stickymoe.dialogues.branches import PARAGRAPH_SEPARATOR, join_paragraphs
 from stickymoe.errors import InvalidRequestError
+from stickymoe.model.chat_input import PARAGRAPH_SEPARATOR
 from stickymoe.schema import MAX_HISTORY_EXCHANGES, Exchange
 
 SYSTEM_ROLES = ("system", "developer")
@@ -69,7 +69,8 @@ def build_transcript(field_name: str, messages: list[Message]) -> Transcript:
     ]
     if dialogue_messages[0].role == "assistant":
         texts.insert(0, "")
-    system = join_paragraphs(*map(Message.get_text, system_messages))
+    system_texts = list(map(Message.get_text, system_messages))
+    system = PARAGRAPH_SEPARATOR.join(system_texts) if system_texts else None
     return Transcript(system, tuple(map(Exchange, texts[::2], texts[1::2])), texts[-1])
 
 

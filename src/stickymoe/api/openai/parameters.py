@@ -75,6 +75,7 @@ class CommonRequest(Struct, kw_only=True):
     stop: str | list[str] | None = None
     user: EndUser | None = None
     safety_identifier: EndUser | None = None
+    cache_salt: str = ""
 
     def build_turn_input(self, transcript: Transcript, max_tokens: int | None) -> TurnInput:
         stop = [self.stop] if isinstance(self.stop, str) else self.stop

@@ -11,10 +11,10 @@ from aiohttp import web
 from stickymoe.api.http.event_stream import EventStream
 from stickymoe.api.http.protocol import to_error_event, to_service_error
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
-from stickymoe.dialogues.chat import ChatCall
+from stickymoe.dialogues.entry.chat_service import ChatCall
 from stickymoe.dialogues.home.running_turn import KEEP_ALIVE_INTERVAL_S
-from stickymoe.dialogues.request_claims import Position
-from stickymoe.dialogues.storage.record_keys import compute_digest
+from stickymoe.dialogues.messages import TextSink
+from stickymoe.dialogues.storage.request_ids import Position
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent, ErrorDetail
 
@@ -25,7 +25,7 @@ UNKEYED_SILENCE_TIMEOUT_S = 12.0
 DISCONNECT_TTL_S = 300.0
 DISCONNECT_CACHE_CAPACITY = 10_000
 
-TurnRunner = Callable[[ChatCall], Awaitable[CompleteEvent]]
+TurnRunner = Callable[[ChatCall, TextSink | None], Awaitable[CompleteEvent]]
 
 
 class ReplyEncoder(Protocol):
@@ -43,7 +43,7 @@ class ReplyEncoder(Protocol):
 
 
 def build_position_headers(position: Position) -> dict[str, str]:
-    return {"X-Dialogue-Id": position.dialogue_id, "X-Turn-Index": str(position.index)}
+    return {"X-Dialogue-Id": position.dialogue_id, "X-Turn-Index": str(position.turn_index)}
 
 
 class ReplyWriter:
@@ -70,54 +70,49 @@ class ReplyWriter:
             return await send_unstreamed_reply(
                 self._request,
                 self._build_body(run_turn),
-                lambda: self._build_headers() if hasattr(self._call, "position") else None,
-                None if self._call.idempotency_key else self._commit_slow_retry,
+                self._build_headers,
+                None if self._call.idempotency_key else self._wait_for_slow_retry,
             )
         except asyncio.CancelledError:
             if self._request_digest is not None:
                 self._disconnect_times_s.put(self._request_digest, time.monotonic())
             raise
 
-    async def _commit_slow_retry(self) -> None:
+    async def _wait_for_slow_retry(self) -> None:
         """Never returns unless the client of an equal request disconnected from a slow attempt.
 
         Padding needs status 200, so any other client keeps the status of a late error instead.
         """
         await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
-        call = self._call
-        self._request_digest = compute_digest(call.tenant.name, call.user_keys, call.turn_input)
+        self._request_digest = self._call.request_digest
         disconnect_time_s = self._disconnect_times_s.get(self._request_digest) or -math.inf
         if time.monotonic() - disconnect_time_s > DISCONNECT_TTL_S:
             await asyncio.Event().wait()
-        await call.commit_position()
 
     async def _run_with_keep_alives(
         self, run_turn: TurnRunner, stream: EventStream
     ) -> CompleteEvent:
         async def send_keep_alives() -> None:
             await asyncio.sleep(UNKEYED_SILENCE_TIMEOUT_S)
-            await self._call.commit_position()
             while True:
                 stream.write_text("", 0)
                 await asyncio.sleep(KEEP_ALIVE_INTERVAL_S)
 
         if self._call.idempotency_key:
-            return await run_turn(self._call)
+            return await run_turn(self._call, stream.write_text)
         keep_alive_task = asyncio.create_task(send_keep_alives())
         try:
-            return await run_turn(self._call)
+            return await run_turn(self._call, stream.write_text)
         finally:
             keep_alive_task.cancel()
 
     async def _build_body(self, run_turn: TurnRunner) -> dict[str, object]:
-        event = await run_turn(self._call)
+        event = await run_turn(self._call, None)
         encoder = self._create_encoder(self._call.position, self._call.request_tag)
         return encoder.build_body(event)
 
     async def _send_stream(self, run_turn: TurnRunner) -> web.StreamResponse:
-        stream = self._call.stream = EventStream(
-            self._request, self._encode_text, self._build_headers
-        )
+        stream = EventStream(self._request, self._encode_text, self._build_headers)
         try:
             event = await self._run_with_keep_alives(run_turn, stream)
         except Exception as error:
@@ -129,8 +124,6 @@ class ReplyWriter:
                 self._call.position, self._call.request_tag
             )
             return await stream.finish(text_events + encoder.encode_error(detail))
-        finally:
-            self._call.stream = None  # Breaks a reference cycle that holds the request body.
         # Events are numbered in the order of their encoding. An empty reply has not started yet.
         text_events = stream.take_pending_events() or (
             b"" if self._encoder else self._encode_text("", 0)

@@ -10,11 +10,11 @@ import msgspec
 from stickymoe.api.http.event_stream import encode_event
 from stickymoe.api.openai.messages import Messages, Transcript, build_transcript
 from stickymoe.api.openai.parameters import CommonRequest
-from stickymoe.dialogues.branches import PARAGRAPH_SEPARATOR, PreviousTurn, join_paragraphs
-from stickymoe.dialogues.request_claims import Position
-from stickymoe.dialogues.storage.record_keys import compute_digest
+from stickymoe.dialogues.entry.chat_service import PreviousTurn
+from stickymoe.dialogues.storage.request_ids import Position
 from stickymoe.errors import InvalidRequestError, NotFoundError
-from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, TurnInput, Usage
+from stickymoe.model.chat_input import ChatInput, ResponseFields, to_chat_input
+from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, Message, Usage
 
 RESPONSE_ID_PATTERN = re.compile(
     r"resp_([0-9a-z]{32})([0-9a-f]{12})?_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
@@ -24,11 +24,7 @@ _encode_json = msgspec.json.Encoder().encode
 
 
 class InstructionsTag(NamedTuple):
-    """Identifies the prefix of a dialogue's system message that came from `instructions`.
-
-    Instructions apply to one response only. The tag is part of the response id, so a request that
-    changes them is recognized without reading the dialogue.
-    """
+    """In a release's response id, the prefix of the system message that was `instructions`."""
 
     length: int = 0
     digest: str = ""
@@ -49,7 +45,7 @@ class ResponseRequest(CommonRequest, kw_only=True):
     max_output_tokens: MaxTokens | None = None
     previous_response_id: str | None = None
 
-    def to_turn_input(self) -> TurnInput:
+    def to_turn_input(self) -> ChatInput:
         if isinstance(self.input, str):
             transcript = Transcript(None, (), self.input)
         else:
@@ -59,14 +55,14 @@ class ResponseRequest(CommonRequest, kw_only=True):
                 "a system or developer message in input is not supported with "
                 "previous_response_id; use instructions"
             )
-        system = join_paragraphs(self.instructions, transcript.system)
-        return self.build_turn_input(transcript._replace(system=system), self.max_output_tokens)
-
-    def compute_instructions_tag(self) -> InstructionsTag:
+        turn_input = to_chat_input(self.build_turn_input(transcript, self.max_output_tokens))
         if self.instructions is None:
-            return InstructionsTag()
-        length = len(self.instructions + PARAGRAPH_SEPARATOR)
-        return InstructionsTag(length, compute_digest(self.instructions)[:14])
+            return turn_input
+        return msgspec.structs.replace(
+            turn_input,
+            messages=(Message("system", self.instructions), *turn_input.messages),
+            response_fields=ResponseFields(has_instructions=True),
+        )
 
     def parse_previous_turn(self) -> PreviousTurn | None:
         if self.previous_response_id is None:
@@ -74,9 +70,7 @@ class ResponseRequest(CommonRequest, kw_only=True):
         position, request_tag, tag = parse_response_id(
             "previous_response_id", self.previous_response_id
         )
-        is_unchanged = tag == self.compute_instructions_tag()
-        replaced_length = None if is_unchanged else tag.length
-        return PreviousTurn(position, replaced_length, request_tag or msgspec.UNSET)
+        return PreviousTurn(position, request_tag, tag.length)
 
 
 class ResponseEncoder:
@@ -89,7 +83,7 @@ class ResponseEncoder:
     def __init__(
         self, model_name: str, tag: InstructionsTag, position: Position, request_tag: str
     ) -> None:
-        turn_id = f"{position.dialogue_id}{request_tag}_{position.index}"
+        turn_id = f"{position.dialogue_id}{request_tag}_{position.turn_index}"
         self._sequence_number = -1
         self._response: dict[str, object] = {
             "id": f"resp_{turn_id}" + (f"_{tag.length}_{tag.digest}" if tag.digest else ""),

@@ -23,11 +23,16 @@ from stickymoe.api.openai.reply_writer import (
     ReplyWriter,
     build_position_headers,
 )
-from stickymoe.api.openai.responses import ResponseEncoder, ResponseRequest, parse_response_id
+from stickymoe.api.openai.responses import (
+    InstructionsTag,
+    ResponseEncoder,
+    ResponseRequest,
+    parse_response_id,
+)
 from stickymoe.config.api_keys import KeyStore, Tenant
-from stickymoe.dialogues.chat import ChatCall
+from stickymoe.dialogues.entry.chat_service import ChatCall, PreviousTurn
 from stickymoe.dialogues.layer import DialogueLayer
-from stickymoe.dialogues.request_claims import get_request_tag
+from stickymoe.dialogues.messages import TextSink
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
@@ -39,7 +44,6 @@ REPLAY_BATCH_CHARACTERS = 256
 
 class OpenAiRoutes:
     def __init__(self, dialogues: DialogueLayer, key_store: KeyStore, model_name: str) -> None:
-        self._dialogue_service = dialogues.service
         self._chat_service = dialogues.chat_service
         self._key_store = key_store
         self._model_name = model_name
@@ -58,6 +62,7 @@ class OpenAiRoutes:
             web.post("/v1/chat/completions", self._create_chat_completion),
             web.post("/v1/responses", self._create_response),
             web.get("/v1/responses/{id}", self._get_response),
+            web.delete("/v1/responses/{id}", self._delete_response),
         ]
 
     async def _list_models(self, request: web.Request) -> web.Response:
@@ -79,24 +84,25 @@ class OpenAiRoutes:
         call = _create_call(request, tenant, parameters)
         create_encoder = partial(ChatEncoder, self._model_name, parameters)
         writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
-        return await writer.send_reply(self._chat_service.continue_history, parameters.stream)
+        return await writer.send_reply(self._chat_service.run_turn, parameters.stream)
 
     async def _create_response(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
         parameters = decode_parameters(await read_body(request), ResponseRequest)
         self._check_model(parameters.model)
-        call = _create_call(request, tenant, parameters)
-        tag = parameters.compute_instructions_tag()
-        create_encoder = partial(ResponseEncoder, self._model_name, tag)
+        call = _create_call(request, tenant, parameters, parameters.parse_previous_turn())
+        create_encoder = partial(ResponseEncoder, self._model_name, InstructionsTag())
         writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
         return await writer.send_reply(partial(self._run_response, parameters), parameters.stream)
 
-    async def _run_response(self, parameters: ResponseRequest, call: ChatCall) -> CompleteEvent:
-        if (previous := parameters.parse_previous_turn()) is None:
-            return await self._chat_service.continue_history(call)
+    async def _run_response(
+        self, parameters: ResponseRequest, call: ChatCall, sink: TextSink | None
+    ) -> CompleteEvent:
         try:
-            return await self._chat_service.continue_turn(call, previous)
+            return await self._chat_service.run_turn(call, sink)
         except NotFoundError as error:
+            if call.previous is None:
+                raise
             response_id = parameters.previous_response_id
             raise NotFoundError(f"previous_response_id={response_id!r}: {error}") from None
 
@@ -107,12 +113,7 @@ class OpenAiRoutes:
             raise InvalidRequestError(
                 f"starting_after={reprlib.repr(starting_after)} is not supported"
             )
-        event = await self._dialogue_service.get_complete_event(
-            tenant,
-            position.dialogue_id,
-            position.index,
-            lambda request_id: get_request_tag(request_id) == request_tag,
-        )
+        event = await self._chat_service.get_complete_event(tenant, position, request_tag)
         encoder = ResponseEncoder(self._model_name, tag, position, request_tag)
         headers = build_position_headers(position)
         if request.query.get("stream") == "true":
@@ -120,6 +121,13 @@ class OpenAiRoutes:
         response = create_json_response(encoder.build_body(event))
         response.headers.update(headers)
         return response
+
+    async def _delete_response(self, request: web.Request) -> web.Response:
+        tenant = authenticate_tenant(request, self._key_store)
+        response_id = request.match_info["id"]
+        position, request_tag, _ = parse_response_id("id", response_id)
+        await self._chat_service.delete_turn(tenant, position, request_tag)
+        return create_json_response({"id": response_id, "object": "response", "deleted": True})
 
     def _check_model(self, model_name: str | None) -> None:
         if model_name not in (None, self._model_name):
@@ -148,7 +156,10 @@ async def _send_replay(
 
 
 def _create_call(
-    request: web.Request, tenant: Tenant, parameters: ChatRequest | ResponseRequest
+    request: web.Request,
+    tenant: Tenant,
+    parameters: ChatRequest | ResponseRequest,
+    previous: PreviousTurn | None = None,
 ) -> ChatCall:
     return ChatCall(
         tenant,
@@ -156,5 +167,7 @@ def _create_call(
         has_seed=parameters.seed is not None,
         user_keys=build_user_keys(tenant.name, [parameters.user, parameters.safety_identifier]),
         idempotency_key=request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape"),
+        previous=previous,
+        cache_salt=parameters.cache_salt,
         busy_message=request.get(BUSY_MESSAGE_KEY),
     )

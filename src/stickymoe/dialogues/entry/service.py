@@ -17,10 +17,11 @@ from stickymoe.dialogues.erasure.end_users import EndUserService
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
+from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.record_keys import build_dialogue_key
-from stickymoe.dialogues.storage.records import decode_record
-from stickymoe.errors import BusyError, NotFoundError, RetryableError, ServiceError
+from stickymoe.errors import BusyError, RetryableError, ServiceError
 from stickymoe.schema import CompleteEvent, Turn
+from stickymoe.turn_log.service import DialogueLog
 
 
 class DialogueService:
@@ -35,7 +36,6 @@ class DialogueService:
         self._shedder = shedder
         self._limiters = defaultdict[str, TurnLimiter](TurnLimiter)
         self.statistics = TurnStatistics()
-        self.openai_tenants = home.openai_tenants
         self.end_users = EndUserService(home, deleter)
 
     async def run_turn(
@@ -76,11 +76,9 @@ class DialogueService:
             finally:
                 limiter.release_turn()
 
-    async def route_turn(
-        self, call: TurnCall, sink: TextSink, on_started: Callable[[], None] | None = None
-    ) -> CompleteEvent:
+    async def route_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
         """Like `run_turn`, for a request that is already inside `run_within_limits`."""
-        return await self._router.run_turn(call, sink, on_started)
+        return await self._router.run_turn(call, sink)
 
     async def replay_turn(self, call: TurnCall, sink: TextSink | None) -> CompleteEvent | None:
         """Like `run_turn`, but returns None unless the turn is saved."""
@@ -90,55 +88,20 @@ class DialogueService:
             ReplyStream(call, self._home.codec.tokenizer, sink).finish(saved)
         return saved.complete
 
+    async def read_view(self, tenant: Tenant, dialogue_id: str) -> DialogueLog:
+        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
+        await view.read()
+        return view
+
     async def read_payloads(self, tenant: Tenant, dialogue_id: str) -> list[bytes]:
         """Read linearizably. An unknown or deleted dialogue has no payloads."""
-        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
-        await view.read()
-        return view.payloads
-
-    async def is_deleted(self, tenant: Tenant, dialogue_id: str) -> bool:
-        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
-        await view.read()
-        return view.is_deleted
-
-    async def read_leading_payloads(
-        self, tenant: Tenant, dialogue_id: str, turn_count: int
-    ) -> list[bytes]:
-        """Needs no round trip at the home, and so may miss a deletion. Raises NotFoundError."""
-        payloads = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id)).payloads
-        if len(payloads) < turn_count:
-            payloads = await self.read_payloads(tenant, dialogue_id)
-        if len(payloads) < turn_count:
-            raise NotFoundError(f"turn {turn_count - 1} of dialogue {dialogue_id!r} does not exist")
-        return payloads[:turn_count]
+        payloads = (await self.read_view(tenant, dialogue_id)).payloads
+        return [] if is_alias(payloads) else payloads
 
     async def decode_turns(self, payloads: Sequence[bytes], start_index: int = 0) -> list[Turn]:
         # Decoding tokenizes every reply, which would stall the token streams on a long history.
         turns = itertools.starmap(self._home.codec.decode_turn, enumerate(payloads, start_index))
         return await asyncio.to_thread(list, turns)
-
-    def count_history_tokens(self, payloads: Sequence[bytes]) -> int:
-        return len(self._home.codec.build_history(payloads))
-
-    async def get_complete_event(
-        self,
-        tenant: Tenant,
-        dialogue_id: str,
-        index: int,
-        is_expected_request: Callable[[str], bool],
-    ) -> CompleteEvent:
-        """Read the outcome of one saved turn linearizably.
-
-        Raises NotFoundError unless `is_expected_request` accepts the turn's request id.
-        """
-        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
-        await view.read()
-        record = decode_record(view.payloads[index]) if index < len(view.payloads) else None
-        if record is None or not is_expected_request(record.origin.request_id):
-            raise NotFoundError(
-                f"the response is not saved as turn {index} of dialogue {dialogue_id!r}"
-            )
-        return record.to_complete_event(index, view.saved_on)
 
     async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
         key = build_dialogue_key(tenant.name, dialogue_id)

@@ -30,7 +30,7 @@ class CachePurger:
         self._caches = caches
         self._watches = watches
         self._turn_log = turn_log
-        caches.subscribe_keys(self._add_watch, watches.remove_watch)
+        caches.subscribe_keys(self._add_watch, self._remove_cache)
 
     async def purge_deleted_caches(self) -> None:
         """A fenced process keeps no cache, because its successor gets the notifications."""
@@ -43,6 +43,10 @@ class CachePurger:
             for key in (*self._caches.list_primary_keys(), *self._caches.list_standby_keys()):
                 self._home.release(key)
             await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
+
+    def _remove_cache(self, key: str) -> None:
+        self._watches.remove_watch(key)
+        self._home.checkpoints.remove_cache(key)
 
     def _add_watch(self, key: str) -> None:
         if "/" in key:  # The lease of a peer's prefill segment has no tenant, and is never spilled.

@@ -15,25 +15,22 @@ from functools import partial
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
 from stickymoe.dialogues.home.lifecycle import Home
-from stickymoe.dialogues.request_claims import (
-    REQUEST_ID_PATTERN,
-    compute_source_tag,
-    get_source_tag,
-)
 from stickymoe.dialogues.storage.record_keys import build_dialogue_key
 from stickymoe.dialogues.storage.records import collect_user_keys
+from stickymoe.dialogues.storage.request_ids import OPENAI_DIALOGUE_ID_PATTERN
 from stickymoe.dialogues.storage.user_index import (
     PATH_DIGITS,
     Bucket,
     build_user_keys,
     get_bucket_order,
 )
-from stickymoe.errors import InvalidRequestError
+from stickymoe.errors import InvalidRequestError, UnavailableError
 from stickymoe.schema import DialoguePage, DialogueSummary
 from stickymoe.tasks import run_pipelined
 
 CURSOR_PATTERN = re.compile(rf"b([{PATH_DIGITS}]{{0,43}})-([0-9]{{1,2}})")
 MAX_CONCURRENT_DIALOGUES = 32
+MAX_ERASURE_PASS_COUNT = 8
 
 
 class EndUserService:
@@ -59,25 +56,20 @@ class EndUserService:
     async def erase_dialogues(self, tenant: Tenant, user: str) -> None:
         """After a failure, a repeated call skips the buckets that this one has finished."""
         (user_key,) = build_user_keys(tenant.name, [user])
-        erased_tags = set(map(compute_source_tag, await self._run_erasure_pass(tenant, user_key)))
-        # Each further pass finds the branches that copied erased text during the previous one.
-        has_new_copies = True
-        while has_new_copies:
-            deleted_ids, has_new_copies = await self._run_erasure_pass(tenant, user_key), False
-            while new_tags := {
-                compute_source_tag(dialogue_id)
-                for dialogue_id in deleted_ids
-                if get_source_tag(dialogue_id) in erased_tags
-            }.difference(erased_tags):
-                erased_tags |= new_tags
-                has_new_copies = True
-
-    async def _run_erasure_pass(self, tenant: Tenant, user_key: str) -> set[str]:
-        """Return the ids of the deleted dialogues, whichever request deleted them."""
-        deleted_ids: set[str] = set()
-        async for buckets in self._home.user_index.read_buckets(user_key):
-            deleted_ids |= await self._erase_buckets(tenant, user_key, buckets)
-        return deleted_ids
+        # A request that copies a response is indexed before it confirms that the response exists.
+        # So a copy of what one pass deletes is either never saved, or new in a later pass.
+        known_ids: set[str] = set()
+        for _ in range(MAX_ERASURE_PASS_COUNT):
+            known_count = len(known_ids)
+            async for buckets in self._home.user_index.read_buckets(user_key):
+                known_ids.update(*(bucket.list_dialogue_ids() for bucket in buckets))
+                await self._erase_buckets(tenant, user_key, buckets)
+            if len(known_ids) == known_count:
+                return
+        raise UnavailableError(
+            f"user={reprlib.repr(user)} had new dialogues in each of {MAX_ERASURE_PASS_COUNT} "
+            "erasure passes: stop that end user's requests, and retry"
+        )
 
     async def _iterate_dialogues(
         self, tenant: Tenant, user: str, after: str | None
@@ -107,10 +99,8 @@ class EndUserService:
         await view.read()
         return user_key in collect_user_keys(view.payloads)
 
-    async def _erase_buckets(
-        self, tenant: Tenant, user_key: str, buckets: list[Bucket]
-    ) -> set[str]:
-        deleted_ids = set[str]().union(*(bucket.list_erased_ids() for bucket in buckets))
+    async def _erase_buckets(self, tenant: Tenant, user_key: str, buckets: list[Bucket]) -> None:
+        deleted_ids: set[str] = set()
 
         def record_deletion(dialogue_id: str, is_deleted: bool) -> None:
             if is_deleted:
@@ -132,15 +122,14 @@ class EndUserService:
             MAX_CONCURRENT_DIALOGUES,
         )
         await asyncio.gather(*map(mark_erased, buckets))
-        return deleted_ids
 
     async def _erase_dialogue(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
         """Returns False if the user's turn is not saved, and others may use the id."""
         key = build_dialogue_key(tenant.name, dialogue_id)
         view = self._home.open_view(key)
         await view.read()
-        if not view.payloads and REQUEST_ID_PATTERN.fullmatch(dialogue_id):
-            # A running branch may hold a copy of erased turns. Its id belongs to its request alone.
+        if not view.payloads and OPENAI_DIALOGUE_ID_PATTERN.fullmatch(dialogue_id):
+            # A running request may hold a copy of erased turns.
             await view.delete_if_length(0)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
             return False

@@ -10,8 +10,9 @@ import contextlib
 import math
 import random
 
-from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
+from stickymoe.dialogues.storage.key_aliases import is_alias
+from stickymoe.dialogues.storage.record_keys import is_record_key
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.errors import RetryableError
 from stickymoe.tasks import contain_failure
@@ -56,7 +57,9 @@ class RetentionSweeper:
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_DELETIONS)
 
         async def is_due(key: str, payload: bytes) -> bool:
-            overdue_s = 0 if is_record_key(key) else cutoff_s - decode_record(payload).finished_at_s
+            if is_record_key(key) or is_alias([payload]):
+                return False
+            overdue_s = cutoff_s - decode_record(payload).finished_at_s
             rank = await self._fetch_rank(key, days_by_node) if overdue_s > 0 else None
             return rank is not None and overdue_s > rank * rank_delay_s
 

@@ -7,7 +7,7 @@ import dataclasses
 import time
 from collections.abc import Awaitable, Callable
 
-from stickymoe.dialogues.events import EventSink, KeepAlive, Started, Tokens, TurnEvent, TurnOutcome
+from stickymoe.dialogues.events import EventSink, KeepAlive, Tokens, TurnEvent, TurnOutcome
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.engine.interface import (
     Generation,
@@ -58,9 +58,8 @@ class RunningTurn:
         self._token_ids: list[int] = []
         self._client_count = 0
         self._waiter_count = 0
-        self._sinks: list[EventSink] = []
         self._streaming_sinks: list[EventSink] = []
-        self.has_started = self.is_streaming = self._is_source_confirmed = False
+        self.has_started = self.is_streaming = False
         if call.sent_token_ids:
             request = dataclasses.replace(request, forced_token_ids=call.sent_token_ids)
         self._admission: Generation | RetryableError
@@ -87,17 +86,11 @@ class RunningTurn:
                 self.outcome.set_exception(error)
 
     def report_start(self) -> None:
-        """Call it once the history is confirmed. A later deletion must not lead to a branch."""
+        """Call it once the history is confirmed."""
         self.has_started = True
         if self.was_admitted:
             self._schedule_keep_alive()
             self.outcome.add_done_callback(lambda _: self._keep_alive_timer.cancel())
-        if self.call.origin.request_id and not self.call.origin.source_id:
-            _send_event(self._sinks, Started())
-
-    def report_confirmed_source(self) -> None:
-        self._is_source_confirmed = True
-        _send_event(self._sinks, Started())
 
     def require_generation(self) -> Generation:
         """Return the admitted generation, or raise the engine's refusal."""
@@ -130,23 +123,17 @@ class RunningTurn:
         """Stream the reply from its start. Cancelling the last call cancels `outcome`."""
         self._check_attached_requests()
         self._client_count += 1
-        if sink is not None:
-            self._sinks.append(sink)
-            if self._is_source_confirmed:
-                sink(Started())
-            if call.is_streamed:
-                self._streaming_sinks.append(sink)
-                # An entry node that rejoins still has tokens in its jitter buffer.
-                self._send_backlog([sink], self._check_pacing() and bool(call.sent_token_ids))
+        if sink is not None and call.is_streamed:
+            self._streaming_sinks.append(sink)
+            # An entry node that rejoins still has tokens in its jitter buffer.
+            self._send_backlog([sink], self._check_pacing() and bool(call.sent_token_ids))
         try:
             return await asyncio.shield(self.outcome)
         except ServiceError as error:
             raise copy.copy(error.with_traceback(None)) from None
         finally:
-            if sink is not None:
-                self._sinks.remove(sink)
-                if call.is_streamed:
-                    self._streaming_sinks.remove(sink)
+            if sink is not None and call.is_streamed:
+                self._streaming_sinks.remove(sink)
             self._client_count -= 1
             if self._client_count == 0:
                 self.outcome.cancel()

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from typing import Self
 
-from stickymoe.dialogues.events import Saved, Started, Tokens, TurnEvent
+from stickymoe.dialogues.events import Saved, Tokens, TurnEvent
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.relay.pacer import ReleaseSchedule, SlotTimer, get_nearest_slot
 from stickymoe.errors import InvalidRequestError, ServiceError, UnavailableError
@@ -25,16 +25,13 @@ class ReplyStream:
         call: TurnCall,
         tokenizer: ChatTokenizer,
         sink: TextSink,
-        on_started: Callable[[], None] | None = None,
         timer: SlotTimer | None = None,
     ) -> None:
-        self.has_started_turn = False
         self.token_ids: list[int] = []
         """The tokens received so far."""
         self._skipped_count = call.starting_after
         self._decoder = StopDecoder(tokenizer.create_decoder(), call.turn_input.stop or ())
         self._sink = sink
-        self._on_started = on_started
         self._timer = timer
         self._schedule = ReleaseSchedule(time.monotonic_ns())
         self._decoded_count = 0
@@ -63,10 +60,6 @@ class ReplyStream:
                 self._release_or_buffer(event.is_paced)
             elif event.token_ids and self._may_keep_alive():
                 self._sink("", 0)
-        elif isinstance(event, Started):
-            self.has_started_turn = True
-            if self._on_started is not None:
-                self._on_started()
         elif self._may_keep_alive():
             self._sink("", 0)
 

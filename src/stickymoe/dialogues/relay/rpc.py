@@ -37,10 +37,8 @@ class TurnRelay:
         self._timer = SlotTimer()
         transport.register_stream(RUN_TURN, self._serve_relayed_turn, REJOIN_TIMEOUT_S)
 
-    def open_stream(
-        self, call: TurnCall, sink: TextSink, on_started: Callable[[], None] | None = None
-    ) -> ReplyStream:
-        return ReplyStream(call, self._tokenizer, sink, on_started, self._timer)
+    def open_stream(self, call: TurnCall, sink: TextSink) -> ReplyStream:
+        return ReplyStream(call, self._tokenizer, sink, self._timer)
 
     async def call_home(self, node: str, call: TurnCall, stream: ReplyStream) -> TurnOutcome:
         """Raises the home's ServiceError, or PeerUnavailableError."""

@@ -1,7 +1,7 @@
-"""Rebuilds the index of end users after an accepted data loss.
+"""Rebuilds the index of end users, and converts released idempotency keys, after a recovery.
 
 An index bucket and its dialogues are in different shards, so the bucket can be lost alone. The
-nodes index every shard's dialogues again, and record the finished shards in the log.
+nodes process every shard's keys, and record the finished shards in the log.
 """
 
 import asyncio
@@ -12,9 +12,9 @@ from contextlib import asynccontextmanager
 
 import msgspec
 
-from stickymoe.dialogues.history_index import is_record_key
 from stickymoe.dialogues.storage.contended_append import propose_entry
-from stickymoe.dialogues.storage.record_keys import build_record_key
+from stickymoe.dialogues.storage.key_aliases import convert_claim, is_alias
+from stickymoe.dialogues.storage.record_keys import build_record_key, is_record_key
 from stickymoe.dialogues.storage.records import collect_user_keys
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure, run_pipelined
@@ -33,7 +33,7 @@ class RebuildProgress:
     def __init__(self, turn_log: TurnLog) -> None:
         self.version = turn_log.get_recovery_version()
         self._turn_log = turn_log
-        self._view = turn_log.open_dialogue(build_record_key("", "rebuild-v1", self.version))
+        self._view = turn_log.open_dialogue(build_record_key("", "rebuild-v2", self.version))
 
     async def read_pending_shards(self) -> set[int]:
         if not self.version:
@@ -75,18 +75,23 @@ class IndexRebuilder:
         self._name = name
         self._turn_log = turn_log
         self._add_dialogue = add_dialogue
+        self._finished_version = 0
+
+    async def ensure_converted(self, claim_key: str) -> None:
+        """Convert one released idempotency key, unless a rebuild has converted all of them."""
+        if self._finished_version != self._turn_log.get_recovery_version():
+            await convert_claim(self._turn_log, claim_key)
 
     async def rebuild_after_recoveries(self) -> None:
-        finished_version = 0
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            if finished_version != self._turn_log.get_recovery_version():
+            if self._finished_version != self._turn_log.get_recovery_version():
                 async with _defer_on_failure():
                     progress = RebuildProgress(self._turn_log)
                     while shards := self._select_shards(await progress.read_pending_shards()):
                         progress.check_version()
                         await self._index_leading_shards(shards, progress)
-                    finished_version = progress.version
+                    self._finished_version = progress.version
 
     def _select_shards(self, pending_shards: set[int]) -> list[int]:
         """Begin with the shards whose first member this node is, then help with the others."""
@@ -100,11 +105,9 @@ class IndexRebuilder:
         finished_shards, deadline_s = [], time.monotonic() + PROGRESS_INTERVAL_S
         for shard in shards:
             async with _defer_on_failure():
-                keys = [
-                    key for key in await self._turn_log.list_keys(shard) if not is_record_key(key)
-                ]
+                keys = list(await self._turn_log.list_keys(shard))
                 await run_pipelined(
-                    self._index_dialogue, lambda _key, _result: None, keys, MAX_CONCURRENT_DIALOGUES
+                    self._index_key, lambda _key, _result: None, keys, MAX_CONCURRENT_DIALOGUES
                 )
                 finished_shards.append(shard)
             if time.monotonic() >= deadline_s:
@@ -112,10 +115,13 @@ class IndexRebuilder:
         if finished_shards:
             await progress.add_shards(finished_shards)
 
-    async def _index_dialogue(self, key: str) -> None:
+    async def _index_key(self, key: str) -> None:
+        if is_record_key(key):
+            return await convert_claim(self._turn_log, key)
         view = self._turn_log.open_dialogue(key)
         await view.read()
-        await self._add_dialogue(collect_user_keys(view.payloads), key)
+        if not is_alias(view.payloads):
+            await self._add_dialogue(collect_user_keys(view.payloads), key)
 
 
 @asynccontextmanager

@@ -24,7 +24,7 @@ from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput, to_turn
 from stickymoe.model.prompt import encode_messages
 from stickymoe.model.registry import Model
-from stickymoe.schema import DEFAULT_MAX_TOKENS, Exchange, Message, Turn, resolve_max_tokens
+from stickymoe.schema import DEFAULT_MAX_TOKENS, Message, Turn, resolve_max_tokens
 from stickymoe.turn_log.service import DialogueLog
 
 logger = logging.getLogger(__name__)
@@ -62,25 +62,8 @@ def count_content_bytes(payloads: Sequence[bytes]) -> int:
     return sum(decode_record(item).compressed_content.uncompressed_size for item in payloads)
 
 
-def has_complete_index(payloads: Sequence[bytes]) -> bool:
-    return not payloads or decode_record(payloads[-1]).is_indexed
-
-
 def collect_user_keys(payloads: Sequence[bytes]) -> set[str]:
     return {key for payload in payloads for key in decode_record(payload).origin.user_keys}
-
-
-def resolve_user_keys(user_keys: tuple[str, ...], payloads: Sequence[bytes]) -> tuple[str, ...]:
-    """A turn that names no end user acts for those of the turns `payloads`, which it follows."""
-    return user_keys or tuple(sorted(collect_user_keys(payloads)))
-
-
-def decode_context(payloads: Sequence[bytes]) -> tuple[str | None, tuple[Exchange, ...]]:
-    """Return the system message and the text of all exchanges. `payloads` must not be empty."""
-    records = list(map(decode_record, payloads))
-    first_input = to_turn(records[0].turn_input)
-    exchanges = (Exchange(item.turn_input.messages[-1].content, item.reply) for item in records)
-    return first_input.system, (*(first_input.history or ()), *exchanges)
 
 
 class HistoryCodec:

@@ -24,7 +24,7 @@ class ReleasedOrigin(msgspec.Struct, frozen=True, array_like=True):
     source_id: str = ""
 
     def to_origin(self) -> TurnOrigin:
-        return msgspec.convert(msgspec.structs.astuple(self), TurnOrigin)
+        return TurnOrigin(self.user_keys, self.request_id, self.source_id)
 
 
 class ReleasedRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -62,5 +62,4 @@ class ReleasedRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
             expert_sites=self.expert_sites,
             finished_at_s=self.finished_at_s,
             origin=self.origin.to_origin(),
-            is_indexed=self.is_indexed,
         )

@@ -60,8 +60,6 @@ class TurnRecord(
     finished_at_s: float
     """Unix time by the home's `ClusterClock`. Infinite if a release did not save it."""
     origin: TurnOrigin
-    is_indexed: bool = False
-    """Whether `TurnIndexer` has written its records for this turn and all earlier ones."""
 
     @cached_property
     def content(self) -> TurnContent:

@@ -57,10 +57,6 @@ class Bucket:
         erased_count = max((entry for entry in entries if isinstance(entry, int)), default=0)
         return list(enumerate(self.list_dialogue_ids()))[max(erased_count - self.mark_offset, 0) :]
 
-    def list_erased_ids(self) -> set[str]:
-        unerased_ids = (dialogue_id for _, dialogue_id in self.list_unerased_entries())
-        return set(self.list_dialogue_ids()).difference(unerased_ids)
-
     async def mark_erased(self) -> None:
         """Let later operations skip the present ids. May have no effect, as on a full disk."""
         payload = msgspec.msgpack.encode(self.mark_offset + len(self.list_dialogue_ids()))

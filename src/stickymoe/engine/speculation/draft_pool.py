@@ -32,6 +32,11 @@ class DraftPool:
     def drop_residuals(self, cache_key: str) -> None:
         self._residuals.discard(cache_key)
 
+    def rename_residuals(self, cache_key: str, new_key: str) -> None:
+        if (residuals := self._residuals.get(cache_key)) is not None:
+            self._residuals.discard(cache_key)
+            self._residuals.put(new_key, residuals, get_residual_bytes(self._table_size))
+
     def _create_draft(self) -> Draft:
         shape = (MAX_DRAFT_TOKENS, self._decoder.num_layers, self._decoder.kv_row_bytes)
         return Draft(

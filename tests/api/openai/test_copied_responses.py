@@ -1,4 +1,4 @@
-"""A branch of a `previous_response_id` does not save the text of a deleted dialogue again."""
+"""A request with a `previous_response_id` does not save the text of a deleted dialogue again."""
 
 import asyncio
 import math
@@ -10,14 +10,12 @@ import pytest
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
 from stickymoe.dialogues.erasure.end_users import EndUserService
-from stickymoe.dialogues.request_claims import create_request_id
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key
-from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import UnavailableError
 from stickymoe.schema import Exchange, PageQuery
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender
 from tests.support.paused_responses import wait_until_held
+from tests.support.stored_text import count_stored_copies
 from tests.support.waiting import wait_until
 
 
@@ -110,66 +108,44 @@ async def test_erasure_reaches_a_branch_of_one_that_was_saved_and_deleted_during
     assert not (await node.client.list_dialogues(PageQuery("ann"))).data
 
 
-async def test_erasure_ends_although_each_pass_finds_a_new_conversation(cluster, monkeypatch):
-    node, user_keys = cluster.nodes[0], build_user_keys("alice", ["ann"])
-    run_pass, dialogue_ids = EndUserService._run_erasure_pass, []
+async def test_erasure_fails_while_each_pass_finds_a_new_dialogue(cluster, monkeypatch):
+    node, erase_buckets = cluster.nodes[0], EndUserService._erase_buckets
 
-    async def run_after_start(*arguments):
-        if len(dialogue_ids) < 10:
-            dialogue_ids.append(create_request_id(user_keys))
-            key = build_dialogue_key("alice", dialogue_ids[-1])
-            await node.dialogues.home.user_index.add_dialogue(user_keys, key)
-        return await run_pass(*arguments)
+    async def erase_after_turn(*arguments):
+        await TurnSender("responses", is_streamed=False).send(node, "hello", user="ann")
+        await erase_buckets(*arguments)
 
-    monkeypatch.setattr(EndUserService, "_run_erasure_pass", run_after_start)
+    await TurnSender("responses", is_streamed=False).send(node, "hello", user="ann")
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="user='ann'"):
+        patch.setattr(EndUserService, "_erase_buckets", erase_after_turn)
+        await node.client.erase_dialogues("ann")
     await node.client.erase_dialogues("ann")
-    assert len(dialogue_ids) < 10
+    assert not (await node.client.list_dialogues(PageQuery("ann"))).data
 
 
-async def test_erasure_ends_although_each_pass_finds_deleted_conversations(cluster, monkeypatch):
+@pytest.mark.parametrize("fields", [{}, {"user": "app"}, {"safety_identifier": "ann"}])
+async def test_copy_belongs_to_every_end_user_of_its_source(cluster, fields):
     node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
-    run_pass, branches = EndUserService._run_erasure_pass, []
-
-    async def run_after_deletions(*arguments):
-        if len(branches) < 5:
-            first = await sender.send(node, "hello", user="ann")
-            fields = {"previous_response_id": first.id, "instructions": "new"}
-            branches.append(await sender.send(node, "next", **fields))
-            for reply in (first, branches[-1]):
-                await node.client.delete_dialogue(reply.dialogue_id)
-        return await run_pass(*arguments)
-
-    monkeypatch.setattr(EndUserService, "_run_erasure_pass", run_after_deletions)
+    first = await sender.send(node, "private text", user="app", safety_identifier="ann")
+    await sender.send(node, "next", previous_response_id=first.id, **fields)
     await node.client.erase_dialogues("ann")
-    assert len(branches) == 2
+    await wait_until(lambda: not count_stored_copies(cluster, "private text"))
+
+
+@pytest.mark.parametrize("fields", [{"user": "ben"}, {"user": "ann", "safety_identifier": "ben"}])
+async def test_response_of_another_end_user_is_not_found(cluster, fields):
+    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
+    first, anonymous = [await sender.send(node, "hello", user=user) for user in ("ann", None)]
+    with pytest.raises(openai.NotFoundError):
+        await sender.send(node, "next", previous_response_id=first.id, **fields)
+    copy = await sender.send(node, "next", previous_response_id=anonymous.id, **fields)
+    (listed,) = (await node.client.list_dialogues(PageQuery("ben"))).data
+    assert listed.id == copy.dialogue_id
 
 
 def find_streaming_turns(cluster):
     homes = (node.dialogues.home for node in cluster.nodes)
     return [turn for home in homes for turn in home._running.values() if turn.is_streaming]
-
-
-@pytest.mark.parametrize("is_streamed", [True, False])
-async def test_started_branch_outlasts_its_source_and_its_home(cluster, is_streamed):
-    def find_streaming_home():
-        for home in cluster.nodes:
-            if any(turn.is_streaming for turn in home.dialogues.home._running.values()):
-                return home
-        return None
-
-    node, sender = cluster.nodes[0], TurnSender("responses", is_streamed)
-    first = await sender.send(node, "hello")
-    await cluster.wait_until_idle()
-    cluster.configure_engines(token_limit=1)
-    fields = {"previous_response_id": first.id, "instructions": "new"}
-    branch = asyncio.create_task(sender.send(node, "next", **fields))
-    await wait_until(find_streaming_home)
-    home = find_streaming_home()
-    await node.client.delete_dialogue(first.dialogue_id)
-    cluster.configure_engines(token_limit=math.inf)
-    home.engine.token_limit, home.engine.failure = 1, UnavailableError("no expert")
-    (outcome,) = await asyncio.gather(branch, return_exceptions=True)
-    assert not isinstance(outcome, Exception)
 
 
 async def test_retry_of_an_unsaved_branch_does_not_restore_its_deleted_source(cluster):
@@ -194,16 +170,14 @@ async def test_put_that_joins_a_branch_counts_every_token(cluster):
     node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
     first = await sender.send(node, "hello")
     cluster.configure_engines(token_limit=1)
-    fields = {"previous_response_id": first.id, "instructions": "new", "max_output_tokens": 12}
+    fields = {"previous_response_id": first.id, "max_output_tokens": 12}
     async with cluster.session.post(
         f"{node.url}/v1/responses",
         json={"input": "next", "stream": True} | fields,
         headers={"Authorization": "Bearer alice"},
     ) as response:
         history = (Exchange("hello", first.text),)
-        turn = node.put_turn(
-            response.headers["X-Dialogue-Id"], 0, "next", system="new", history=history
-        )
+        turn = node.put_turn(response.headers["X-Dialogue-Id"], 0, "next", history=history)
         await wait_until_held(cluster)
         cluster.configure_engines(token_limit=math.inf)
         await turn.task

@@ -9,12 +9,10 @@ import pytest
 
 from stickymoe.api.http import unstreamed_reply
 from stickymoe.api.openai import reply_writer
-from stickymoe.dialogues.branches import BranchBuilder
-from stickymoe.dialogues.chat import ChatCall, ChatService
 from stickymoe.dialogues.entry.service import DialogueService
-from stickymoe.dialogues.history_index import HistoryIndex
-from stickymoe.dialogues.home.running_turn import RunningTurn
+from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.errors import BusyError, ContextLengthExceededError
+from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender, build_messages, get_transcript
 
 CLIENT_SILENCE_TIMEOUT_S = 15
@@ -51,7 +49,6 @@ def expire_silence_timeout(monkeypatch, assume_earlier_disconnect):
     monkeypatch.setattr(reply_writer, "UNKEYED_SILENCE_TIMEOUT_S", 0)
     for module in (reply_writer, unstreamed_reply):
         monkeypatch.setattr(module, "KEEP_ALIVE_INTERVAL_S", 0.01)
-    return MethodBarrier(monkeypatch, ChatCall, "commit_position").may_continue.set
 
 
 def start_request(cluster, is_streamed, *texts, node_index=0):
@@ -70,7 +67,7 @@ async def send_turn(cluster, *texts):
 
 @pytest.mark.usefixtures("assume_earlier_disconnect")
 async def test_request_gets_a_byte_during_a_slow_lookup(cluster, monkeypatch, is_streamed):
-    barrier = MethodBarrier(monkeypatch, ChatService, "continue_history")
+    barrier = MethodBarrier(monkeypatch, ConversationHints, "fetch_home")
     request = start_request(cluster, is_streamed, "a", "b", "c")
     await barrier.is_reached.wait()
     finished_requests, _ = await asyncio.wait([request], timeout=CLIENT_SILENCE_TIMEOUT_S)
@@ -80,20 +77,15 @@ async def test_request_gets_a_byte_during_a_slow_lookup(cluster, monkeypatch, is
         assert b'"finish_reason":"' in await response.read()
 
 
-@pytest.mark.parametrize(
-    "slow_method",
-    [(HistoryIndex, "read_record"), (BranchBuilder, "import_history"), (HistoryIndex, "add_turn")],
-    ids=lambda method: method[1],
-)
+@pytest.mark.parametrize("slow_method", ["take_over", "append"])
 async def test_slow_retry_is_kept_alive_and_saved_where_its_headers_say(
     cluster, monkeypatch, expire_silence_timeout, is_streamed, slow_method
 ):
-    texts = ["a", (await send_turn(cluster, "a")).text, "b"]
+    texts = ["a", "b", "c"]
     original = await send_turn(cluster, *texts)
-    barrier = MethodBarrier(monkeypatch, *slow_method)
+    barrier = MethodBarrier(monkeypatch, DialogueLog, slow_method)
     request = start_request(cluster, is_streamed, *texts)
     await barrier.is_reached.wait()
-    expire_silence_timeout()
     async with asyncio.timeout(HEADER_TIMEOUT_S), await request as response:
         for _ in range(3):
             assert await response.content.readany()
@@ -102,49 +94,6 @@ async def test_slow_retry_is_kept_alive_and_saved_where_its_headers_say(
     dialogue_id = response.headers["X-Dialogue-Id"]
     assert dialogue_id != original.dialogue_id
     assert await get_transcript(cluster.nodes[0], dialogue_id) == [*texts, original.text]
-
-
-async def test_exclusive_history_branches_if_headers_precede_its_lookup(
-    cluster, monkeypatch, expire_silence_timeout, is_streamed
-):
-    first = await send_turn(cluster, "a")
-    barrier = MethodBarrier(monkeypatch, HistoryIndex, "read_record")
-    expire_silence_timeout()
-    async with await start_request(cluster, is_streamed, "a", first.text, "b") as response:
-        barrier.may_continue.set()
-        await response.read()
-    transcript = await get_transcript(cluster.nodes[0], response.headers["X-Dialogue-Id"])
-    assert transcript[:3] == ["a", first.text, "b"]
-    assert await get_transcript(cluster.nodes[0], first.dialogue_id) == ["a", first.text]
-
-
-async def test_headers_do_not_name_an_unconfirmed_position(
-    cluster, monkeypatch, expire_silence_timeout, is_streamed
-):
-    texts = ["a", (await send_turn(cluster, "a")).text, "b"]
-    original = await send_turn(cluster, *texts)
-    barrier = MethodBarrier(monkeypatch, DialogueService, "route_turn")
-    request = start_request(cluster, is_streamed, *texts)
-    await barrier.is_reached.wait()
-    expire_silence_timeout()
-    barrier.may_continue.set()
-    async with await request as response:
-        assert response.headers["X-Dialogue-Id"] != original.dialogue_id
-        assert b'"finish_reason":"' in await response.read()
-
-
-async def test_confirmed_turn_gets_its_headers_before_it_is_saved(
-    cluster, monkeypatch, expire_silence_timeout, is_streamed
-):
-    first = await send_turn(cluster, "a")
-    barrier = MethodBarrier(monkeypatch, RunningTurn, "stream_reply")
-    request = start_request(cluster, is_streamed, "a", first.text, "b")
-    await barrier.is_reached.wait()
-    expire_silence_timeout()
-    async with asyncio.timeout(HEADER_TIMEOUT_S), await request as response:
-        barrier.may_continue.set()
-        assert response.headers["X-Dialogue-Id"] == first.dialogue_id
-        assert b'"finish_reason":"' in await response.read()
 
 
 async def read_late_refusal(cluster, monkeypatch, is_streamed, error_type):
@@ -163,7 +112,6 @@ async def read_late_refusal(cluster, monkeypatch, is_streamed, error_type):
 async def test_refusal_after_the_headers_is_not_a_reply(
     cluster, monkeypatch, expire_silence_timeout, is_streamed, error_type
 ):
-    expire_silence_timeout()
     body = await read_late_refusal(cluster, monkeypatch, is_streamed, error_type)
     if error_type is BusyError and not is_streamed:
         assert isinstance(body, aiohttp.ClientPayloadError)
