@@ -50,8 +50,8 @@ def create_payload(codec: HistoryCodec, index: int, message: str, reply_ids: lis
     return encode_record(record)
 
 
-def measure_us(function: Callable[[], object], setup: Callable[[], object] = int) -> str:
-    times_s = sorted(timeit.repeat(function, setup, repeat=51, number=1))
+def measure_us(function: Callable[[], object]) -> str:
+    times_s = sorted(timeit.repeat(function, repeat=51, number=1))
     return f"{times_s[len(times_s) // 2] * 1e6:.0f} us"
 
 
@@ -61,11 +61,14 @@ def measure_dialogue(codec: HistoryCodec, text: str, turn_count: int, token_coun
     messages = [decode_reply(codec.tokenizer, chunk) for chunk in chunks[::2]]
     payloads = [create_payload(codec, i, messages[i], chunks[2 * i + 1]) for i in range(turn_count)]
     view = cast(DialogueLog, FakeView(payloads))
-    warm = measure_us(
-        lambda: codec.get_history(view), lambda: codec.cache_history(view, payloads[:-1])
-    )
+    context_ids = codec.build_history(payloads)[
+        : -token_count - len(codec.tokenizer.reply_suffix_token_ids)
+    ]
+    after_save = measure_us(lambda: codec.cache_saved_turn(view, turn_count - 1, context_ids))
+    warm = measure_us(lambda: codec.get_history(view))
     print(
-        f"{turn_count} turns: {sum(map(len, payloads))} bytes; context at the home {warm}, "
+        f"{turn_count} turns: {sum(map(len, payloads))} bytes; "
+        f"context at the home {warm} and {after_save} after a save, "
         f"at a new home {measure_us(lambda: codec.build_history(payloads))}; "
         f"encoding a turn {measure_us(lambda: create_payload(codec, 1, messages[0], chunks[1]))}"
     )

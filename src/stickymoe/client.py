@@ -18,6 +18,7 @@ import msgspec
 
 from stickymoe.errors import ERROR_TYPES, RetryableError, ServiceError, UnavailableError
 from stickymoe.schema import (
+    CancelRequest,
     CompleteEvent,
     Dialogue,
     DialoguePage,
@@ -83,11 +84,30 @@ class NodeClient:
 
         The stream of a `resumable` request starts after `last_event_id` tokens.
         """
-        path = f"{_get_dialogue_path(dialogue_id)}/turns/{index}"
+        path = _get_turn_path(dialogue_id, index)
         if not request.stream:
             return await self.request_json("PUT", path, CompleteEvent, request)
         async with self.open_response("PUT", path, request, last_event_id) as response:
             return await _read_events(response.content, on_token)
+
+    async def follow_turn(
+        self,
+        dialogue_id: str,
+        index: int,
+        on_token: TokenCallback | None = None,
+        last_event_id: int = 0,
+    ) -> CompleteEvent:
+        """Stream a running or saved turn, after `last_event_id` tokens."""
+        path = _get_turn_path(dialogue_id, index) + "?stream=true&resumable=true"
+        async with self.open_response("GET", path, None, last_event_id) as response:
+            return await _read_events(response.content, on_token)
+
+    async def cancel_turn(
+        self, dialogue_id: str, index: int, request: TurnRequest, keep_tokens: int
+    ) -> CompleteEvent:
+        """Save the reply to `request`, cut to `keep_tokens` tokens, unless it is already saved."""
+        path, body = _get_turn_path(dialogue_id, index), CancelRequest(request, keep_tokens)
+        return await self.request_json("POST", path + "/cancel", CompleteEvent, body)
 
     async def get_dialogue(self, dialogue_id: str, after: int | None = None) -> Dialogue:
         """With `after`, return only the turns with a higher index."""
@@ -205,6 +225,31 @@ class ClusterClient:
             stream.finish(event)
         return event
 
+    async def follow_turn(
+        self,
+        dialogue_id: str,
+        index: int,
+        on_token: TokenCallback | None = None,
+        on_retry: RetryCallback | None = None,
+    ) -> CompleteEvent:
+        """Stream a running or saved turn, and resume like `put_turn`."""
+        stream = _ResumedStream(on_token, on_retry)
+        event = await self._call_with_retries(
+            lambda node: node.follow_turn(dialogue_id, index, stream.add_token, stream.token_count),
+            stream.report_retry,
+            lambda: stream.token_count,
+            has_keep_alives=True,
+        )
+        stream.finish(event)
+        return event
+
+    async def cancel_turn(
+        self, dialogue_id: str, index: int, request: TurnRequest, keep_tokens: int
+    ) -> CompleteEvent:
+        return await self._call_with_retries(
+            lambda node: node.cancel_turn(dialogue_id, index, request, keep_tokens)
+        )
+
     async def get_dialogue(self, dialogue_id: str, after: int | None = None) -> Dialogue:
         return await self._call_with_retries(lambda node: node.get_dialogue(dialogue_id, after))
 
@@ -298,6 +343,10 @@ def _select_url_index(last_index: int, failure_counts: list[int], silent_indices
 
 def _get_dialogue_path(dialogue_id: str) -> str:
     return f"/v1/dialogues/{quote(dialogue_id, safe='')}"
+
+
+def _get_turn_path(dialogue_id: str, index: int) -> str:
+    return f"{_get_dialogue_path(dialogue_id)}/turns/{index}"
 
 
 def _get_user_path(query: UserQuery) -> str:

@@ -17,7 +17,7 @@ DEFAULT_MAX_TOKENS = 256
 MAX_HISTORY_EXCHANGES = 8192
 SEED_RANGE = range(-(1 << 63), 1 << 64)
 
-FinishReason = Literal["stop", "length"]
+FinishReason = Literal["stop", "length", "cancelled"]
 MaxTokens = Annotated[int, Meta(ge=1, le=(1 << 63) - 1)]
 StopString = Annotated[str, Meta(min_length=1, max_length=256)]
 TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
@@ -87,7 +87,15 @@ class TurnRequest(TurnInput, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     )
     stream: bool = True
     resumable: bool | UnsetType = UNSET
+    background: bool | UnsetType = UNSET
     user: EndUser | UnsetType | None = UNSET
+
+
+class CancelRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """Body of `POST /v1/dialogues/{id}/turns/{index}/cancel`."""
+
+    request: TurnRequest
+    keep_tokens: MaxTokens
 
 
 class ChatFormat(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -104,10 +112,11 @@ class Turn(TurnInput, frozen=True, kw_only=True):
     `reply_token_ids` is present only if encoding `reply` would give different ids, and
     `chat_format` only if the turn was generated with another one than the model has now.
     `messages` is present only if `system`, `history` and `message` cannot express the input, and
-    `message` then repeats its last `content`.
+    `message` then repeats its last `content`. `keep_tokens` is where a cancellation cut the reply.
     """
 
     messages: tuple[Message, ...] | UnsetType = UNSET
+    keep_tokens: MaxTokens | UnsetType = UNSET
     index: int | None = None
     reply: str | None = None
     finish_reason: FinishReason | None = None
@@ -137,6 +146,13 @@ class DialogueQuery(Struct, frozen=True):
     """Query of `GET /v1/dialogues/{id}`."""
 
     after: Annotated[int, Meta(ge=-1)] = -1
+
+
+class TurnQuery(Struct, frozen=True):
+    """Query of `GET /v1/dialogues/{id}/turns/{index}`."""
+
+    stream: bool = False
+    resumable: bool = False
 
 
 class UserQuery(Struct, frozen=True):
@@ -188,6 +204,8 @@ class CompleteEvent(Struct, frozen=True):
     saved_on: list[str]
     usage: Usage
     expert_sites: tuple[str, ...] = ()
+    created_at: int = 0
+    """Unix time at which the saved request arrived."""
 
 
 class ShardAssignment(Struct, frozen=True):
@@ -225,11 +243,16 @@ class DrainStatus(Struct, frozen=True):
     moved_dialogues: int
 
 
-def resolve_max_tokens(max_tokens: int | None, prompt_tokens: int, context_limit: int) -> int:
+def resolve_max_tokens(
+    max_tokens: int | None,
+    prompt_tokens: int,
+    context_limit: int,
+    default: int = DEFAULT_MAX_TOKENS,
+) -> int:
     """Apply the default to `max_tokens`, and check that the reply fits after `prompt_tokens`."""
     remaining_tokens = context_limit - prompt_tokens
     if max_tokens is None:
-        max_tokens = max(1, min(DEFAULT_MAX_TOKENS, remaining_tokens))
+        max_tokens = max(1, min(default, remaining_tokens))
     if max_tokens > remaining_tokens:
         raise ContextLengthExceededError(
             f"history and message ({prompt_tokens} tokens) plus max_tokens={max_tokens} "
@@ -254,8 +277,8 @@ def decode_query(query_string: str, query_type: type[RequestT]) -> RequestT:
     return convert_fields(fields, query_type, is_strict=False)
 
 
-def decode_fields(body: bytes, known_names: Container[str]) -> dict[str, Any]:
-    """Parse a JSON object that has only `known_names` and valid Unicode."""
+def decode_fields(body: bytes, known_names: Container[str] | None) -> dict[str, Any]:
+    """Parse a JSON object that has valid Unicode, and only `known_names` unless that is None."""
     try:
         # Unlike msgspec.json, this parser accepts a BOM and keeps invalid values for the message.
         fields = json.loads(body.decode("utf-8-sig", "surrogateescape"))
@@ -263,7 +286,7 @@ def decode_fields(body: bytes, known_names: Container[str]) -> dict[str, Any]:
         raise InvalidRequestError(f"body={reprlib.repr(body)} is not JSON: {error}") from None
     if not isinstance(fields, dict):
         raise InvalidRequestError(f"body={reprlib.repr(fields)} is not a JSON object")
-    _check_fields(fields, known_names)
+    _check_fields(fields, fields if known_names is None else known_names)
     return fields
 
 
@@ -289,11 +312,12 @@ def convert_fields(
 
 
 def _check_unicode(name: str, value: object) -> None:
+    label = ascii(name[:64])[1:-1]
     try:
         msgspec.json.encode(value)
     except RecursionError:
-        raise InvalidRequestError(f"{name} is nested too deeply") from None
+        raise InvalidRequestError(f"{label} is nested too deeply") from None
     except UnicodeEncodeError as error:
         raise InvalidRequestError(
-            f"{name} has invalid Unicode {error.object[error.start]!a} at index {error.start}"
+            f"{label} has invalid Unicode {error.object[error.start]!a} at index {error.start}"
         ) from None

@@ -13,7 +13,7 @@ BODY = {"message": "hello", "max_tokens": 12, "resumable": True}
 
 @pytest.mark.parametrize(
     ("reply_ids", "stop"),
-    [("aé歪🙂b".encode(), []), (b"abEN cdEND e", ["END"])],
+    [("aé歪🙂b".encode(), []), (b"abEN cdEND e", ["END"]), (b"ab\xf0\x9f", []), (b"abEN", ["END"])],
 )
 async def test_stream_continues_exactly_after_each_event(cluster, reply_ids, stop):
     cluster.configure_engines(forced_reply=reply_ids)

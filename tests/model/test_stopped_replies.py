@@ -1,5 +1,6 @@
 """A stopped reply is tokenized again, and may then exceed the context limit."""
 
+import pytest
 from msgspec.structs import replace
 
 from stickymoe.model.chat_input import to_chat_input
@@ -26,3 +27,15 @@ def test_stopped_reply_over_the_context_limit_verifies(tmp_path):
         > CONTEXT_LIMIT
     )
     assert run_dialogue(model, NumpyBackend(model), turns, verify=True) == (turns, [])
+
+
+@pytest.mark.parametrize("stop", [(), ("never sampled",)])
+def test_cancelled_turn_equals_a_turn_with_fewer_tokens(stop):
+    model = load_model("synthetic-small")
+    request = Turn(message="hi", max_tokens=5, ignore_eos=True, stop=stop)
+    (short,), _ = run_dialogue(model, NumpyBackend(model), [request])
+    cancelled = replace(short, max_tokens=50, keep_tokens=5, finish_reason="cancelled")
+    unfilled = replace(request, max_tokens=50, keep_tokens=5)
+    for turn in (cancelled, unfilled):
+        assert run_dialogue(model, NumpyBackend(model), [turn], verify=True) == ([cancelled], [])
+    assert run_dialogue(model, NumpyBackend(model), [replace(cancelled, keep_tokens=6)], True)[1]

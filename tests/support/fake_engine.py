@@ -25,8 +25,8 @@ class FakeGeneration:
         self.stop_token_count = None
         self.task = asyncio.create_task(generate(self))
 
-    def stop_after(self, token_count):
-        self.stop_token_count = token_count
+    def stop_after(self, token_count, reason="stop"):
+        self.stop_token_count, self.stop_reason = token_count, reason
 
     async def wait(self):
         return await asyncio.shield(self.task)
@@ -121,10 +121,14 @@ class FakeEngine:
             while token_index >= max(self.token_limit, forced_count):
                 if self.failure is not None:
                     raise self.failure
+                if generation.stop_token_count is not None:
+                    break
                 await asyncio.sleep(0.005)
-            cache.append(token_id)
-            on_tokens([token_id])
+            if generation.stop_token_count is None:
+                cache.append(token_id)
+                on_tokens([token_id])
             if (token_count := generation.stop_token_count) is not None:
-                return GenerationResult(reply_ids[:token_count], "stop", digest, cached_count)
+                reason = generation.stop_reason
+                return GenerationResult(reply_ids[:token_count], reason, digest, cached_count)
             await asyncio.sleep(0)
         return GenerationResult(reply_ids, "length", digest, cached_count)

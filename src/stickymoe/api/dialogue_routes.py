@@ -2,7 +2,8 @@
 
 import re
 import reprlib
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -20,18 +21,21 @@ from stickymoe.api.http.protocol import (
 )
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
-from stickymoe.config.api_keys import KeyStore
-from stickymoe.dialogues.entry.service import DialogueService
-from stickymoe.dialogues.messages import TurnCall, TurnOrigin
+from stickymoe.config.api_keys import KeyStore, Tenant
+from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.record_keys import build_dialogue_key
 from stickymoe.dialogues.storage.records import count_content_bytes
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.model.chat_input import to_chat_input
 from stickymoe.schema import (
+    CancelRequest,
+    CompleteEvent,
     Dialogue,
     DialogueQuery,
     PageQuery,
+    TurnQuery,
     TurnRequest,
     UserQuery,
     convert_fields,
@@ -50,16 +54,20 @@ _encode_json = msgspec.json.Encoder().encode
 
 
 class DialogueRoutes:
-    def __init__(self, service: DialogueService, key_store: KeyStore, model_name: str) -> None:
-        self._service = service
+    def __init__(self, dialogues: DialogueLayer, key_store: KeyStore, model_name: str) -> None:
+        self._service = dialogues.service
+        self._control = dialogues.turn_control
         self._key_store = key_store
         self._model_name = model_name
 
     def list_routes(self) -> list[web.RouteDef]:
         # The patterns match invalid values too, so that those get 400 instead of 404.
         dialogue_path = "/v1/dialogues/{id:[^/]*}"
+        turn_path = dialogue_path + "/turns/{index:[^/]*}"
         return [
-            web.put(dialogue_path + "/turns/{index:[^/]*}", self._put_turn),
+            web.put(turn_path, self._put_turn),
+            web.get(turn_path, self._get_turn, allow_head=False),
+            web.post(turn_path + "/cancel", self._cancel_turn),
             web.get(dialogue_path, self._get_dialogue),
             web.delete(dialogue_path, self._delete_dialogue),
             web.get("/v1/dialogues", self._list_dialogues),
@@ -68,31 +76,42 @@ class DialogueRoutes:
 
     async def _put_turn(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
-        dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
-        index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
+        key, index = _parse_turn_path(request, tenant)
         body = decode_request(await read_body(request), TurnRequest)
-        body.check_index(index)
-        is_streamed = body.stream
-        origin = TurnOrigin(build_user_keys(tenant.name, [body.user or None]))
-        key = build_dialogue_key(tenant.name, dialogue_id)
-        call = TurnCall(key, index, to_chat_input(body), is_streamed, origin=origin)
-        if is_streamed and body.resumable:
-            call = replace(call, starting_after=_get_last_event_id(request))
+        call = _create_call(tenant, key, index, body)
+        if body.stream and body.resumable:
+            call = _apply_last_event_id(request, call)
         run_turn = partial(
             self._service.run_turn, tenant, call, busy_message=request.get(BUSY_MESSAGE_KEY)
         )
-        if not is_streamed:
+        if body.background:
+            run_turn = partial(self._control.run_in_background, run_turn)
+        if not body.stream:
             return await send_unstreamed_reply(request, run_turn(None))
-        stream = EventStream(
-            request, _create_token_encoder(call.starting_after if body.resumable else None)
-        )
-        try:
-            final_event = encode_event(b"complete", await run_turn(stream.write_text))
-        except Exception as error:
-            if not stream.is_started:
-                raise
-            final_event = encode_event(b"error", to_error_event(to_service_error(error)))
-        return await stream.finish(final_event)
+        return await _send_stream(request, call, run_turn)
+
+    async def _get_turn(self, request: web.Request) -> web.StreamResponse:
+        tenant = authenticate_tenant(request, self._key_store)
+        key, index = _parse_turn_path(request, tenant)
+        query = decode_query(request.rel_url.raw_query_string, TurnQuery)
+        call, complete = turn = await self._control.find_turn(key, index)
+        if not query.stream:
+            if complete is None:
+                raise NotFoundError(f"turn {index} is not saved yet: follow it with stream=true")
+            return create_json_response(complete)
+        if query.resumable:
+            call = _apply_last_event_id(request, call)
+        follow_turn = partial(self._control.follow_turn, turn._replace(call=call))
+        return await _send_stream(request, call, follow_turn)
+
+    async def _cancel_turn(self, request: web.Request) -> web.StreamResponse:
+        tenant = authenticate_tenant(request, self._key_store)
+        key, index = _parse_turn_path(request, tenant)
+        body = decode_request(await read_body(request), CancelRequest)
+        call = _create_call(tenant, key, index, body.request)
+        call = replace(call, is_streamed=False, kept_token_count=body.keep_tokens)
+        cancellation = self._control.cancel_turn(tenant, call, request.get(BUSY_MESSAGE_KEY))
+        return await send_unstreamed_reply(request, cancellation)
 
     async def _get_dialogue(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
@@ -137,16 +156,42 @@ def _get_path_parameter(request: web.Request, name: str, pattern: re.Pattern[str
     return value
 
 
-def _get_last_event_id(request: web.Request) -> int:
+def _parse_turn_path(request: web.Request, tenant: Tenant) -> tuple[str, int]:
+    dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
+    index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
+    return build_dialogue_key(tenant.name, dialogue_id), index
+
+
+def _create_call(tenant: Tenant, key: str, index: int, body: TurnRequest) -> TurnCall:
+    body.check_index(index)
+    user_keys = build_user_keys(tenant.name, [body.user or None])
+    origin = TurnOrigin(user_keys, created_at_s=int(time.time()))
+    turn_input, is_background = to_chat_input(body), bool(body.background)
+    return TurnCall(key, index, turn_input, body.stream, origin, is_background=is_background)
+
+
+def _apply_last_event_id(request: web.Request, call: TurnCall) -> TurnCall:
     value = request.headers.get("Last-Event-ID") or "0"
     if not INDEX_PATTERN.fullmatch(value):
         raise InvalidRequestError(f"Last-Event-ID={reprlib.repr(value)} is not a token count")
-    return int(value)
+    return replace(call, is_resumable=True, starting_after=int(value))
 
 
-def _create_token_encoder(last_event_id: int | None) -> Callable[[str, int], bytes]:
-    """Events have no ids if `last_event_id` is None."""
-    event_id = last_event_id or 0
+async def _send_stream(
+    request: web.Request, call: TurnCall, run_turn: Callable[[TextSink], Awaitable[CompleteEvent]]
+) -> web.StreamResponse:
+    stream = EventStream(request, _create_token_encoder(call))
+    try:
+        final_event = encode_event(b"complete", await run_turn(stream.write_text))
+    except Exception as error:
+        if not stream.is_started:
+            raise
+        final_event = encode_event(b"error", to_error_event(to_service_error(error)))
+    return await stream.finish(final_event)
+
+
+def _create_token_encoder(call: TurnCall) -> Callable[[str, int], bytes]:
+    event_id = call.starting_after
 
     def encode_without_id(text: str, token_count: int) -> bytes:
         return _TOKEN_TEMPLATE % (_encode_json(text), token_count)
@@ -156,4 +201,4 @@ def _create_token_encoder(last_event_id: int | None) -> Callable[[str, int], byt
         event_id += token_count
         return _TOKEN_WITH_ID_TEMPLATE % (event_id, _encode_json(text), token_count)
 
-    return encode_without_id if last_event_id is None else encode_with_id
+    return encode_with_id if call.is_resumable else encode_without_id

@@ -57,7 +57,7 @@ class HttpServer:
         self._tls_tasks = TaskSet()
         self._acceptor: Acceptor | None = None
         routes = [
-            *DialogueRoutes(dialogues.service, key_store, config.topology.model).list_routes(),
+            *DialogueRoutes(dialogues, key_store, config.topology.model).list_routes(),
             *OpenAiRoutes(dialogues, key_store, config.topology.model).list_routes(),
             *AdminRoutes(key_store, transport, dialogues.drainer, node.get_status).list_routes(),
             *extra_routes,

@@ -11,6 +11,7 @@ from stickymoe.dialogues.entry.health import describe_outage
 from stickymoe.dialogues.entry.router import TurnRouter
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.entry.shedding import TurnShedder
+from stickymoe.dialogues.entry.turn_control import TurnControl
 from stickymoe.dialogues.erasure.deletion import CachePurger, DialogueDeleter
 from stickymoe.dialogues.erasure.retention import RetentionSweeper
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
@@ -88,6 +89,7 @@ class DialogueLayer:
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.chat_service = ChatService(self.service, codec, self._rebuilder)
+        self.turn_control = TurnControl(self.service, self.home, transport, tasks)
         self.drainer = Drainer(
             self.home,
             self.balancer,

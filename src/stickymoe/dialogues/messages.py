@@ -25,6 +25,8 @@ class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
     """The dialogue from which this turn 0 copies text that its client did not send."""
     cache_salt: str = ""
     """A hash. Requests with different values share no cache."""
+    created_at_s: int = 0
+    """Unix time at the entry node."""
 
     def may_repeat(self, original: "TurnOrigin") -> bool:
         """Return whether this sender may join or replay an equal turn of `original`."""
@@ -68,6 +70,12 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     entry_site: str = ""
     starting_after: int = 0
     """The reply tokens whose text the client has. Only the entry node uses it."""
+    is_resumable: bool = False
+    """Whether the client may continue after any event. Only the entry node uses it."""
+    is_background: bool = False
+    """The turn runs to its end, also without a client."""
+    kept_token_count: int | None = None
+    """Cancels the turn after this many tokens. 0 keeps those so far, and at least one."""
     sent_token_ids: tuple[int, ...] = ()
     """The reply's tokens from earlier attempts, which a new home verifies instead of decoding."""
 

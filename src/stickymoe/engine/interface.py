@@ -3,13 +3,14 @@
 import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Literal, Protocol
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
 from stickymoe.model.sampling import SamplingParams
+from stickymoe.schema import FinishReason
 
 TokenCallback = Callable[[list[int]], None]
 
@@ -84,7 +85,7 @@ def check_token_ids(token_ids: NDArray[np.integer], vocab_size: int) -> None:
 class GenerationResult:
     output_token_ids: list[int]
     """The reply, without the end token."""
-    finish_reason: Literal["stop", "length"]
+    finish_reason: FinishReason
     state_digest: str
     num_cached_tokens: int
     expert_sites: tuple[str, ...] = ()
@@ -119,8 +120,8 @@ class Generation(Protocol):
     async def wait(self) -> GenerationResult:
         """Return the result. Raises `UnavailableError` if an expert has no reachable replica."""
 
-    def stop_after(self, token_count: int) -> None:
-        """From `on_tokens`: end the reply with reason `stop` after `token_count` of its tokens."""
+    def stop_after(self, token_count: int, reason: FinishReason = "stop") -> None:
+        """End the reply after `token_count` tokens that `on_tokens` got, unless it has ended."""
 
     def abort(self) -> None:
         """Stop generating and release the reservation. Computed KV stays cached.

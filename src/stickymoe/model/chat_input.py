@@ -18,7 +18,8 @@ class ResponseFields(Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """Whether `messages[0]` came from `instructions`, which the next response does not inherit."""
     previous_response_id: str | None = None
     max_output_tokens: int | None = None
-    echoed_fields: dict[str, object] = {}
+    metadata_json: str = "{}"
+    is_background: bool = False
 
 
 class ChatInput(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

@@ -16,11 +16,13 @@ class _FileTurn(Turn, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     stream: object = None
     resumable: object = None
+    background: object = None
     user: object = None
     home: object = None
     saved_on: object = None
     usage: object = None
     expert_sites: object = None
+    created_at: object = None
 
 
 class _History(msgspec.Struct, forbid_unknown_fields=True):

@@ -21,7 +21,7 @@ from stickymoe.model.prompt import check_messages, check_reply_ids, encode_messa
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import decode_reply
-from stickymoe.schema import Turn, resolve_max_tokens
+from stickymoe.schema import FinishReason, Turn, resolve_max_tokens
 
 OUTPUT_FIELDS = ("reply", "finish_reason", "state_digest")
 
@@ -101,8 +101,10 @@ class _DialogueRunner:
         max_tokens = resolve_max_tokens(
             turn.max_tokens, len(self._context), self._config.max_context_tokens
         )
+        kept_count = min(max_tokens, turn.keep_tokens or max_tokens)
+        self._is_cancelled = kept_count < max_tokens
         sampling = SamplingParams(
-            max_tokens, turn.temperature, turn.top_p, turn.seed, turn.ignore_eos
+            kept_count, turn.temperature, turn.top_p, turn.seed, turn.ignore_eos
         )
         if turn.reply is None:
             computed, history_ids = self._generate_reply(turn, sampling)
@@ -123,6 +125,7 @@ class _DialogueRunner:
                 break
             reply_ids.append(int(samples.token_ids[0]))
             reply += decoder.decode(reply_ids[-1:])
+        is_cut = self._is_cancelled and not decoder.stop_token_count
         # Releases through 29e2305 matched no final U+FFFD. Only such a reply holds a stop string.
         if not any(stop in (turn.reply or "") for stop in turn.stop or ()):
             reply += decoder.flush()
@@ -131,7 +134,8 @@ class _DialogueRunner:
             return computed, reply_ids
         self._num_computed_tokens = len(self._context)
         reply_ids = self._tokenizer.encode_text(reply).tolist()
-        computed = replace(computed, reply=reply, reply_token_ids=reply_ids, finish_reason="stop")
+        reason = computed.finish_reason if is_cut else "stop"
+        computed = replace(computed, reply=reply, reply_token_ids=reply_ids, finish_reason=reason)
         return computed, reply_ids
 
     def _replay_reply(
@@ -190,10 +194,11 @@ class _DialogueRunner:
         return self._backend.run_tokens(np.array(pending, np.int32), start, sample_count, sampling)
 
     def _fill_outputs(self, turn: Turn, reply_ids: list[int], state_hashes: UInt64Array) -> Turn:
+        limit_reason: FinishReason = "cancelled" if self._is_cancelled else "length"
         return replace(
             turn,
             reply=decode_reply(self._tokenizer, reply_ids),
             reply_token_ids=reply_ids,
-            finish_reason="stop" if len(state_hashes) > len(reply_ids) else "length",
+            finish_reason="stop" if len(state_hashes) > len(reply_ids) else limit_reason,
             state_digest=compute_state_digest(state_hashes),
         )

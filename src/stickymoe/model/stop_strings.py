@@ -19,6 +19,12 @@ class StopDecoder:
         self._withheld_text = ""
         self._token_count = 0
 
+    @property
+    def has_pending_text(self) -> bool:
+        """Whether `flush` may return text."""
+        has_text = bool(self._withheld_text) or self._decoder.has_incomplete_character
+        return has_text and not self.stop_token_count
+
     def decode(self, token_ids: Iterable[int]) -> str:
         """Return the text that is now known to be in the reply. Ignores tokens after a stop."""
         if not self._stop_strings:

@@ -22,6 +22,10 @@ class IncrementalDecoder:
         self._token_bytes = token_bytes
         self._pending = b""
 
+    @property
+    def has_incomplete_character(self) -> bool:
+        return bool(self._pending)
+
     def decode(self, token_ids: Iterable[int]) -> str:
         """Return the characters that these tokens complete. Invalid UTF-8 becomes U+FFFD."""
         data = self._pending + b"".join(map(self._token_bytes.__getitem__, token_ids))

@@ -54,7 +54,9 @@ async def test_stream_has_the_documented_format(cluster):
     assert re.fullmatch(r"(event: token\ndata: .*\n\n)+event: complete\ndata: .*\n\n", body)
     *tokens, complete = map(json.loads, re.findall(r"^data: (.*)", body, re.MULTILINE))
     assert set(tokens[0]) == {"text", "token_count"}
-    expected_names = "index reply finish_reason state_digest home saved_on usage expert_sites"
+    expected_names = (
+        "index reply finish_reason state_digest home saved_on usage expert_sites created_at"
+    )
     assert " ".join(complete) == expected_names
     assert complete["usage"] == {"prompt_tokens": 7, "cached_tokens": 0, "completion_tokens": 256}
 
@@ -116,7 +118,7 @@ async def test_health_needs_no_key_and_reports_readiness(cluster):
 async def test_unknown_paths_and_methods_get_json_errors(cluster):
     await assert_error(cluster, (404, "not_found", "/v2"), "GET", "/v2")
     response = await assert_error(cluster, (405, "invalid_request", "POST"), "POST", TURN_PATH)
-    assert response.headers["Allow"] == "PUT"
+    assert response.headers["Allow"] == "GET,PUT"
 
 
 async def test_body_limit_is_exact_with_and_without_content_length(cluster):

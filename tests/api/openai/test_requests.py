@@ -12,8 +12,8 @@ from stickymoe.api.openai.chat_completions import ChatRequest
 from stickymoe.api.openai.parameters import NEUTRAL_VALUES, decode_parameters
 from stickymoe.api.openai.responses import ResponseRequest
 from stickymoe.errors import InvalidRequestError
-from stickymoe.model.chat_input import ChatInput, to_chat_input
-from stickymoe.schema import Exchange, TurnInput
+from stickymoe.model.chat_input import ChatInput, to_chat_input, to_turn
+from stickymoe.schema import Exchange, Message, TurnInput
 from tests.support.openai_clients import MODEL_NAME, build_messages, create_client
 
 HELLO = build_messages("hello")
@@ -41,8 +41,9 @@ def decode_chat(**fields):
         ({"stop": ""}, "stop="),
         ({"stop": ["x"] * 17}, "stop="),
         ({"messages": []}, "messages=[]"),
-        ({"messages": build_messages("a", "b")}, "must end with role='user'"),
-        ({"messages": HELLO + build_messages("a", system="late")}, "messages[1].role='system'"),
+        ({"messages": [*HELLO, {"role": "assistant", "reasoning": "x"}]}, "[1]: reasoning='x'"),
+        ({"messages": build_messages([{"type": "text", "text": "", "a": "x"}])}, "[0]: a='x'"),
+        ({"messages": build_messages([{"type": "text"}])}, "text is required"),
         ({"messages": [{"role": "tool", "content": ""}]}, "'tool' at messages[0].role"),
         ({"messages": [{"role": "assistant", "tool_calls": [1]}]}, "tool_calls=[1]"),
         ({"messages": [{"type": "item_reference", "id": "msg"}]}, "send the message's text"),
@@ -60,7 +61,16 @@ def test_refusal_names_the_parameter(fields, fragment):
 
 
 def test_neutral_null_and_ignored_parameters_do_not_change_the_turn():
-    fields = {"n": 1, "frequency_penalty": 0.0, "tools": [], "seed": None, "stop": [], "user": "u"}
+    fields = {
+        "n": 1,
+        "frequency_penalty": 0.0,
+        "tools": [],
+        "seed": None,
+        "stop": [],
+        "user": "u",
+        "moderation": None,
+        "future_field": None,
+    }
     assert decode_chat(**fields) == to_chat_input(TurnInput(message="hello"))
 
 
@@ -72,7 +82,22 @@ def test_consecutive_messages_and_content_parts_are_joined():
         for role, content in zip(roles, ["a", "b", "c", parts, "f"], strict=True)
     ]
     expected = TurnInput(system="a\n\nb", history=(Exchange("", "c"),), message="d\ne\n\nf")
-    assert decode_chat(messages=messages) == to_chat_input(expected)
+    assert to_chat_input(to_turn(decode_chat(messages=messages))) == to_chat_input(expected)
+
+
+def test_names_refusals_and_role_order_are_kept():
+    messages = [
+        {"role": "user", "name": "Orla", "content": "a", "id": "1", "tool_calls": []},
+        {"role": "assistant", "content": None, "refusal": "b"},
+        {"role": "developer", "content": "c"},
+        {"role": "assistant", "content": [{"type": "refusal", "refusal": "d"}]},
+    ]
+    assert decode_chat(messages=messages).messages == (
+        Message("user", "a", name="Orla"),
+        Message("assistant", refusal="b"),
+        Message("system", "c"),
+        Message("assistant", "d"),
+    )
 
 
 ANY_TEXT = st.text(st.characters(exclude_categories=()), max_size=5)

@@ -104,6 +104,7 @@ async def test_delete_removes_one_response_of_its_own_tenant(cluster, sender):
 
 
 async def test_stream_helper_retrieval_and_echoed_output_items(cluster):
+    cluster.configure_engines(forced_reply=b"a reply")
     async with create_client(cluster.nodes[0].url) as client:
         async with client.responses.stream(model=MODEL_NAME, input="hello") as stream:
             first = await stream.get_final_response()

@@ -12,9 +12,10 @@ from tests.support.openai_clients import TurnSender, build_messages
 async def test_branch_with_more_exchanges_than_a_request_may_send_is_readable(cluster):
     node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
     first = await sender.send(node, "hello", user="ann")
+    second = await sender.send(node, "hello", previous_response_id=first.id)
     body = {
-        "previous_response_id": first.id,
-        "input": build_messages(*[""] * (2 * MAX_HISTORY_EXCHANGES + 1))[1:],
+        "previous_response_id": second.id,
+        "input": build_messages(*[""] * (2 * MAX_HISTORY_EXCHANGES - 1)),
         "max_output_tokens": 1,
         "user": "ann",
     }
@@ -24,7 +25,7 @@ async def test_branch_with_more_exchanges_than_a_request_may_send_is_readable(cl
         assert response.status == 200, await response.text()
     (turn,) = (await node.client.get_dialogue(response.headers["X-Dialogue-Id"])).turns
     assert len(turn.history) == MAX_HISTORY_EXCHANGES + 1
-    assert len((await node.client.list_dialogues(PageQuery("ann"))).data) == 2
+    assert len((await node.client.list_dialogues(PageQuery("ann"))).data) == 3
     await node.client.erase_dialogues("ann")
     assert not (await node.client.list_dialogues(PageQuery("ann"))).data
 

@@ -1,12 +1,13 @@
 import asyncio
 import contextlib
-from types import SimpleNamespace
 
 import pytest
 
 from stickymoe.dialogues.events import KeepAlive, Saved, Tokens
+from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.registry import load_model
 from stickymoe.schema import CompleteEvent, Usage
 
@@ -26,8 +27,11 @@ class ManualTimer:
             callback(slot)
 
 
-def create_stream(starting_after=0, stop=()):
-    call = SimpleNamespace(starting_after=starting_after, turn_input=SimpleNamespace(stop=stop))
+def create_stream(starting_after=0, stop=(), is_resumable=False, **fields):
+    turn_input = ChatInput((), stop=stop, **fields)
+    call = TurnCall(
+        "key", 0, turn_input, True, starting_after=starting_after, is_resumable=is_resumable
+    )
     writes, timer = [], ManualTimer()
     stream = ReplyStream(call, TOKENIZER, lambda *write: writes.append(write), timer=timer)
     return stream, writes, timer
@@ -104,6 +108,16 @@ def test_a_resumed_stream_continues_exactly_after_any_token(is_saved):
         stream.finish(create_saved(sampled, reply))
         texts, counts = zip(*first_writes[:count], *writes, strict=True)
         assert ("".join(texts), sum(counts)) == (reply, len(sampled))
+
+
+@pytest.mark.parametrize("fields", [{}, {"ignore_eos": True, "max_tokens": 3}])
+def test_no_text_follows_the_last_token_of_a_resumable_stream(fields):
+    stream, writes, _ = create_stream(is_resumable=True, **fields)
+    stream.handle_event(Tokens(0, list(b"a\xf0")))
+    assert writes == ([("a", 2)] if fields else [("a", 1)])
+    stream.handle_event(Tokens(2, list(b"\xf0")))
+    stream.finish(create_saved(b"a\xf0\xf0", "a\ufffd\ufffd"))
+    assert writes[-1] == ("\ufffd\ufffd", 1) and sum(count for _, count in writes) == 3
 
 
 def test_an_offset_beyond_the_reply_is_invalid():

@@ -83,6 +83,13 @@ def test_view_is_tokenized_once_unless_its_turns_are_replaced():
     assert CODEC.get_history(view).tolist() == frame_turn(b"c") + frame_turn(b"b")
 
 
+def test_saved_turn_need_not_be_tokenized():
+    view = FakeView([create_payload(HELLO, b"h\x80")])
+    CODEC.cache_saved_turn(view, 0, encode_messages(MODEL, HELLO.messages, True))
+    assert not CODEC.list_uncached_payloads(view)
+    assert CODEC.get_history(view).tolist() == frame_turn(b"h\x80")
+
+
 def test_changed_tokenization_is_reported(caplog):
     payload = encode_record(replace(decode_record(create_payload()), prompt_digest=1))
     assert CODEC.build_history([payload]).tolist() == frame_turn(b"hi")

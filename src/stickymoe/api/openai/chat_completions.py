@@ -5,10 +5,10 @@ import time
 import msgspec
 
 from stickymoe.api.http.event_stream import encode_event
-from stickymoe.api.openai.messages import Messages, build_transcript
+from stickymoe.api.openai.messages import Messages
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.dialogues.storage.request_ids import Position
-from stickymoe.model.chat_input import ChatInput, to_chat_input
+from stickymoe.model.chat_input import ChatInput
 from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, Usage
 
 _encode_json = msgspec.json.Encoder().encode
@@ -20,16 +20,20 @@ class ChatRequest(CommonRequest, kw_only=True):
     max_tokens: MaxTokens | None = None
 
     def to_turn_input(self) -> ChatInput:
-        transcript = build_transcript("messages", self.messages)
-        max_tokens = self.max_completion_tokens or self.max_tokens
-        return to_chat_input(self.build_turn_input(transcript, max_tokens))
+        messages = [message.to_message() for message in self.messages]
+        return self.build_turn_input(messages, self.max_completion_tokens or self.max_tokens)
 
 
 class ChatEncoder:
-    """Implements `ReplyEncoder`."""
+    """Implements `ReplyEncoder`. With `prompt_token_count`, every chunk has the usage so far."""
 
     def __init__(
-        self, model_name: str, request: ChatRequest, position: Position, request_tag: str
+        self,
+        model_name: str,
+        request: ChatRequest,
+        prompt_token_count: int | None,
+        position: Position,
+        request_tag: str,
     ) -> None:
         self._includes_usage = request.stream_options and request.stream_options.include_usage
         self._chunk_fields: dict[str, object] = {
@@ -38,25 +42,34 @@ class ChatEncoder:
             "created": int(time.time()),
             "model": model_name,
         }
+        self._prompt_token_count: int | None = None
+        self._reply_token_count = 0
         template = self._encode_delta({"content": msgspec.Raw(b"\0")})
         self._text_prefix, self._text_suffix = template.split(b"\0")
+        self._prompt_token_count = prompt_token_count
 
     def build_body(self, event: CompleteEvent) -> dict[str, object]:
         message = {"role": "assistant", "content": event.reply}
         return self._chunk_fields | {
             "object": "chat.completion",
-            "choices": [{"index": 0, "message": message, "finish_reason": event.finish_reason}],
+            "created": event.created_at,
+            "choices": [
+                {"index": 0, "message": message, "finish_reason": _get_finish_reason(event)}
+            ],
             "usage": _build_usage(event.usage),
         }
 
     def encode_start(self) -> bytes:
         return self._encode_delta({"role": "assistant", "content": ""})
 
-    def encode_text(self, text: str) -> bytes:
+    def encode_text(self, text: str, token_count: int) -> bytes:
+        if self._prompt_token_count is not None:
+            self._reply_token_count += token_count
+            return self._encode_delta({"content": text})
         return self._text_prefix + _encode_json(text) + self._text_suffix
 
     def encode_end(self, event: CompleteEvent) -> bytes:
-        chunks = self._encode_delta({}, event.finish_reason)
+        chunks = self._encode_delta({}, _get_finish_reason(event))
         if self._includes_usage:
             chunks += self._encode_chunk(choices=[], usage=_build_usage(event.usage))
         return chunks + b"data: [DONE]\n\n"
@@ -66,16 +79,28 @@ class ChatEncoder:
 
     def _encode_delta(self, delta: dict[str, object], finish_reason: str | None = None) -> bytes:
         choice = {"index": 0, "delta": delta, "finish_reason": finish_reason}
-        return self._encode_chunk(choices=[choice])
+        if self._prompt_token_count is None:
+            return self._encode_chunk(choices=[choice])
+        usage = _build_token_counts(self._prompt_token_count, self._reply_token_count)
+        return self._encode_chunk(choices=[choice], usage=usage)
 
     def _encode_chunk(self, **fields: object) -> bytes:
         return b"data: %b\n\n" % _encode_json(self._chunk_fields | fields)
 
 
-def _build_usage(usage: Usage) -> dict[str, object]:
+def _get_finish_reason(event: CompleteEvent) -> str:
+    """The dialogue API can cancel a turn, for which the SDK has no reason."""
+    return "stop" if event.finish_reason == "stop" else "length"
+
+
+def _build_token_counts(prompt_count: int, reply_count: int) -> dict[str, object]:
     return {
-        "prompt_tokens": usage.prompt_tokens,
-        "completion_tokens": usage.completion_tokens,
-        "total_tokens": usage.prompt_tokens + usage.completion_tokens,
-        "prompt_tokens_details": {"cached_tokens": usage.cached_tokens},
+        "prompt_tokens": prompt_count,
+        "completion_tokens": reply_count,
+        "total_tokens": prompt_count + reply_count,
     }
+
+
+def _build_usage(usage: Usage) -> dict[str, object]:
+    counts = _build_token_counts(usage.prompt_tokens, usage.completion_tokens)
+    return counts | {"prompt_tokens_details": {"cached_tokens": usage.cached_tokens}}

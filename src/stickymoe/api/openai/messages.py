@@ -1,33 +1,50 @@
-"""Converts a list of role-tagged messages to a system message, a history and a new message."""
+"""Converts the messages of both endpoints. A field is put in the prompt, refused, or metadata."""
 
-import itertools
-import operator
 import reprlib
-from typing import Annotated, Literal, NamedTuple
+from collections.abc import Container
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 from stickymoe.errors import InvalidRequestError
-from stickymoe.model.chat_input import PARAGRAPH_SEPARATOR
-from stickymoe.schema import MAX_HISTORY_EXCHANGES, Exchange
+from stickymoe.schema import MAX_HISTORY_EXCHANGES, Message
 
-SYSTEM_ROLES = ("system", "developer")
+# Clients echo or add these. None has text of the conversation that `content` lacks.
+METADATA_FIELDS = frozenset(
+    {
+        "annotations",
+        "cache_control",
+        "created_at",
+        "id",
+        "index",
+        "logprobs",
+        "metadata",
+        "parsed",
+        "phase",
+        "prompt_cache_breakpoint",
+        "provider_specific_fields",
+        "status",
+        "timestamp",
+    }
+)
 
 
 class TextPart(Struct):
-    type: Literal["text", "input_text", "output_text"]
-    text: str
+    type: Literal["text", "input_text", "output_text", "refusal"]
+    text: str | None = None
+    refusal: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.text is None and self.refusal is None:
+            raise ValueError("text is required")
 
 
-class Message(Struct, kw_only=True):
-    """Other fields, such as the `id` and `status` of an echoed reply, are ignored."""
-
+class RequestMessage(Struct, kw_only=True):
     type: Literal["message", "item_reference"] = "message"
     role: Literal["system", "developer", "user", "assistant"] | None = None
     content: str | list[TextPart] | None = None
-    tool_calls: object = None
-    function_call: object = None
-    audio: object = None
+    name: str | None = None
+    refusal: str | None = None
 
     def __post_init__(self) -> None:
         if self.type != "message":
@@ -37,51 +54,39 @@ class Message(Struct, kw_only=True):
             )
         if self.role is None:
             raise ValueError("role is required")
-        for name in ("tool_calls", "function_call", "audio"):
-            if value := getattr(self, name):
-                raise ValueError(f"{name}={reprlib.repr(value)} is not supported")
         if self.content is None and self.role != "assistant":
             raise ValueError(f"content is required for role={self.role!r}")
 
-    def get_text(self) -> str:
-        if isinstance(self.content, list):
-            return "\n".join(part.text for part in self.content)
-        return self.content or ""
+    def to_message(self) -> Message:
+        assert self.role is not None
+        content = self.content or ""
+        if isinstance(content, list):
+            texts = (text for part in content for text in (part.text, part.refusal))
+            content = "\n".join(text for text in texts if text is not None)
+        role = "system" if self.role == "developer" else self.role
+        return Message(role, content, self.name or None, self.refusal or None)
 
 
-Messages = Annotated[list[Message], Meta(min_length=1, max_length=2 * MAX_HISTORY_EXCHANGES)]
+Messages = Annotated[list[RequestMessage], Meta(min_length=1, max_length=2 * MAX_HISTORY_EXCHANGES)]
+
+_MESSAGE_FIELDS = METADATA_FIELDS.union(RequestMessage.__struct_fields__)
+_PART_FIELDS = METADATA_FIELDS.union(TextPart.__struct_fields__)
 
 
-class Transcript(NamedTuple):
-    system: str | None
-    history: tuple[Exchange, ...]
-    message: str
+def refuse_unknown_fields(field_name: str, messages: object) -> None:
+    """Raise InvalidRequestError for a value in valid `messages` that the prompt would lack."""
+    for index, message in enumerate(messages if isinstance(messages, list) else ()):
+        _check_fields(message, _MESSAGE_FIELDS, field_name, index)
+        content = message.get("content")
+        for part in content if isinstance(content, list) else ():
+            _check_fields(part, _PART_FIELDS, field_name, index)
 
 
-def build_transcript(field_name: str, messages: list[Message]) -> Transcript:
-    """Join consecutive messages of one role, and pair each user message with its reply."""
-    system_messages = list(itertools.takewhile(lambda item: item.role in SYSTEM_ROLES, messages))
-    _check_roles(field_name, messages, len(system_messages))
-    dialogue_messages = messages[len(system_messages) :]
-    texts = [
-        PARAGRAPH_SEPARATOR.join(map(Message.get_text, group))
-        for _, group in itertools.groupby(dialogue_messages, operator.attrgetter("role"))
-    ]
-    if dialogue_messages[0].role == "assistant":
-        texts.insert(0, "")
-    system_texts = list(map(Message.get_text, system_messages))
-    system = PARAGRAPH_SEPARATOR.join(system_texts) if system_texts else None
-    return Transcript(system, tuple(map(Exchange, texts[::2], texts[1::2])), texts[-1])
-
-
-def _check_roles(field_name: str, messages: list[Message], system_message_count: int) -> None:
-    if messages[-1].role != "user":
-        raise InvalidRequestError(
-            f"{field_name} must end with role='user', not role={messages[-1].role!r}"
-        )
-    for index, message in enumerate(messages):
-        if message.role in SYSTEM_ROLES and index >= system_message_count:
+def _check_fields(
+    fields: dict[str, object], known_names: Container[str], field_name: str, index: int
+) -> None:
+    for name, value in fields.items():
+        if value and name not in known_names:
             raise InvalidRequestError(
-                f"{field_name}[{index}].role={message.role!r} is supported only before "
-                "the first user or assistant message"
+                f"{field_name}[{index}]: {name[:64]}={reprlib.repr(value)} is not supported"
             )

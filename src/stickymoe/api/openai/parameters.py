@@ -4,11 +4,12 @@ import reprlib
 from typing import TypeVar
 
 from msgspec import Struct
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
-from stickymoe.api.openai.messages import Transcript
+from stickymoe.api.openai.messages import refuse_unknown_fields
 from stickymoe.errors import InvalidRequestError
-from stickymoe.schema import EndUser, TurnInput, convert_fields, decode_fields
+from stickymoe.model.chat_input import ChatInput, to_chat_input
+from stickymoe.schema import EndUser, Message, TurnInput, convert_fields, decode_fields
 
 # These cannot change a reply.
 IGNORED_PARAMETERS = frozenset(
@@ -40,6 +41,7 @@ NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "min_p": (0,),
     "min_tokens": (0,),
     "modalities": (["text"],),
+    "moderation": (),
     "n": (1,),
     "presence_penalty": (0,),
     "prompt": (),
@@ -60,6 +62,7 @@ NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
 
 class StreamOptions(Struct):
     include_usage: bool | None = None
+    continuous_usage_stats: bool | None = None
 
 
 class CommonRequest(Struct, kw_only=True):
@@ -77,10 +80,11 @@ class CommonRequest(Struct, kw_only=True):
     safety_identifier: EndUser | None = None
     cache_salt: str = ""
 
-    def build_turn_input(self, transcript: Transcript, max_tokens: int | None) -> TurnInput:
+    def build_turn_input(self, messages: list[Message], max_tokens: int | None) -> ChatInput:
         stop = [self.stop] if isinstance(self.stop, str) else self.stop
-        fields = asdict(self) | transcript._asdict() | {"stop": stop, "max_tokens": max_tokens}
-        return convert_fields(_remove_nulls(fields), TurnInput)
+        fields = asdict(self) | {"message": "", "stop": stop, "max_tokens": max_tokens}
+        sampling = to_chat_input(convert_fields(_remove_nulls(fields), TurnInput))
+        return replace(sampling, messages=tuple(messages))
 
 
 RequestT = TypeVar("RequestT", bound=CommonRequest)
@@ -88,12 +92,18 @@ RequestT = TypeVar("RequestT", bound=CommonRequest)
 
 def decode_parameters(body: bytes, request_type: type[RequestT]) -> RequestT:
     """Parse a body, in which null selects a default. Raises InvalidRequestError."""
-    known_names = {*request_type.__struct_fields__, *IGNORED_PARAMETERS, *NEUTRAL_VALUES}
-    fields = _remove_nulls(decode_fields(body, known_names))
+    fields = _remove_nulls(decode_fields(body, None))
     for name, value in fields.items():
-        if name in NEUTRAL_VALUES and value not in NEUTRAL_VALUES[name]:
+        if name in request_type.__struct_fields__ or name in IGNORED_PARAMETERS:
+            continue
+        if name not in NEUTRAL_VALUES:
+            raise InvalidRequestError(f"unknown field {reprlib.repr(name)}={reprlib.repr(value)}")
+        if value not in NEUTRAL_VALUES[name]:
             raise InvalidRequestError(f"{name}={reprlib.repr(value)} is not supported")
-    return convert_fields(fields, request_type)
+    request = convert_fields(fields, request_type)
+    for name in ("messages", "input"):
+        refuse_unknown_fields(name, fields.get(name))
+    return request
 
 
 def _remove_nulls(fields: dict[str, object]) -> dict[str, object]:

@@ -35,7 +35,7 @@ class ReplyEncoder(Protocol):
 
     def encode_start(self) -> bytes: ...
 
-    def encode_text(self, text: str) -> bytes: ...
+    def encode_text(self, text: str, token_count: int, /) -> bytes: ...
 
     def encode_end(self, event: CompleteEvent) -> bytes: ...
 
@@ -134,8 +134,8 @@ class ReplyWriter:
     def _build_headers(self) -> dict[str, str]:
         return build_position_headers(self._call.position)
 
-    def _encode_text(self, text: str, _token_count: int) -> bytes:
+    def _encode_text(self, text: str, token_count: int) -> bytes:
         if self._encoder is not None:
-            return self._encoder.encode_text(text)
+            return self._encoder.encode_text(text, token_count)
         self._encoder = self._create_encoder(self._call.position, self._call.request_tag)
-        return self._encoder.encode_start() + self._encoder.encode_text(text)
+        return self._encoder.encode_start() + self._encoder.encode_text(text, token_count)

@@ -2,23 +2,24 @@
 
 import re
 import reprlib
-import time
 from typing import NamedTuple
 
 import msgspec
 
 from stickymoe.api.http.event_stream import encode_event
-from stickymoe.api.openai.messages import Messages, Transcript, build_transcript
+from stickymoe.api.openai.messages import Messages
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.dialogues.entry.chat_service import PreviousTurn
 from stickymoe.dialogues.storage.request_ids import Position
 from stickymoe.errors import InvalidRequestError, NotFoundError
-from stickymoe.model.chat_input import ChatInput, ResponseFields, to_chat_input
+from stickymoe.model.chat_input import ChatInput, ResponseFields
 from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, Message, Usage
 
 RESPONSE_ID_PATTERN = re.compile(
     r"resp_([0-9a-z]{32})([0-9a-f]{12})?_([0-9]{1,9})(?:_([0-9]{1,9})_([0-9a-f]{14}))?"
 )
+
+MAX_METADATA_BYTES = 64 << 10
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -44,25 +45,29 @@ class ResponseRequest(CommonRequest, kw_only=True):
     instructions: str | None = None
     max_output_tokens: MaxTokens | None = None
     previous_response_id: str | None = None
+    background: bool = False
+    metadata: dict[str, object] = msgspec.field(default_factory=dict)
 
     def to_turn_input(self) -> ChatInput:
+        messages = [] if self.instructions is None else [Message("system", self.instructions)]
         if isinstance(self.input, str):
-            transcript = Transcript(None, (), self.input)
+            messages.append(Message("user", self.input))
         else:
-            transcript = build_transcript("input", self.input)
-        if transcript.system is not None and self.previous_response_id is not None:
+            messages += [message.to_message() for message in self.input]
+        metadata_json = msgspec.json.encode(self.metadata, order="sorted")
+        if len(metadata_json) > MAX_METADATA_BYTES:
             raise InvalidRequestError(
-                "a system or developer message in input is not supported with "
-                "previous_response_id; use instructions"
+                f"metadata={reprlib.repr(self.metadata)} is over {MAX_METADATA_BYTES} bytes"
             )
-        turn_input = to_chat_input(self.build_turn_input(transcript, self.max_output_tokens))
-        if self.instructions is None:
-            return turn_input
-        return msgspec.structs.replace(
-            turn_input,
-            messages=(Message("system", self.instructions), *turn_input.messages),
-            response_fields=ResponseFields(has_instructions=True),
+        fields = ResponseFields(
+            self.instructions is not None,
+            self.previous_response_id,
+            self.max_output_tokens,
+            metadata_json.decode(),
+            self.background,
         )
+        turn_input = self.build_turn_input(messages, self.max_output_tokens)
+        return msgspec.structs.replace(turn_input, response_fields=fields)
 
     def parse_previous_turn(self) -> PreviousTurn | None:
         if self.previous_response_id is None:
@@ -73,22 +78,38 @@ class ResponseRequest(CommonRequest, kw_only=True):
         return PreviousTurn(position, request_tag, tag.length)
 
 
+class ResponseQuery(msgspec.Struct):
+    """Query of `GET /v1/responses/{id}`."""
+
+    stream: bool = False
+    starting_after: int = -1
+
+
 class ResponseEncoder:
     """Implements `ReplyEncoder`.
 
     Each character takes one sequence number, and a delta has that of its last. So a number means
     the same text in every stream of a response, which the SDK assumes when it resumes one.
+    Events with a number up to `starting_after` are left out.
     """
 
     def __init__(
-        self, model_name: str, tag: InstructionsTag, position: Position, request_tag: str
+        self,
+        model_name: str,
+        turn_input: ChatInput,
+        created_at_s: int,
+        tag: InstructionsTag,
+        position: Position,
+        request_tag: str,
+        starting_after: int = -1,
     ) -> None:
         turn_id = f"{position.dialogue_id}{request_tag}_{position.turn_index}"
         self._sequence_number = -1
+        self._starting_after = starting_after
         self._response: dict[str, object] = {
             "id": f"resp_{turn_id}" + (f"_{tag.length}_{tag.digest}" if tag.digest else ""),
             "object": "response",
-            "created_at": int(time.time()),
+            "created_at": created_at_s,
             "model": model_name,
             "status": "in_progress",
             "error": None,
@@ -96,6 +117,7 @@ class ResponseEncoder:
             "parallel_tool_calls": False,
             "tool_choice": "none",
             "tools": [],
+            **_list_request_fields(turn_input),
         }
         self._item: dict[str, object] = {
             "id": f"msg_{turn_id}",
@@ -110,11 +132,15 @@ class ResponseEncoder:
             "output_text.delta", {**self._part_fields, "logprobs": [], **placeholders}
         )
 
+    def build_running_body(self) -> dict[str, object]:
+        return self._response
+
     def build_body(self, event: CompleteEvent) -> dict[str, object]:
         item = self._build_item(event)
         is_truncated = event.finish_reason == "length"
         return self._response | {
-            "status": item["status"],
+            "created_at": event.created_at,
+            "status": "cancelled" if event.finish_reason == "cancelled" else item["status"],
             "incomplete_details": {"reason": "max_output_tokens"} if is_truncated else None,
             "output": [item],
             "usage": _build_usage(event.usage),
@@ -128,9 +154,11 @@ class ResponseEncoder:
             + self._encode_event("content_part.added", **self._part_fields, part=_build_part(""))
         )
 
-    def encode_text(self, text: str) -> bytes:
+    def encode_text(self, text: str, _token_count: int = 0, /) -> bytes:
         self._sequence_number += len(text)
-        return self._text_template % (self._sequence_number, _encode_json(text)) if text else b""
+        if not text or self._sequence_number <= self._starting_after:
+            return b""
+        return self._text_template % (self._sequence_number, _encode_json(text))
 
     def encode_end(self, event: CompleteEvent) -> bytes:
         """Ends a truncated reply with `completed` too: the SDK raises after `incomplete`."""
@@ -148,12 +176,28 @@ class ResponseEncoder:
         return encode_event(b"error", {"type": "error", **msgspec.structs.asdict(detail), **fields})
 
     def _build_item(self, event: CompleteEvent) -> dict[str, object]:
-        status = "incomplete" if event.finish_reason == "length" else "completed"
+        status = "completed" if event.finish_reason == "stop" else "incomplete"
         return self._item | {"status": status, "content": [_build_part(event.reply)]}
 
     def _encode_event(self, name: str, /, **fields: object) -> bytes:
         self._sequence_number += 1
+        if self._sequence_number <= self._starting_after:
+            return b""
         return _encode_typed_event(name, {"sequence_number": self._sequence_number, **fields})
+
+
+def _list_request_fields(turn_input: ChatInput) -> dict[str, object]:
+    """They come from the saved turn, so that a retrieved response equals the created one."""
+    fields = turn_input.response_fields or ResponseFields()
+    return {
+        "background": fields.is_background,
+        "instructions": turn_input.messages[0].content if fields.has_instructions else None,
+        "max_output_tokens": fields.max_output_tokens,
+        "metadata": msgspec.Raw(fields.metadata_json),
+        "previous_response_id": fields.previous_response_id,
+        "temperature": turn_input.temperature,
+        "top_p": turn_input.top_p,
+    }
 
 
 def _encode_typed_event(name: str, fields: dict[str, object]) -> bytes:

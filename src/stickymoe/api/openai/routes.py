@@ -1,19 +1,16 @@
 """`/v1/models`, `/v1/chat/completions` and `/v1/responses`."""
 
-import asyncio
-import contextlib
 import reprlib
 import time
 from functools import partial
 
 from aiohttp import web
+from msgspec.structs import replace
 
-from stickymoe.api.http import event_stream
 from stickymoe.api.http.protocol import (
     authenticate_tenant,
     create_json_response,
     read_body,
-    send_chunked_headers,
 )
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY
 from stickymoe.api.openai.chat_completions import ChatEncoder, ChatRequest
@@ -23,28 +20,33 @@ from stickymoe.api.openai.reply_writer import (
     ReplyWriter,
     build_position_headers,
 )
+from stickymoe.api.openai.response_stream import send_response_stream
 from stickymoe.api.openai.responses import (
     InstructionsTag,
     ResponseEncoder,
+    ResponseQuery,
     ResponseRequest,
     parse_response_id,
 )
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.entry.chat_service import ChatCall, PreviousTurn
+from stickymoe.dialogues.entry.turn_control import FoundTurn
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.dialogues.messages import TextSink
-from stickymoe.dialogues.storage.record_keys import compute_digest
+from stickymoe.dialogues.storage.record_keys import build_dialogue_key, compute_digest
+from stickymoe.dialogues.storage.request_ids import Position, get_request_tag
 from stickymoe.dialogues.storage.user_index import build_user_keys
-from stickymoe.errors import InvalidRequestError, NotFoundError
+from stickymoe.errors import NotFoundError
 from stickymoe.lru import LruCache
-from stickymoe.schema import CompleteEvent
-
-REPLAY_BATCH_CHARACTERS = 256
+from stickymoe.schema import CompleteEvent, convert_fields
 
 
 class OpenAiRoutes:
     def __init__(self, dialogues: DialogueLayer, key_store: KeyStore, model_name: str) -> None:
         self._chat_service = dialogues.chat_service
+        self._dialogue_service = dialogues.service
+        self._home = dialogues.home
+        self._control = dialogues.turn_control
         self._key_store = key_store
         self._model_name = model_name
         self._disconnect_times_s = LruCache[float](DISCONNECT_CACHE_CAPACITY)
@@ -62,6 +64,7 @@ class OpenAiRoutes:
             web.post("/v1/chat/completions", self._create_chat_completion),
             web.post("/v1/responses", self._create_response),
             web.get("/v1/responses/{id}", self._get_response),
+            web.post("/v1/responses/{id}/cancel", self._cancel_response),
             web.delete("/v1/responses/{id}", self._delete_response),
         ]
 
@@ -82,7 +85,10 @@ class OpenAiRoutes:
         parameters = decode_parameters(await read_body(request), ChatRequest)
         self._check_model(parameters.model)
         call = _create_call(request, tenant, parameters)
-        create_encoder = partial(ChatEncoder, self._model_name, parameters)
+        prompt_token_count, options = None, parameters.stream_options
+        if parameters.stream and options is not None and options.continuous_usage_stats:
+            prompt_token_count = await self._home.count_prompt_tokens(call.turn_input)
+        create_encoder = partial(ChatEncoder, self._model_name, parameters, prompt_token_count)
         writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
         return await writer.send_reply(self._chat_service.run_turn, parameters.stream)
 
@@ -91,9 +97,21 @@ class OpenAiRoutes:
         parameters = decode_parameters(await read_body(request), ResponseRequest)
         self._check_model(parameters.model)
         call = _create_call(request, tenant, parameters, parameters.parse_previous_turn())
-        create_encoder = partial(ResponseEncoder, self._model_name, InstructionsTag())
+        create_encoder = partial(
+            ResponseEncoder, self._model_name, call.turn_input, call.created_at_s, InstructionsTag()
+        )
+        run_turn = partial(self._run_response, parameters)
+        if parameters.background and not parameters.stream:
+            event = await self._control.start_in_background(partial(run_turn, call))
+            return _create_json_response(
+                create_encoder(call.position, call.request_tag), call.position, event
+            )
         writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
-        return await writer.send_reply(partial(self._run_response, parameters), parameters.stream)
+        if not parameters.background:
+            return await writer.send_reply(run_turn, parameters.stream)
+        return await writer.send_reply(
+            lambda _, sink: self._control.run_in_background(partial(run_turn, call), sink), True
+        )
 
     async def _run_response(
         self, parameters: ResponseRequest, call: ChatCall, sink: TextSink | None
@@ -108,26 +126,49 @@ class OpenAiRoutes:
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
-        position, request_tag, tag = parse_response_id("id", request.match_info["id"])
-        if (starting_after := request.query.get("starting_after")) is not None:
-            raise InvalidRequestError(
-                f"starting_after={reprlib.repr(starting_after)} is not supported"
-            )
-        event = await self._chat_service.get_complete_event(tenant, position, request_tag)
-        encoder = ResponseEncoder(self._model_name, tag, position, request_tag)
+        query = convert_fields(dict(request.query), ResponseQuery, is_strict=False)
+        position, turn, encoder = await self._find_response(request, tenant, query.starting_after)
+        if not query.stream:
+            return _create_json_response(encoder, position, turn.complete)
+        follow_turn = partial(self._control.follow_turn, turn)
         headers = build_position_headers(position)
-        if request.query.get("stream") == "true":
-            return await _send_replay(request, headers, encoder, event)
-        response = create_json_response(encoder.build_body(event))
-        response.headers.update(headers)
-        return response
+        return await send_response_stream(request, headers, encoder, follow_turn)
+
+    async def _cancel_response(self, request: web.Request) -> web.Response:
+        """Save the response with the tokens that it has now."""
+        tenant = authenticate_tenant(request, self._key_store)
+        position, turn, encoder = await self._find_response(request, tenant)
+        call = replace(turn.call, is_streamed=False, kept_token_count=0)
+        event = turn.complete or await self._control.follow_turn(turn._replace(call=call), None)
+        return _create_json_response(encoder, position, event)
+
+    async def _find_response(
+        self, request: web.Request, tenant: Tenant, starting_after: int = -1
+    ) -> tuple[Position, FoundTurn, ResponseEncoder]:
+        response_id = request.match_info["id"]
+        position, request_tag, tag = parse_response_id("id", response_id)
+        key = build_dialogue_key(tenant.name, position.dialogue_id)
+        turn = await self._control.find_turn(key, position.turn_index)
+        origin = turn.call.origin
+        if get_request_tag(origin.request_id) != request_tag:  # Its slot holds another request.
+            raise NotFoundError(f"id={response_id!r} does not exist")
+        encoder = ResponseEncoder(
+            self._model_name,
+            turn.call.turn_input,
+            origin.created_at_s,
+            tag,
+            position,
+            request_tag,
+            starting_after,
+        )
+        return position, turn, encoder
 
     async def _delete_response(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
-        response_id = request.match_info["id"]
-        position, request_tag, _ = parse_response_id("id", response_id)
-        await self._chat_service.delete_turn(tenant, position, request_tag)
-        return create_json_response({"id": response_id, "object": "response", "deleted": True})
+        position, _, _ = await self._find_response(request, tenant)
+        await self._dialogue_service.delete_dialogue(tenant, position.dialogue_id)
+        body = {"id": request.match_info["id"], "object": "response", "deleted": True}
+        return create_json_response(body)
 
     def _check_model(self, model_name: str | None) -> None:
         if model_name not in (None, self._model_name):
@@ -136,22 +177,12 @@ class OpenAiRoutes:
             )
 
 
-async def _send_replay(
-    request: web.Request, headers: dict[str, str], encoder: ResponseEncoder, event: CompleteEvent
-) -> web.StreamResponse:
-    """Send one delta per character, since a resuming client skips whole events by their number."""
-    response = web.StreamResponse(headers=event_stream.HEADERS | headers)
-    if request.method == "HEAD":
-        return response
-    await send_chunked_headers(request, response)
-    with contextlib.suppress(ConnectionError):
-        await response.write(encoder.encode_start())
-        for start in range(0, len(event.reply), REPLAY_BATCH_CHARACTERS):
-            characters = event.reply[start : start + REPLAY_BATCH_CHARACTERS]
-            events = b"".join(map(encoder.encode_text, characters))
-            await response.write(event_stream.escape_line_separators(events))
-            await asyncio.sleep(0)  # `write` yields only when the socket's buffer is full.
-        await response.write_eof(event_stream.escape_line_separators(encoder.encode_end(event)))
+def _create_json_response(
+    encoder: ResponseEncoder, position: Position, event: CompleteEvent | None
+) -> web.Response:
+    body = encoder.build_running_body() if event is None else encoder.build_body(event)
+    response = create_json_response(body)
+    response.headers.update(build_position_headers(position))
     return response
 
 

@@ -7,6 +7,7 @@ idempotency key joins or replays it. Its text selects nothing but a home and a c
 import asyncio
 import contextlib
 import reprlib
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -61,6 +62,7 @@ class ChatCall:
     cache_salt: str = ""
     busy_message: str | None = None
     """Names the limit that the request has exceeded, if any."""
+    created_at_s: int = field(default_factory=lambda: int(time.time()))
     request_digest: str = field(init=False)
     request_id: str = field(init=False)
     position: Position = field(init=False)
@@ -101,19 +103,6 @@ class ChatService:
         return await self._dialogues.run_within_limits(
             call.tenant, run, replay, sink, call.busy_message
         )
-
-    async def delete_turn(self, tenant: Tenant, position: Position, request_tag: str) -> None:
-        """Delete the dialogue of a saved response. Raises NotFoundError."""
-        await self.get_complete_event(tenant, position, request_tag)
-        await self._dialogues.delete_dialogue(tenant, position.dialogue_id)
-
-    async def get_complete_event(
-        self, tenant: Tenant, position: Position, request_tag: str
-    ) -> CompleteEvent:
-        """Read a saved response linearizably. Raises NotFoundError."""
-        view = await self._dialogues.read_view(tenant, position.dialogue_id)
-        record = decode_record(_select_payloads(view.payloads, position, request_tag)[-1])
-        return record.to_complete_event(position.turn_index, view.saved_on)
 
     async def _run(self, call: ChatCall, turn_call: TurnCall, sink: TextSink) -> CompleteEvent:
         if call.idempotency_key:
@@ -192,13 +181,17 @@ def _remove_instructions(messages: list[Message], length: int) -> list[Message]:
 
 def _build_turn_call(call: ChatCall, is_streamed: bool) -> TurnCall:
     seed = derive_seed(call.request_id) if call.needs_fresh_seed else call.turn_input.seed
+    fields = call.turn_input.response_fields
     cache_salt = call.cache_salt and compute_digest(call.cache_salt)
     return TurnCall(
         build_dialogue_key(call.tenant.name, call.position.dialogue_id),
         0,
         replace(call.turn_input, seed=seed),
         is_streamed,
-        origin=TurnOrigin(call.user_keys, call.request_id, cache_salt=cache_salt),
+        origin=TurnOrigin(
+            call.user_keys, call.request_id, cache_salt=cache_salt, created_at_s=call.created_at_s
+        ),
+        is_background=fields is not None and fields.is_background,
         retry_key=None if call.idempotency_key else call.request_digest,
     )
 

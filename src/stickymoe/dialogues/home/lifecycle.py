@@ -40,6 +40,7 @@ from stickymoe.errors import (
 )
 from stickymoe.lru import LruCache
 from stickymoe.model.arrays import Int32Array
+from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.service import DialogueLog, HistoryToken, TurnLog
@@ -119,6 +120,11 @@ class Home:
     def has_running_turn(self, key: str) -> bool:
         return key in self._running
 
+    def get_running_call(self, key: str) -> TurnCall | None:
+        """Return the request of the dialogue's turn, if that is admitted and confirmed."""
+        turn = self._running.get(key)
+        return turn.call if turn is not None and turn.has_started and turn.was_admitted else None
+
     def open_view(self, key: str) -> DialogueLog:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
 
@@ -140,6 +146,10 @@ class Home:
         outcome = await self._run_steps(request, view or self.open_view(call.key), None)
         assert outcome is not None
         return outcome
+
+    async def count_prompt_tokens(self, turn_input: ChatInput) -> int:
+        """Return the context of a turn 0 before its reply. Raises ServiceError if it is invalid."""
+        return len(await self._encoder.encode_prompt(turn_input, True, has_sampled_ids=True))
 
     async def read_saved_turn(self, call: TurnCall) -> Saved | None:
         """Replay the turn if it is saved. Raises if its index conflicts or is deleted."""
@@ -359,7 +369,9 @@ class Home:
         call, match = request.call, request.match
         context_ids = np.concatenate((self.codec.get_history(view), request.prompt_ids))
         try:
-            resolved_input = self.codec.apply_defaults(call.turn_input, len(context_ids))
+            resolved_input = self.codec.apply_defaults(
+                call.turn_input, len(context_ids), runs_to_end=bool(call.origin.request_id)
+            )
         except ContextLengthExceededError:
             await self._read_earlier_attempt(call)  # A conflict or a deletion takes precedence.
             raise
@@ -380,9 +392,13 @@ class Home:
             retry_key=call.retry_key,
             end_user=min(call.origin.user_keys, default=""),
         )
-        decoder = self.codec.tokenizer.create_decoder()
         turn = RunningTurn(
-            call, resolved_input, generation_request, self._engine, decoder, request.arrival_ns
+            call,
+            resolved_input,
+            generation_request,
+            self._engine,
+            self.codec.tokenizer,
+            request.arrival_ns,
         )
         if match is not None and is_renamed and turn.was_admitted:
             self._drop_view(match.key)
@@ -424,6 +440,8 @@ class Home:
         # If a competing home decided the slot, its record is a duplicate or a conflict.
         saved = self._find_saved_turn(call, view)
         assert saved is not None
+        if not call.origin.request_id:
+            self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
         return saved
 
     def _add_checkpoint(self, key: str, view: DialogueLog) -> None:

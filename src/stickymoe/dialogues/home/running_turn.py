@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import dataclasses
+import logging
 import time
 from collections.abc import Awaitable, Callable
 
@@ -19,17 +20,20 @@ from stickymoe.engine.turn_phases import record_phases
 from stickymoe.errors import BusyError, RetryableError, ServiceError, UnavailableError
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.stop_strings import StopDecoder
-from stickymoe.model.tokenizer import IncrementalDecoder
+from stickymoe.model.tokenizer import ChatTokenizer
 
 MAX_ATTACHED_REQUESTS = 256
 KEEP_ALIVE_INTERVAL_S = 4.0
 _SLOW_FIRST_TOKEN_NS = 280_000_000
 
+logger = logging.getLogger(__name__)
+
 
 class RunningTurn:
     """Submits the generation on construction, and withholds its tokens until `stream_reply`.
 
-    `outcome` is done once the turn is saved, has failed, or has lost its last client.
+    `outcome` is done once the turn is saved, has failed, or has lost its last client, unless
+    any of its requests was a background one.
 
     A `ServiceError` is stored and raised as a copy. A stored traceback would form a reference cycle
     with this object, and under overload collecting those stalls every stream (journal/overload.md).
@@ -41,7 +45,7 @@ class RunningTurn:
         resolved_input: ChatInput,
         request: GenerationRequest,
         engine: InferenceEngine,
-        decoder: IncrementalDecoder,
+        tokenizer: ChatTokenizer,
         arrival_ns: int | None = None,
     ) -> None:
         self._submit_ns = time.monotonic_ns()
@@ -53,7 +57,10 @@ class RunningTurn:
         self.resolved_input = resolved_input
         self.request = request
         self.outcome: asyncio.Future[TurnOutcome] = asyncio.get_running_loop().create_future()
-        self._decoder = StopDecoder(decoder, resolved_input.stop)
+        self._tokenizer = tokenizer
+        self._decoder = StopDecoder(tokenizer.create_decoder(), resolved_input.stop)
+        self._is_background = False
+        self._kept_token_count: int | None = None
         self._text_parts: list[str] = []
         self._token_ids: list[int] = []
         self._client_count = 0
@@ -91,6 +98,8 @@ class RunningTurn:
         if self.was_admitted:
             self._schedule_keep_alive()
             self.outcome.add_done_callback(lambda _: self._keep_alive_timer.cancel())
+            if self._is_background:  # Its client need not wait for the first token.
+                _send_event(self._streaming_sinks, KeepAlive())
 
     def require_generation(self) -> Generation:
         """Return the admitted generation, or raise the engine's refusal."""
@@ -109,7 +118,10 @@ class RunningTurn:
             result = await generation.wait()
         finally:
             self._keep_alive_timer.cancel()
-        if self._was_paced:  # The end of the reply does not wait in a jitter buffer.
+        if result.finish_reason == "cancelled":  # The decoder may be past the kept tokens.
+            self._decoder = StopDecoder(self._tokenizer.create_decoder(), self.resolved_input.stop)
+            self._text_parts = [self._decoder.decode(result.output_token_ids)]
+        elif self._was_paced:  # The end of the reply does not wait in a jitter buffer.
             _send_event(self._streaming_sinks, Tokens(len(self._token_ids), []))
         return "".join(self._text_parts) + self._decoder.flush(), result
 
@@ -123,6 +135,11 @@ class RunningTurn:
         """Stream the reply from its start. Cancelling the last call cancels `outcome`."""
         self._check_attached_requests()
         self._client_count += 1
+        if call.is_background and not self._is_background:
+            self._is_background = True
+            self.outcome.add_done_callback(_retrieve_exception)
+        if call.kept_token_count is not None:
+            self._keep_tokens(call.kept_token_count or max(1, len(self._token_ids)))
         if sink is not None and call.is_streamed:
             self._streaming_sinks.append(sink)
             # An entry node that rejoins still has tokens in its jitter buffer.
@@ -135,7 +152,7 @@ class RunningTurn:
             if sink is not None and call.is_streamed:
                 self._streaming_sinks.remove(sink)
             self._client_count -= 1
-            if self._client_count == 0:
+            if self._client_count == 0 and not self._is_background:
                 self.outcome.cancel()
 
     async def wait_for_outcome(self) -> None:
@@ -146,6 +163,19 @@ class RunningTurn:
             await asyncio.wait([self.outcome])
         finally:
             self._waiter_count -= 1
+
+    def _keep_tokens(self, token_count: int) -> None:
+        """Cancel the turn once it has `token_count` tokens, unless it ends by then."""
+        if token_count < (self._kept_token_count or self.request.sampling.max_tokens):
+            self._kept_token_count = token_count
+            self._cancel_if_due()
+
+    def _cancel_if_due(self) -> None:
+        kept_count, stop_count = self._kept_token_count, self._decoder.stop_token_count
+        if kept_count is None or (stop_count is not None and stop_count <= kept_count):
+            return
+        if kept_count <= len(self._token_ids) and not isinstance(self._admission, RetryableError):
+            self._admission.stop_after(kept_count, "cancelled")
 
     def _check_attached_requests(self) -> None:
         if self._client_count + self._waiter_count >= MAX_ATTACHED_REQUESTS:
@@ -197,13 +227,23 @@ class RunningTurn:
             self._first_token_ns = time.monotonic_ns()
             self._record_first_text()
         offset = len(self._token_ids)
+        if self._kept_token_count is not None:
+            token_ids = token_ids[: max(0, self._kept_token_count - offset)]
         self._text_parts.append(self._decoder.decode(token_ids))
         if (stop_token_count := self._decoder.stop_token_count) is not None:
             self.require_generation().stop_after(stop_token_count)
             token_ids = token_ids[: stop_token_count - offset]
         self._token_ids += token_ids
+        self._cancel_if_due()
         if self.is_streaming:
             _send_event(self._streaming_sinks, Tokens(offset, token_ids, self._check_pacing()))
+
+
+def _retrieve_exception(outcome: asyncio.Future[TurnOutcome]) -> None:
+    """No client may be left to receive a background turn's ServiceError."""
+    if not outcome.cancelled() and (error := outcome.exception()) is not None:
+        level = logging.INFO if isinstance(error, ServiceError) else logging.ERROR
+        logger.log(level, "background turn failed", exc_info=error)
 
 
 def _send_event(sinks: list[EventSink], event: TurnEvent) -> None:

@@ -94,7 +94,9 @@ class TurnSaver:
                 turn.resolved_input, reply, result.output_token_ids, turn.has_stop_match
             ),
             prompt_digest=self._codec.compute_prompt_digest(prompt_ids),
-            finish_reason="stop" if turn.has_stop_match else result.finish_reason,
+            finish_reason="stop"
+            if turn.has_stop_match and result.finish_reason == "length"
+            else result.finish_reason,
             state_digest=result.state_digest,
             usage=Usage(len(context_ids), cached_count, len(result.output_token_ids)),
             model=self._codec.model_identity,

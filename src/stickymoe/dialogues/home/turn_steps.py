@@ -88,7 +88,8 @@ def choose_step(call: TurnCall, situation: Situation) -> Decision:
     match situation.running:
         case Running.SAME_REQUEST:  # Other replicas may have saved and deleted that turn.
             return Step.READ_LOG if situation.progress is Progress.NONE else Step.JOIN
-        case Running.RIVAL if call.origin.request_id:  # No OpenAI request waits for another.
+        # Neither an OpenAI request nor a cancellation waits for another request.
+        case Running.RIVAL if call.origin.request_id or call.kept_token_count is not None:
             return TurnConflictError(f"index={call.index} is running a different request")
         case Running.RIVAL | Running.PREDECESSOR:
             return Step.WAIT

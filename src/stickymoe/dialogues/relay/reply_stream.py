@@ -1,5 +1,6 @@
 """The entry node's copy of one reply, which outlives every attempt at a home."""
 
+import math
 import time
 from collections.abc import Callable
 from typing import Self
@@ -7,7 +8,7 @@ from typing import Self
 from stickymoe.dialogues.events import Saved, Tokens, TurnEvent
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.relay.pacer import ReleaseSchedule, SlotTimer, get_nearest_slot
-from stickymoe.errors import InvalidRequestError, ServiceError, UnavailableError
+from stickymoe.errors import InvalidRequestError, ServiceError, TurnConflictError, UnavailableError
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import ChatTokenizer
 
@@ -37,6 +38,8 @@ class ReplyStream:
         self._decoded_count = 0
         self._text_parts: list[str] = []
         self._has_diverged = self._is_scheduled = False
+        self._held_text, self._held_count = "", 0
+        self._min_held_length = _get_min_reply_length(call) if call.is_resumable else math.inf
         self._may_keep_alive: Callable[[], bool] = lambda: True
 
     def __enter__(self) -> Self:
@@ -67,18 +70,23 @@ class ReplyStream:
         """Send the rest of the saved reply."""
         reply, token_count = saved.complete.reply, saved.complete.usage.completion_tokens
         del self.token_ids[self._decoded_count :]
+        sent_count = max(self._decoded_count - self._held_count, self._skipped_count)
+        if sent_count > token_count and saved.complete.finish_reason == "cancelled":
+            raise TurnConflictError(f"the turn was cancelled, and saved with {token_count} tokens")
+        if self._skipped_count == token_count > 0:  # The last token's event had all the text.
+            return
         if self._skipped_count > token_count:
             raise InvalidRequestError(
                 f"cannot resume after {self._skipped_count} tokens: the reply has {token_count}"
             )
         if self._decoded_count < self._skipped_count:
             self._decode_tokens(saved.token_ids[self._decoded_count : self._skipped_count])
-        sent_text = "".join(self._text_parts)
+        sent_text = "".join(self._text_parts).removesuffix(self._held_text)
         if not reply.startswith(sent_text):
             raise UnavailableError(
                 "the streamed text differs from the saved reply: retry to get it"
             )
-        unsent_count = max(0, token_count - max(self._decoded_count, self._skipped_count))
+        unsent_count = max(0, token_count - sent_count)
         if unsent_count or len(reply) > len(sent_text):
             self._sink(reply[len(sent_text) :], unsent_count)
 
@@ -113,16 +121,35 @@ class ReplyStream:
             if count < buffered_count:
                 self._is_scheduled = True
                 self._timer.call_at_slot(self._schedule.next_slot, self._release_due_tokens)
-            self._sink(
-                self._decode_tokens(self.token_ids[start_index : start_index + count]), count
-            )
+            self._send_tokens(self.token_ids[start_index : start_index + count])
 
     def _flush_tokens(self) -> None:
         if token_ids := self.token_ids[self._decoded_count :]:
-            self._sink(self._decode_tokens(token_ids), len(token_ids))
+            self._send_tokens(token_ids)
+
+    def _send_tokens(self, token_ids: list[int]) -> None:
+        """Hold a token that may be the last and leaves pending text: event ids must be unique."""
+        text, count = self._held_text, self._held_count + len(token_ids)
+        self._held_text, self._held_count = "", 0
+        if self._min_held_length <= self._decoded_count + len(token_ids) == len(self.token_ids):
+            text += self._decode_tokens(token_ids[:-1])
+            last_text = self._decode_tokens(token_ids[-1:])
+            if self._decoder.has_pending_text:
+                self._held_text, self._held_count, count = last_text, 1, count - 1
+            else:
+                text += last_text
+        else:
+            text += self._decode_tokens(token_ids)
+        if count:
+            self._sink(text, count)
 
     def _decode_tokens(self, token_ids: list[int]) -> str:
         text = self._decoder.decode(token_ids)
         self._text_parts.append(text)
         self._decoded_count += len(token_ids)
         return text
+
+
+def _get_min_reply_length(call: TurnCall) -> int:
+    """Return the fewest tokens with which a reply can end, other than by a stop string."""
+    return (call.turn_input.max_tokens or 0) if call.turn_input.ignore_eos else 0

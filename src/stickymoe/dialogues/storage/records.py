@@ -108,6 +108,13 @@ class HistoryCodec:
         self._histories[view] = payloads, packed_ids
         return packed_ids
 
+    def cache_saved_turn(self, view: DialogueLog, index: int, context_ids: Int32Array) -> None:
+        """Spare the next turn from tokenizing turn `index`, whose reply follows `context_ids`."""
+        payloads = view.payloads[: index + 1]
+        reply_ids = self._get_history_ids(decode_record(payloads[index]))
+        segments = context_ids, reply_ids, self.tokenizer.reply_suffix_token_ids
+        self._histories[view] = payloads, b"".join(map(self._pack_token_ids, segments))
+
     def list_uncached_payloads(self, view: DialogueLog) -> list[bytes]:
         payloads = view.payloads
         return payloads[self._get_cached_history(view, payloads)[0] :]
@@ -122,9 +129,17 @@ class HistoryCodec:
             messages.append(Message("assistant", record.reply, token_ids=token_ids))
         return messages
 
-    def apply_defaults(self, turn_input: ChatInput, prompt_tokens: int) -> ChatInput:
-        """Resolve `max_tokens`. Raises ContextLengthExceededError."""
-        max_tokens = resolve_max_tokens(turn_input.max_tokens, prompt_tokens, self.context_limit)
+    def apply_defaults(
+        self, turn_input: ChatInput, prompt_tokens: int, runs_to_end: bool = False
+    ) -> ChatInput:
+        """Resolve `max_tokens`: with `runs_to_end`, its default is all the remaining context.
+
+        Raises ContextLengthExceededError.
+        """
+        default = self.context_limit if runs_to_end else DEFAULT_MAX_TOKENS
+        max_tokens = resolve_max_tokens(
+            turn_input.max_tokens, prompt_tokens, self.context_limit, default
+        )
         return replace(turn_input, max_tokens=max_tokens)
 
     def is_duplicate(
@@ -142,13 +157,15 @@ class HistoryCodec:
         if max_tokens is None:
             room = resolved.max_tokens if context_limit is None else context_limit - prompt_tokens
             max_tokens = min(room or 0, DEFAULT_MAX_TOKENS)
-        return replace(turn_input, max_tokens=max_tokens) == resolved
+        fields = resolved.response_fields  # They do not change the reply.
+        return replace(turn_input, max_tokens=max_tokens, response_fields=fields) == resolved
 
     def decode_turn(self, index: int, payload: bytes) -> Turn:
         record = decode_record(payload)
-        chat_format = record.model.chat_format
+        chat_format, is_cancelled = record.model.chat_format, record.finish_reason == "cancelled"
         return replace(
             to_turn(record.turn_input),
+            keep_tokens=record.usage.completion_tokens if is_cancelled else UNSET,
             index=index,
             reply=record.reply,
             finish_reason=record.finish_reason,

@@ -4,6 +4,7 @@ import math
 import zlib
 
 import msgspec
+from msgspec.structs import replace
 
 from stickymoe.dialogues.messages import TurnOrigin
 from stickymoe.dialogues.storage.turn_record import (
@@ -49,6 +50,7 @@ class ReleasedRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
     def to_record(self) -> TurnRecord:
         content = TurnContent(to_chat_input(self.turn_input), self.reply, self.packed_reply_ids)
+        created_at_s = int(self.finished_at_s) if math.isfinite(self.finished_at_s) else 0
         return TurnRecord(
             compressed_content=compress_content(content, zlib.Z_NO_COMPRESSION),
             model=ModelIdentity(self.chat_format),
@@ -61,5 +63,5 @@ class ReleasedRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
             home_site=self.home_site,
             expert_sites=self.expert_sites,
             finished_at_s=self.finished_at_s,
-            origin=self.origin.to_origin(),
+            origin=replace(self.origin.to_origin(), created_at_s=created_at_s),
         )

@@ -85,6 +85,7 @@ class TurnRecord(
             saved_on=list(saved_on),
             usage=self.usage,
             expert_sites=self.expert_sites,
+            created_at=self.origin.created_at_s,
         )
 
 

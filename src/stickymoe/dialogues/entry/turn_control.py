@@ -1,0 +1,147 @@
+"""Runs a turn without its client, and finds, follows or cancels it from any node."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import msgspec
+
+from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.entry.service import DialogueService
+from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.storage.key_aliases import is_alias
+from stickymoe.dialogues.storage.records import decode_record
+from stickymoe.errors import NotFoundError, ServiceError
+from stickymoe.schema import CompleteEvent
+from stickymoe.tasks import TaskSet
+from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
+from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.service import DialogueLog
+
+FIND_TIMEOUT_S = 3.0
+
+
+class _TurnQuery(msgspec.Struct, frozen=True, array_like=True):
+    key: str
+    index: int
+
+
+class _RunningCall(msgspec.Struct, frozen=True, array_like=True):
+    call: TurnCall | None
+
+
+FIND_RUNNING_TURN = Method("dialogues.find_running_turn", _TurnQuery, _RunningCall)
+
+
+class FoundTurn(NamedTuple):
+    call: TurnCall
+    """A duplicate of the turn's request."""
+    complete: CompleteEvent | None
+    """None while the turn is running."""
+
+
+class TurnControl:
+    def __init__(
+        self, dialogues: DialogueService, home: Home, transport: Transport, tasks: TaskSet
+    ) -> None:
+        self._dialogues = dialogues
+        self._home = home
+        self._transport = transport
+        self._tasks = tasks
+        transport.register(FIND_RUNNING_TURN, self._serve_query)
+
+    async def run_in_background(
+        self, run: Callable[[TextSink], Awaitable[CompleteEvent]], sink: TextSink | None
+    ) -> CompleteEvent:
+        """Like `run(sink)`, but cancelling this call only detaches `sink`.
+
+        So this node still replaces a failed home, and the turn counts against its tenant's limits.
+        """
+
+        def forward_text(text: str, token_count: int) -> None:
+            if sink is not None:
+                sink(text, token_count)
+
+        async def run_to_end() -> CompleteEvent | ServiceError:
+            try:
+                return await run(forward_text)
+            except ServiceError as error:  # The caller may have left.
+                return error
+
+        try:
+            result = await asyncio.shield(self._tasks.spawn_task(run_to_end()))
+        finally:
+            sink = None
+        if isinstance(result, ServiceError):
+            raise result
+        return result
+
+    async def start_in_background(
+        self, run: Callable[[TextSink], Awaitable[CompleteEvent]]
+    ) -> CompleteEvent | None:
+        """Return None once a home has admitted the turn, and `find_turn` therefore finds it."""
+        has_started = asyncio.Event()
+        turn = asyncio.create_task(self.run_in_background(run, lambda *_: has_started.set()))
+        turn.add_done_callback(lambda _: has_started.set())
+        try:
+            await has_started.wait()
+            return turn.result() if turn.done() else None
+        finally:
+            turn.cancel()
+
+    async def find_turn(self, key: str, index: int) -> FoundTurn:
+        """Find a saved or running turn. Raises NotFoundError, also if its home is lost."""
+        view = self._home.open_view(key)
+        await view.read()
+        if index == len(view.payloads) and view.home is not None and not view.is_deleted:
+            if (call := await self._fetch_running_call(view.home, key, index)) is not None:
+                return FoundTurn(call, None)
+            await view.read()  # The turn may have been saved meanwhile.
+        return _find_saved_turn(view, key, index)
+
+    async def follow_turn(self, turn: FoundTurn, sink: TextSink | None) -> CompleteEvent:
+        """Stream `turn` as one more of its clients. That adds no work, so no turn limit applies."""
+        if turn.complete and (saved := await self._dialogues.replay_turn(turn.call, sink)):
+            return saved
+        return await self._dialogues.route_turn(turn.call, sink or (lambda _text, _count: None))
+
+    async def cancel_turn(
+        self, tenant: Tenant, call: TurnCall, busy_message: str | None
+    ) -> CompleteEvent:
+        """Save the reply to `call`, cut to `call.kept_token_count` tokens.
+
+        Only a turn that must be generated again counts against the tenant's limits.
+        """
+        try:
+            turn = await self.find_turn(call.key, call.index)
+        except NotFoundError:
+            return await self._dialogues.run_turn(tenant, call, None, busy_message)
+        return await self.follow_turn(turn._replace(call=call), None)
+
+    async def _fetch_running_call(self, node: str, key: str, index: int) -> TurnCall | None:
+        if node == self._transport.config.name:
+            return self._get_running_call(key, index)
+        try:
+            query = _TurnQuery(key, index)
+            return (await self._transport.call(node, FIND_RUNNING_TURN, query, FIND_TIMEOUT_S)).call
+        except PeerUnavailableError:
+            return None
+
+    async def _serve_query(self, _peer: str, query: _TurnQuery) -> _RunningCall:
+        return _RunningCall(self._get_running_call(query.key, query.index))
+
+    def _get_running_call(self, key: str, index: int) -> TurnCall | None:
+        call = self._home.get_running_call(key)
+        if call is None or call.index != index:
+            return None
+        return TurnCall(key, index, call.turn_input, True, call.origin)
+
+
+def _find_saved_turn(view: DialogueLog, key: str, index: int) -> FoundTurn:
+    payloads = view.payloads
+    if index >= len(payloads) or is_alias(payloads):
+        raise NotFoundError(f"turn {index} is neither saved nor running")
+    record = decode_record(payloads[index])
+    call = TurnCall(key, index, record.turn_input, True, record.origin)
+    return FoundTurn(call, record.to_complete_event(index, view.saved_on))
