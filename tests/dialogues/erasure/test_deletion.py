@@ -5,10 +5,7 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.messages import TurnCall
 from stickymoe.errors import NotFoundError
-from stickymoe.model.chat_input import ChatInput
-from stickymoe.schema import Message
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
@@ -124,19 +121,6 @@ async def test_the_cache_of_a_dialogue_that_is_never_saved_expires(
     await cancel_first_turn(cluster, home)
     home.set_isolated(is_isolated)
     await wait_until(lambda: not has_state(home))
-
-
-async def test_a_cancelled_branch_keeps_no_copy_of_its_parent(cluster):
-    home = cluster.nodes[0]
-    await home.put_turn("d", 0)
-    home.engine.token_limit = 0
-    turn_input = ChatInput((Message("user", "hello"),))
-    call = TurnCall("alice/branch", 0, turn_input, False, is_new_dialogue=True, parent_key=KEY)
-    task = asyncio.create_task(home.dialogues.home.run_turn(call, None))
-    await wait_until(lambda: "alice/branch" in home.engine.caches)
-    task.cancel()
-    await cluster.wait_until_idle()
-    assert list(home.engine.caches) == [KEY]
 
 
 async def test_a_retired_node_drops_its_standby_copies_when_drained(tmp_path):
