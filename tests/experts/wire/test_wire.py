@@ -16,6 +16,7 @@ from tests.support.configs import create_node_configs, create_topology
 from tests.support.engines import assert_matches_reference, create_request, start_engines
 
 HEADER = struct.Struct("<qqiHBB24x")
+REQUEST_HEADER = struct.Struct("<qqiHBBH22x")
 PROBE_FRAME = HEADER.pack(0, 7, HEADER.size, 0, 0, 5)
 
 
@@ -78,7 +79,7 @@ async def test_a_handshake_selects_the_highest_common_version(tmp_path, versions
         HEADER.pack(0, 1, 2**31 - 1, 1, 0, 1),
         HEADER.pack(0, 1, -8, 0, 0, 1),
         HEADER.pack(0, 1, HEADER.size, 0, 24, 1),
-        HEADER.pack(0, 1, HEADER.size, 0, 0, 33),
+        HEADER.pack(0, 1, HEADER.size, 0, 0, 3),
         HEADER.pack(0, 1, HEADER.size, 0, 0, 99),
     ],
     ids=["random", "oversized", "negative-size", "layer", "unsolicited-response", "kind"],
@@ -89,20 +90,33 @@ async def test_malformed_frame_closes_its_connection(tmp_path, content):
         await assert_serves(member)
 
 
-async def test_fuzzed_request_payloads_get_a_response_only_with_valid_ids(tmp_path):
-    rng = random.Random(2)
+async def test_fuzzed_request_payloads_get_a_response_only_with_valid_calls(tmp_path):
+    rng, valid_count = random.Random(2), 0
     async with start_engines(tmp_path) as (member, node, _):
-        row_bytes = node.engine.dispatcher.exchange.input_row_bytes + 8
-        for request_id in range(60):
+        row_bytes = node.engine.dispatcher.exchange.input_row_bytes
+        for request_id in range(100):
             row_count = rng.choice([0, 1, 3, 256])
-            id_choices = rng.sample([-(2**15), -1, 0, 1, 5, 17, 30, 62, 63, 64], 2)
-            ids = rng.choices(id_choices, k=2 * row_count)
-            payload = rng.randbytes(row_count * row_bytes) + struct.pack(f"<{len(ids)}h", *ids)
+            experts = rng.sample([0, 1, 5, 17, 30, 62, 63, 64, 2**15 - 1], 2)
+            call_counts = rng.choices(rng.choice([[1], [1, 2], [1, 2], [2, 3]]), k=row_count)
+            call_counts += rng.choice([[], [], [], [1]])
+            codes = [2 * rng.choice(experts) + (i == 0) for n in call_counts for i in range(n)]
+            if codes and rng.random() < 0.1:
+                codes[0] -= 1
+            is_valid = not codes or (
+                codes[0] % 2
+                and max(codes) < 128
+                and max(call_counts) < 3
+                and not call_counts[row_count:]
+            )
+            payload = rng.randbytes(row_count * row_bytes + 4 * len(codes))
+            payload += struct.pack(f"<{len(codes)}H", *codes)
             payload += bytes(-len(payload) % 8)
             size, layer, kind = HEADER.size + len(payload), rng.randrange(24), rng.choice([1, 2])
-            frame = HEADER.pack(0, request_id, size, row_count, layer, kind) + payload
-            response = await exchange_bytes(node, member.transport.config, frame)
-            assert (response == b"") if 64 in ids else (HEADER.unpack(response)[1] == request_id)
+            header = REQUEST_HEADER.pack(0, request_id, size, row_count, layer, kind, len(codes))
+            response = await exchange_bytes(node, member.transport.config, header + payload)
+            assert (HEADER.unpack(response)[1] == request_id) if is_valid else (response == b"")
+            valid_count += bool(is_valid)
+        assert 20 < valid_count < 80
         await assert_serves(member)
 
 

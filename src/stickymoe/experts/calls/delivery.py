@@ -20,8 +20,8 @@ from stickymoe.experts.wire.frames import (
     REFUSAL,
     RELAY_REQUEST,
     REQUEST,
-    get_frame_bytes,
-    is_response,
+    RESPONSE,
+    is_header_valid,
     queue_empty_frame,
     unpack_request,
     unpack_response,
@@ -68,13 +68,13 @@ def _accept_response(exchange: Exchange, channel: Channel, frame: FrameHeader) -
         reissue_request(exchange, request)
         free_request(exchange, request)
         return True
-    if frame.row_count != request.row_count:
+    if frame.row_count != request.row_count or not unpack_response(exchange, frame):
         return False
     if not request.is_relayed:
         round_trip_ns = max(0, exchange.now_ns - request.sent_ns)
         record_latency(peer, channel.link, round_trip_ns, request.size_cost_ns)
     record_response(exchange, request, channel, frame, is_request_stale(request))
-    combine_sums(exchange, request, unpack_response(exchange, frame))
+    combine_sums(exchange, request, exchange.frame_sums)
     return True
 
 
@@ -84,7 +84,7 @@ def _handle_frame(exchange: Exchange, channel: Channel, frame: FrameHeader) -> b
     is_outbound = not channel.is_inbound
     if not is_outbound and frame.kind in (REQUEST, RELAY_REQUEST):
         return _serve_request(exchange, channel, frame)
-    if is_outbound and (is_response(frame.kind) or frame.kind == REFUSAL):
+    if is_outbound and frame.kind in (RESPONSE, REFUSAL):
         return _accept_response(exchange, channel, frame)
     if not is_outbound and frame.kind == PROBE:
         queue_empty_frame(exchange, channel, PROBE_RESPONSE, frame.request_id)
@@ -102,11 +102,7 @@ def _deliver_channel_frames(exchange: Exchange, channel: Channel) -> bool:
     queue = channel.input
     while queue.end - queue.start >= HEADER_BYTES:
         frame = cast_pointer(queue.data + queue.start, FrameHeader)[0]
-        if (
-            frame.row_count > exchange.max_row_count
-            or frame.layer >= exchange.num_layers
-            or frame.byte_count != get_frame_bytes(exchange, frame.kind, frame.row_count)
-        ):
+        if not is_header_valid(exchange, frame):
             return False
         if queue.end - queue.start < frame.byte_count:
             break

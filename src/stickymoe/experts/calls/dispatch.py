@@ -15,20 +15,11 @@ from stickymoe.experts.exchange.state import (
     ExpertBatch,
     Request,
 )
-from stickymoe.experts.wire.frames import (
-    REFUSAL,
-    RELAY_REQUEST,
-    REQUEST,
-    map_calls,
-    pack_request,
-    queue_empty_frame,
-    queue_frame,
-    queue_response,
-)
+from stickymoe.experts.wire.frames import REFUSAL, queue_empty_frame, queue_request, queue_response
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, pop_index, remove_index
 from stickymoe.native.libc import copy_elements, zero_elements
-from stickymoe.native.pointer import Pointer, cast_pointer
+from stickymoe.native.pointer import Pointer
 
 RETRY_DELAY_NS = 20_000_000
 """How long calls without a usable holder wait before the next attempt."""
@@ -103,21 +94,8 @@ def _issue_request(exchange: Exchange, request: Request) -> None:
     flush_ns = min(channel.flush_ns, channel.last_flush_ns + request.batch.send_interval_ns)
     request.sent_ns = max(exchange.now_ns, flush_ns)
     request.hedge_ns = request.timeout_ns = exchange.now_ns + RETRY_DELAY_NS
-    kind = RELAY_REQUEST if request.is_relayed else REQUEST
-    payload = queue_frame(
-        exchange,
-        channel,
-        kind,
-        request.request_id,
-        request.batch.layer,
-        request.row_count,
-        flush_ns,
-    )
-    request.is_sent = payload != 0
-    if payload:
-        calls = exchange.frame_calls
-        map_calls(exchange, calls, cast_pointer(payload, np.uint8), request.row_count)
-        pack_request(exchange, request, calls)
+    request.is_sent = queue_request(exchange, request, flush_ns)
+    if request.is_sent:
         record_sent_request(exchange, request)
         expected_ns = (peer.latency_ns + peer.overdue_ns) * (3 if request.is_relayed else 1)
         expected_ns += request.call_count * exchange.call_cost_ns

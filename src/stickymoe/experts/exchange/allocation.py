@@ -130,7 +130,7 @@ def create_exchange(
         next_fragment_ns=NEVER_NS,
         channels=channels,
         open_channels=create_index_list(channel_count),
-        frame_calls=Calls(),
+        bit_counts=np.empty(MAX_BATCH_ROWS, np.uint8),
         frame_sums=allocate_aligned(np.int32, MAX_BATCH_ROWS * decoder.hidden_size),
         next_flush_ns=NEVER_NS,
         next_delivery_ns=NEVER_NS,

@@ -50,6 +50,8 @@ class FrameHeader(Struct):
     row_count: np.uint16
     layer: np.uint8
     kind: np.uint8
+    call_count: np.uint16
+    """Set in requests only."""
     link_ns: np.int32
     """The emulated delay of this frame. The remaining fields are set in responses only."""
     request_link_ns: np.int32

@@ -26,7 +26,7 @@ WAKEUP_KEY = -1
 
 
 class Calls(Struct):
-    """The inputs of `run_experts`, and the payload of a request frame."""
+    """The inputs of `run_experts`."""
 
     row_count: int
     inputs: Pointer[np.uint8]
@@ -240,7 +240,7 @@ class Exchange(Struct):
 
     channels: Pointer[Channel]
     open_channels: IndexList
-    frame_calls: Calls
+    bit_counts: Pointer[np.uint8]
     frame_sums: Pointer[np.int32]
     poller: Poller
     urgent_poller: Poller

@@ -76,8 +76,9 @@ def _send_fragment(exchange: Exchange, stream: KvStream) -> int:
     # A peer that does not read must not fill the queue that expert frames share.
     if channel.output.end > channel.output.capacity // 2:
         return now_ns + _SEND_RETRY_NS
+    byte_count = row_count * KV_ROW_BYTES
     payload = queue_frame(
-        exchange, channel, KV_FRAGMENT, output.frame_id, output.layer, row_count, now_ns
+        exchange, channel, KV_FRAGMENT, output.frame_id, output.layer, row_count, byte_count, now_ns
     )
     if not payload:
         return NEVER_NS
