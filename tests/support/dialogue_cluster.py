@@ -251,6 +251,14 @@ async def cluster(tmp_path, caplog):
     assert not [record for record in caplog.get_records("call") if record.levelname == "ERROR"]
 
 
+async def set_token_gap(cluster, node, token_gap_s):
+    node.engine.token_gap_s = token_gap_s
+    expected = pytest.approx(max(token_gap_s / 0.11, 0.55), rel=0.04)
+    for observer in cluster.nodes:
+        get_report = observer.dialogues.balancer._get_report
+        await wait_until(lambda get=get_report: get(node.config.name).saturation == expected)
+
+
 async def verify_history(node, dialogue_id, turn_count):
     """Check that the dialogue has `turn_count` turns, each computed from the ones before it."""
     turns = (await node.client.get_dialogue(dialogue_id)).turns

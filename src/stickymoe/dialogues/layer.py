@@ -15,6 +15,8 @@ from stickymoe.dialogues.entry.turn_control import TurnControl
 from stickymoe.dialogues.erasure.deletion import CachePurger, DialogueDeleter
 from stickymoe.dialogues.erasure.retention import RetentionSweeper
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
+from stickymoe.dialogues.home.checkpoints import CheckpointIndex
+from stickymoe.dialogues.home.copy_names import CopyNames
 from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.standby import StandbyCaches
@@ -53,12 +55,19 @@ class DialogueLayer:
         self._turn_log = turn_log
         self._engine = engine
         codec = HistoryCodec(model, config.topology.max_context_tokens)
+        checkpoints = CheckpointIndex(engine, caches)
         self.balancer = HomeBalancer(
-            config, model.config.kv_bytes_per_token, membership, engine, get_forecast
+            config,
+            model.config.kv_bytes_per_token,
+            membership,
+            engine,
+            get_forecast,
+            checkpoints.get_placement,
         )
         self._tasks = tasks = TaskSet()
         costs = CopyCosts(config, model.config)
-        standby = StandbyCaches(config, self.balancer, caches, copier, costs, tasks)
+        copy_names = CopyNames(transport, checkpoints, caches)
+        standby = StandbyCaches(config, self.balancer, caches, copier, copy_names, costs, tasks)
         self.clock = clock = ClusterClock(transport, membership)
         self.home = Home(
             config,
@@ -69,9 +78,11 @@ class DialogueLayer:
             self.balancer,
             standby,
             ConversationHints(transport, membership, turn_log),
+            checkpoints,
             clock,
             tasks,
         )
+        copy_names.on_renamed = self.home.release
         self.home.user_index.connect_peers(transport, membership)
         watches = WatchClient(
             transport, membership, turn_log.get_shard_map_for_watches, self.home.purge

@@ -2,10 +2,13 @@
 
 import enum
 from collections.abc import Callable
+from typing import NamedTuple
 
 import msgspec
 
 from stickymoe.model.chat_input import ChatInput
+
+MAX_REPEATED_MESSAGE_CHARACTERS = 8000
 
 TextSink = Callable[[str, int], None]
 """Receives reply text and its token count. Runs once per token: it must not block or raise.
@@ -41,9 +44,18 @@ class HistoryHint(enum.IntEnum):
     """Whether the callee was chosen because it served the history that a turn 0 imports."""
 
     NONE = 0
-    CACHED = 1
+    FETCHED = 1
+    CACHED = 2
     """By the entry node's own hint, which misses a move."""
-    FETCHED = 2
+
+
+class Placement(NamedTuple):
+    """The keys that select the holders of a cache's copies. Both are a dialogue's own key, except
+    for an OpenAI conversation, whose key changes with each turn.
+    """
+
+    mirror_key: str
+    standby_key: str
 
 
 class TurnCall(msgspec.Struct, frozen=True, array_like=True):
@@ -57,8 +69,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     is_new_dialogue: bool = False
     """The entry node found no home for this turn 0, so prefill can start before the log read."""
     history_hint: HistoryHint = HistoryHint.NONE
-    source_home: str | None = None
-    """The home of `origin.source_id`. Only the entry node uses it."""
+    history_home: str | None = None
+    """The node that last served the history that a turn 0 imports, as far as hints tell."""
     excluded_nodes: frozenset[str] = frozenset()
     """Nodes that failed or declined this request. The callee takes over from any of them."""
     may_start: bool = True
@@ -87,6 +99,11 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     @property
     def has_random_id(self) -> bool:
         return self.retry_key is not None
+
+    def get_long_retry_key(self) -> str | None:
+        """Return `retry_key` if an aborted attempt's prefill is worth a lookup of its node."""
+        is_long = len(self.turn_input.messages[-1].content) > MAX_REPEATED_MESSAGE_CHARACTERS
+        return self.retry_key if is_long else None
 
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})

@@ -6,6 +6,7 @@ import math
 import pytest
 
 from stickymoe.dialogues.home import lifecycle
+from stickymoe.dialogues.messages import MAX_REPEATED_MESSAGE_CHARACTERS
 from stickymoe.errors import BusyError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.schema import Exchange
@@ -115,6 +116,21 @@ async def test_stopped_turn_gives_the_cache_back_without_its_text(cluster, monke
     assert len(home.engine.caches[f"alice/{first.dialogue_id}"]) == BLOCK_SIZE
     await home.client.delete_dialogue(first.dialogue_id)
     await wait_until(lambda: not list_cache_ids(cluster))
+
+
+async def test_retry_of_a_long_message_continues_its_prefill_at_the_same_home(cluster):
+    home, message = cluster.nodes[0], "x" * (MAX_REPEATED_MESSAGE_CHARACTERS + 1)
+    cluster.configure_engines(token_limit=0)
+    for node in cluster.nodes[:3]:
+        attempt = asyncio.create_task(SENDER.send(node, build_messages(message)))
+        await wait_until(lambda: home.engine.running_count)
+        attempt.cancel()
+        await cluster.wait_until_idle()
+        assert len(list_cache_ids(cluster)) == 1
+    cluster.configure_engines(token_limit=math.inf)
+    reply = await SENDER.send(cluster.nodes[3], build_messages(message))
+    assert home.dialogues.home.saver.cached_token_count > len(message)
+    assert reply.cached_tokens == 0  # The earlier attempts may be another conversation's.
 
 
 async def test_refused_turn_stays_at_its_home_and_keeps_the_whole_cache(cluster):

@@ -8,7 +8,7 @@ import pytest
 
 from stickymoe.errors import BusyError
 from tests.support.configs import create_topology
-from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
+from tests.support.dialogue_cluster import run_dialogue_cluster, set_token_gap, verify_history
 from tests.support.waiting import wait_until
 
 KEY, MESSAGE = "alice/a", "x" * 1000
@@ -26,14 +26,6 @@ async def start_mirrored_dialogue(cluster):
     await home.put_turn("a", 0, MESSAGE)
     await wait_until(lambda: KEY in mirror.engine.caches)
     return home, mirror, other
-
-
-async def set_token_gap(cluster, node, token_gap_s):
-    node.engine.token_gap_s = token_gap_s
-    expected = pytest.approx(max(token_gap_s / 0.11, 0.55), rel=0.04)
-    for observer in cluster.nodes:
-        get_report = observer.dialogues.balancer._get_report
-        await wait_until(lambda get=get_report: get(node.config.name).saturation == expected)
 
 
 def count_requests(*nodes):

@@ -11,6 +11,7 @@ from stickymoe.capacity import moves, selection
 from stickymoe.capacity.selection import SATURATION_TIME_CONSTANT_S, LoadReport
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancing.committed_load import CommittedLoad
+from stickymoe.dialogues.messages import Placement
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.errors import UnavailableError
 from stickymoe.lru import LruCache
@@ -33,6 +34,7 @@ class HomeBalancer:
         membership: Membership,
         engine: InferenceEngine,
         get_forecast: Callable[[], Forecast | None],
+        get_placement: Callable[[str], Placement],
     ) -> None:
         self.committed_load = CommittedLoad()
         self.report = LoadReport(config.site.cores_per_node, has_expert_coverage=False)
@@ -42,6 +44,7 @@ class HomeBalancer:
         self._membership = membership
         self._engine = engine
         self._get_forecast = get_forecast
+        self._get_placement = get_placement
         self._saturation = self._mean_saturation = selection.MIN_SATURATION
         self._is_draining = False
         self._first_branches = LruCache[str](_FIRST_BRANCH_CAPACITY)
@@ -172,7 +175,8 @@ class HomeBalancer:
         site = self._sites_by_node.get(home)
         if site is None or not (site.kv_disk_mib and self._config.topology.policies.mirrors):
             return None
-        return selection.select_mirror(key, home, self._site_nodes[site.name])
+        mirror_key = self._get_placement(key).mirror_key
+        return selection.select_mirror(mirror_key, home, self._site_nodes[site.name])
 
     def find_better_mirror(
         self, key: str, index: int, home: str, excluded_nodes: Set[str]
@@ -193,7 +197,8 @@ class HomeBalancer:
         """Return the nodes that may hold a standby copy. Every node computes the same list."""
         if not self._config.topology.policies.standby_caches:
             return []
-        return selection.select_standby_nodes(key, self._sites_by_node)
+        standby_key = self._get_placement(key).standby_key
+        return selection.select_standby_nodes(standby_key, self._sites_by_node)
 
     def accepts_copies(self, node: str) -> bool:
         """Return whether `node` is running, and its own active caches leave space for copies."""

@@ -167,7 +167,7 @@ class ChatService:
         )
         origin = replace(turn_call.origin, user_keys=tuple(sorted(user_keys)), source_id=source_id)
         turn_input = replace(sent, messages=messages)
-        return replace(turn_call, turn_input=turn_input, origin=origin, source_home=view.home)
+        return replace(turn_call, turn_input=turn_input, origin=origin, history_home=view.home)
 
 
 def _remove_instructions(messages: list[Message], length: int) -> list[Message]:

@@ -1,6 +1,5 @@
 """Routes a turn from its entry node to its home, and replaces a home that cannot serve it."""
 
-import asyncio
 from collections import Counter
 from functools import partial
 
@@ -8,14 +7,14 @@ from msgspec.structs import replace
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
+from stickymoe.dialogues.entry.home_resolver import HomeResolver
 from stickymoe.dialogues.entry.shedding import TurnShedder
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
-from stickymoe.dialogues.messages import HistoryHint, Redirect, TextSink, TurnCall
+from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall
 from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.dialogues.relay.rpc import TurnRelay
-from stickymoe.dialogues.storage.history_digests import HistoryHash, list_reply_digests
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.schema import CompleteEvent
 from stickymoe.transport.rpc.methods import PeerUnavailableError
@@ -40,7 +39,7 @@ class TurnRouter:
             local_turns=0, relayed_turns=0, mirror_turns=0, redirects=0, home_failures=0
         )
         self._node_name = transport.config.name
-        self._home = home
+        self._resolver = HomeResolver(self._node_name, home, balancer, hints, turn_log)
         self._balancer = balancer
         self._mirror_switch = mirror_switch
         self._shedder = shedder
@@ -70,11 +69,13 @@ class TurnRouter:
     async def _try_homes(
         self, call: TurnCall, stream: ReplyStream, failed_nodes: list[str]
     ) -> Saved:
-        hint = self._get_cached_hint(call.key)
+        hint = self._resolver.get_cached_hint(call.key)
         has_replaced_site = False
         call = replace(call, entry_site=self._transport.config.address.site)
         for attempt_index in range(MAX_ROUTING_ATTEMPTS):
-            node, call = await self._resolve_home(call, hint, failed_nodes, attempt_index == 0)
+            node, call = await self._resolver.resolve_home(
+                call, hint, failed_nodes, attempt_index == 0
+            )
             try:
                 outcome = await self._call_home(node, call, stream)
             except UnavailableError as error:
@@ -93,7 +94,7 @@ class TurnRouter:
                     raise
                 outcome = Redirect(None)
             if isinstance(outcome, Saved):
-                self._record_home(call, node, outcome.complete.reply)
+                self._resolver.record_home(call, node, outcome.complete.reply)
                 self.counters["local_turns" if node == self._node_name else "relayed_turns"] += 1
                 self.counters["mirror_turns"] += call.replaced_home is not None
                 return outcome
@@ -104,17 +105,6 @@ class TurnRouter:
             elif not self._balancer.can_follow_hint(hint, call.excluded_nodes):
                 call = call.exclude_node(hint)  # `node` has another `home_selection` policy.
         raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
-
-    def _get_cached_hint(self, key: str) -> str | None:
-        return self._node_name if self._home.is_home_of(key) else self._home_hints.get_home(key)
-
-    def _record_home(self, call: TurnCall, node: str, reply: str) -> None:
-        if not call.has_random_id:
-            self._home_hints.record_home(call.key, node)
-        # A call that may not start lacks the messages of its previous response.
-        if call.origin.request_id and call.may_start:
-            history = HistoryHash().add_turn(call.turn_input.messages, reply)
-            self._home.hints.record_home(history.compute_digest(call.key, call.origin), node)
 
     def _has_home_failed(self, node: str, error: UnavailableError) -> bool:
         """Return whether `error` is known to be specific to `node`."""
@@ -134,63 +124,6 @@ class TurnRouter:
         """A new dialogue has no cache to wait for, so it tries one more node."""
         is_first_refusal = call.is_new_dialogue and not (call.history_hint or call.excluded_nodes)
         return is_first_refusal and self._balancer.has_admitting_node({busy_node})
-
-    async def _resolve_home(
-        self, call: TurnCall, hint: str | None, failed_nodes: list[str], may_switch: bool
-    ) -> tuple[str, TurnCall]:
-        """Return the node for the next attempt, and the call to send there.
-
-        That is the dialogue's home, else the home of the history that it imports, else a new one.
-        """
-        balancer, kind = self._balancer, HistoryHint.FETCHED
-        is_redirected = call.history_hint is HistoryHint.CACHED and hint is not None
-        call = replace(
-            call, is_new_dialogue=False, history_hint=HistoryHint.NONE, replaced_home=None
-        )
-        call, history_home = self._exclude_if_unavailable(call, hint), None
-        if is_redirected:
-            hint, history_home = None, hint
-        elif not balancer.can_follow_hint(hint, call.excluded_nodes):
-            hint, history_home, kind = await self._find_homes(call)
-            call = self._exclude_if_unavailable(call, hint)
-        is_excluded = hint in call.excluded_nodes
-        if hint is not None and call.index and (may_switch or is_excluded):
-            mirror = balancer.find_better_mirror(call.key, call.index, hint, call.excluded_nodes)
-            if mirror is not None:
-                return mirror, call if is_excluded else replace(call, replaced_home=hint)
-        if hint is not None and balancer.can_follow_hint(hint, call.excluded_nodes):
-            return hint, call
-        call = replace(call, is_new_dialogue=call.index == 0 and hint is None)
-        if history_home is None:
-            return balancer.select_home(call.key, call.index, call.excluded_nodes), call
-        call = self._exclude_if_unavailable(call, history_home)
-        if balancer.can_follow_hint(history_home, call.excluded_nodes):
-            return history_home, replace(call, history_hint=kind)
-        # A lost home's conversations scatter, as the later turns of its dialogues do.
-        is_displaced = history_home in failed_nodes or not balancer.is_available(history_home)
-        return balancer.select_home(call.waiter_key, int(is_displaced), call.excluded_nodes), call
-
-    async def _find_homes(self, call: TurnCall) -> tuple[str | None, str | None, HistoryHint]:
-        """Return the log's hint for the dialogue, the hint for its history, and that one's kind."""
-        hints, messages = self._home.hints, call.turn_input.messages
-        digests = [] if call.index else list_reply_digests(call.key, call.origin, messages)
-        cached_home = call.source_home or (hints.get_home(digests[-1]) if digests else None)
-        if cached_home and not call.excluded_nodes and self._balancer.is_available(cached_home):
-            return None, cached_home, HistoryHint.CACHED  # It redirects a retry to the log's home.
-        if call.has_random_id:
-            home, history_home = None, await hints.fetch_home(digests)
-        elif not digests:
-            home, history_home = await self._turn_log.find_home(call.key), None
-        else:
-            home, history_home = await asyncio.gather(
-                self._turn_log.find_home(call.key), hints.fetch_home(digests)
-            )
-        return home, history_home or cached_home, HistoryHint.FETCHED
-
-    def _exclude_if_unavailable(self, call: TurnCall, node: str | None) -> TurnCall:
-        return (
-            call if node is None or self._balancer.is_available(node) else call.exclude_node(node)
-        )
 
     async def _call_home(self, node: str, call: TurnCall, stream: ReplyStream) -> TurnOutcome:
         stream.start_attempt(partial(self._balancer.has_expert_coverage, node))

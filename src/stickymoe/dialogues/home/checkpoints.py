@@ -1,4 +1,4 @@
-"""Finds the KV cache of a conversation whose every request is a new dialogue.
+"""Finds the KV cache of a conversation whose every request is a new dialogue. No I/O.
 
 A cache is named after one dialogue and holds only that dialogue's text, so deletions reach it. Its
 checkpoints are the digests of the saved replies that it covers. A request that holds the last one
@@ -6,16 +6,20 @@ takes the cache over, by renaming it. Any other match is copied, so nobody waits
 """
 
 import sys
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
+from stickymoe.dialogues.home.cache_copies import LocalCaches
+from stickymoe.dialogues.messages import Placement, TurnCall
 from stickymoe.dialogues.storage.history_digests import HistoryHash
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 
 # Bounds the work of a renaming. An edit of an earlier message rebuilds the cache.
 MAX_CHECKPOINT_COUNT = 16
+# A standby copy that has missed more renamings is sent again.
+MAX_FORMER_KEY_COUNT = 8
 
 
 class CacheMatch(NamedTuple):
@@ -28,22 +32,46 @@ class CacheMatch(NamedTuple):
     """The checkpoints that the request holds."""
 
 
+class CacheName(NamedTuple):
+    """What a node that has a copy of the cache `key` must know to rename and to find it."""
+
+    key: str
+    former_keys: tuple[str, ...]
+    digests: tuple[str, ...]
+    placement: Placement | None
+
+
 class _SavedName(NamedTuple):
     key: str
     token_count: int
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class _Cache:
-    digests: tuple[str, ...]
-    is_renamable: bool = False
-    """False for the dialogue API, whose next turn needs the cache under its present name."""
-    history: HistoryHash = HistoryHash()  # noqa: RUF009 - a NamedTuple is immutable.
+    digests: tuple[str, ...] = ()
+    placement: Placement | None = None
+    """None on the dialogue API, whose next turn needs the cache under its present name."""
+    former_keys: tuple[str, ...] = ()
+    history: HistoryHash = field(default_factory=HistoryHash)
     is_saved: bool = True
+    is_aborted: bool = False
     saved_name: _SavedName | None = None
     """What an unsaved turn has taken over, and gives back."""
-    source: "_Cache | None" = None
-    """The state before the last renaming."""
+    retry_key: str = ""
+    """Of the aborted turn, whose retry has another dialogue id."""
+
+    @property
+    def is_renamable(self) -> bool:
+        if self.is_saved:
+            return self.placement is not None
+        return self.is_aborted and self.saved_name is not None
+
+
+class Claim(NamedTuple):
+    """What `claim_cache` has renamed, if anything."""
+
+    former_key: str | None = None
+    former_state: _Cache | None = None
 
 
 class _KeysByDigest:
@@ -52,8 +80,9 @@ class _KeysByDigest:
     def __init__(self) -> None:
         self._keys: dict[str, dict[str, None]] = {}
 
-    def get_latest_key(self, digest: str) -> str | None:
-        return next(reversed(self._keys.get(digest, {})), None)
+    def iterate_keys(self, digest: str) -> Iterator[str]:
+        """Yield the latest key first."""
+        return reversed(self._keys.get(digest, {}))
 
     def add_key(self, key: str, digests: Sequence[str]) -> None:
         for digest in digests:
@@ -68,94 +97,133 @@ class _KeysByDigest:
 
 
 class CheckpointIndex:
-    def __init__(self, engine: InferenceEngine) -> None:
+    def __init__(self, engine: InferenceEngine, caches: LocalCaches) -> None:
         self._engine = engine
+        self._local_caches = caches
         self._caches: dict[str, _Cache] = {}
         self._keys = _KeysByDigest()
         self._renamable_keys = _KeysByDigest()
+        self._aborted_keys = _KeysByDigest()
 
-    def get_digests(self, key: str) -> tuple[str, ...]:
-        return self._caches[key].digests if key in self._caches else ()
+    def get_name(self, key: str) -> CacheName:
+        cache = self._get_cache(key)
+        return CacheName(key, cache.former_keys, cache.digests, cache.placement)
+
+    def get_placement(self, key: str) -> Placement:
+        """Return the keys that select the holders of copies. They outlast a renaming."""
+        return self._get_cache(key).placement or Placement(key, key)
 
     def get_history_hash(self, key: str) -> HistoryHash:
-        return self._caches[key].history if key in self._caches else HistoryHash()
+        return self._get_cache(key).history
 
     def is_unsaved(self, key: str) -> bool:
-        return key in self._caches and not self._caches[key].is_saved
+        return not self._get_cache(key).is_saved
 
     def find_match(self, digests: Sequence[str]) -> CacheMatch | None:
         """Return a cache with the latest of a request's `digests` that is a checkpoint."""
         for reply_count in range(len(digests), 0, -1):
             digest = digests[reply_count - 1]
-            renamable_key = self._renamable_keys.get_latest_key(digest)
-            if key := renamable_key or self._keys.get_latest_key(digest):
+            renamable_key = next(self._renamable_keys.iterate_keys(digest), None)
+            if key := renamable_key or next(self._keys.iterate_keys(digest), None):
                 checkpoints = self._caches[key].digests
                 held = checkpoints[: checkpoints.index(digest) + 1]
                 return CacheMatch(key, reply_count, key == renamable_key, held)
         return None
 
-    def claim_cache(self, key: str, match: CacheMatch, token_count: int, may_rename: bool) -> bool:
-        """Start the cache of the unsaved turn `key`. Returns whether `match` was renamed to it.
+    def claim_cache(self, call: TurnCall, match: CacheMatch | None, token_count: int) -> Claim:
+        """Give a turn 0 the cache of its aborted attempt, or that of `match`, if either is idle.
 
         `token_count` is the length of the request through the matching reply.
         """
-        cache, source = _Cache(match.digests, is_saved=False), self._caches.get(match.key)
-        is_renamed = (
-            may_rename
-            and source is not None
-            and source.is_renamable
-            and source.digests[-1] == match.digests[-1]
-            and self._engine.rename_cache(match.key, key, token_count)
-        )
-        if is_renamed and source is not None:
-            self.remove_cache(match.key)
-            cache.saved_name = source.saved_name or _SavedName(match.key, token_count)
-            cache.source, source.source = source, None
-        self._add_cache(key, cache)
-        return is_renamed
+        key = call.key
+        if self._local_caches.count_tokens(key):  # An earlier attempt with this id has a cache.
+            if self.is_unsaved(key):
+                self._add_cache(key, replace(self._caches[key], is_aborted=False))
+            return Claim(None, self._caches.get(key))
+        attempt_keys = self._aborted_keys.iterate_keys(call.retry_key or "")
+        for attempt_key in sorted(attempt_keys, key=self._local_caches.count_tokens, reverse=True):
+            if claim := self._rename_unsaved(attempt_key, key, sys.maxsize):
+                return claim
+        if match is not None:
+            source = self._get_cache(match.key)
+            is_last = source.is_renamable and source.digests[-1:] == match.digests[-1:]
+            if is_last and (claim := self._rename_unsaved(match.key, key, token_count)):
+                return claim
+            self._add_cache(key, _Cache(match.digests, is_saved=False))
+        return Claim()
 
-    def undo_claim(self, key: str, renamed_match: CacheMatch | None) -> None:
+    def undo_claim(self, key: str, claim: Claim) -> None:
         """Follows `claim_cache` at once, if the engine has refused the turn."""
-        cache = self._caches.get(key)
-        if cache is not None and cache.source is not None and renamed_match is not None:
-            if self._engine.rename_cache(key, renamed_match.key, sys.maxsize):
-                self._add_cache(renamed_match.key, cache.source)
-        elif cache is None or cache.is_saved or cache.saved_name is not None:
-            return  # An earlier attempt has claimed it.
         self.remove_cache(key)
+        if claim.former_key is not None:
+            self._engine.rename_cache(key, claim.former_key, sys.maxsize)
+        if claim.former_state is not None:
+            self._add_cache(claim.former_key or key, claim.former_state)
 
-    def allow_renaming(self, key: str) -> None:
-        """Let the conversation's next request take over the cache of an aborted turn."""
-        if (cache := self._caches.get(key)) is not None and cache.saved_name is not None:
-            cache.is_renamable = True
-            self._add_cache(key, cache)
+    def mark_aborted(self, call: TurnCall) -> None:
+        """Let the turn's retry, or the conversation's next request, take the cache over."""
+        if self.is_unsaved(call.key) or call.has_random_id:
+            cache = replace(self._get_cache(call.key), is_saved=False, is_aborted=True)
+            self._add_cache(call.key, replace(cache, retry_key=call.retry_key or ""))
 
     def restore_name(self, key: str) -> str | None:
         """Undo the renaming of an unsaved turn's cache, and return the restored key."""
-        cache = self._caches.get(key)
-        if cache is None or cache.saved_name is None:
+        cache = self._get_cache(key)
+        if cache.saved_name is None:
             return None
         saved_key, token_count = cache.saved_name
         token_count -= token_count % BLOCK_SIZE  # A spill file keeps whole blocks.
         if not (token_count and self._engine.rename_cache(key, saved_key, token_count)):
             return None
         self.remove_cache(key)
-        self._add_cache(saved_key, _Cache(cache.digests, is_renamable=True))
+        self._add_cache(saved_key, _Cache(cache.digests, cache.placement, cache.former_keys[:-1]))
         return saved_key
 
     def add_checkpoint(
-        self, key: str, digest: str, history: HistoryHash, is_renamable: bool
+        self, key: str, digest: str, history: HistoryHash, placement: Placement | None
     ) -> None:
         """Record that the cache `key` covers a saved dialogue, whose last reply has `digest`."""
-        digests = self.get_digests(key)
+        cache = self._get_cache(key)
+        digests = cache.digests
         if digest not in digests:
             digests = (*digests[1 - MAX_CHECKPOINT_COUNT :], digest)
-        self._add_cache(key, _Cache(digests, is_renamable, history))
+        self._add_cache(key, _Cache(digests, placement, cache.former_keys, history))
+
+    def adopt_copy(self, name: CacheName) -> str | None:
+        """Prepare for a copy of a peer's cache. Returns the key of an earlier copy, now renamed."""
+        renamed_key = None
+        if not self._local_caches.count_tokens(name.key):
+            for key in reversed(name.former_keys):
+                is_renamable = self._get_cache(key).is_renamable
+                if is_renamable and self._engine.rename_cache(key, name.key, sys.maxsize):
+                    self.remove_cache(renamed_key := key)
+                    break
+        self._add_cache(name.key, _Cache(name.digests, name.placement, name.former_keys))
+        return renamed_key
 
     def remove_cache(self, key: str) -> None:
         if (cache := self._caches.pop(key, None)) is not None:
             self._keys.remove_key(key, cache.digests)
             self._renamable_keys.remove_key(key, cache.digests[-1:])
+            self._aborted_keys.remove_key(key, [cache.retry_key])
+
+    def _get_cache(self, key: str) -> _Cache:
+        return self._caches.get(key, _UNKNOWN_CACHE)
+
+    def _rename_unsaved(self, key: str, new_key: str, token_count: int) -> Claim | None:
+        source = self._caches[key]
+        if not self._engine.rename_cache(key, new_key, token_count):
+            return None
+        self.remove_cache(key)
+        cache = replace(source, is_aborted=False, retry_key="")
+        if source.is_saved:
+            former_keys = (*source.former_keys[1 - MAX_FORMER_KEY_COUNT :], key)
+            saved_name = _SavedName(key, token_count)
+            cache = _Cache(
+                source.digests, source.placement, former_keys, is_saved=False, saved_name=saved_name
+            )
+        self._add_cache(new_key, cache)
+        return Claim(key, source)
 
     def _add_cache(self, key: str, cache: _Cache) -> None:
         self.remove_cache(key)
@@ -164,3 +232,8 @@ class CheckpointIndex:
             self._keys.add_key(key, cache.digests)
         if cache.is_renamable:
             self._renamable_keys.add_key(key, cache.digests[-1:])
+        if cache.is_aborted and cache.retry_key:
+            self._aborted_keys.add_key(key, [cache.retry_key])
+
+
+_UNKNOWN_CACHE = _Cache()

@@ -48,11 +48,11 @@ class ConversationHints:
         """Return this node's own hint, which misses a later move unless this node is a holder."""
         return self._homes.get(digest)
 
-    async def fetch_home(self, digests: Sequence[str]) -> str | None:
-        """Return the holders' hint for the latest of `digests` that has one. Never raises."""
+    async def fetch_home(self, digests: Sequence[str], retry_key: str | None = None) -> str | None:
+        """Return the hint for the latest of `digests` that has one, else for `retry_key`."""
         lookups = [
             asyncio.create_task(self._ask_holders(digest))
-            for digest in reversed(digests[-LOOKUP_DIGEST_COUNT:])
+            for digest in filter(None, (*reversed(digests[-LOOKUP_DIGEST_COUNT:]), retry_key))
         ]
         try:
             for lookup in lookups:

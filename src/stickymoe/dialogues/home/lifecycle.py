@@ -13,19 +13,16 @@ from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.cache_copies import LocalCaches
-from stickymoe.dialogues.home.checkpoints import CacheMatch, CheckpointIndex
+from stickymoe.dialogues.home.checkpoints import CheckpointIndex
 from stickymoe.dialogues.home.hints import ConversationHints
+from stickymoe.dialogues.home.history_matcher import HistoryMatch, HistoryMatcher
 from stickymoe.dialogues.home.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.home.running_turn import RunningTurn
 from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.home.turn_saver import TurnSaver
 from stickymoe.dialogues.home.turn_steps import Progress, Running, Situation, Step, choose_step
-from stickymoe.dialogues.messages import HistoryHint, Redirect, TurnCall
+from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
-from stickymoe.dialogues.storage.history_digests import (
-    list_messages_after_reply,
-    list_reply_digests,
-)
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import HistoryCodec, count_context_tokens, decode_record
 from stickymoe.dialogues.storage.user_index import UserIndex
@@ -54,7 +51,7 @@ RELAY_DELIVERY_TIME_S = 0.1
 # Lets another node finish a takeover, and a retry return, before the log is read.
 RELEASE_DELAY_S = 2.0
 # The client of an unsaved first turn may retry it, but may have no id with which to delete it.
-UNSAVED_CACHE_TTL_S = 20.0
+UNSAVED_CACHE_TTL_S = 60.0
 DELETED_DIALOGUE = "the dialogue was deleted"
 
 
@@ -64,10 +61,7 @@ class _Request:
     sink: EventSink | None
     arrival_ns: int
     prompt_ids: Int32Array
-    new_token_count: int
-    """The tokens after the last reply. Uncached tokens before them are a rebuild."""
-    match: CacheMatch | None = None
-    matched_token_count: int = 0
+    match: HistoryMatch
     may_restore_cache: bool = True
 
 
@@ -84,15 +78,19 @@ class Home:
         balancer: HomeBalancer,
         standby: StandbyCaches,
         hints: ConversationHints,
+        checkpoints: CheckpointIndex,
         clock: ClusterClock,
         tasks: TaskSet,
     ) -> None:
         self.codec = codec
         self.user_index = UserIndex(turn_log)
-        self.checkpoints = CheckpointIndex(engine)
+        self.checkpoints = checkpoints
         self.hints = hints
         self.saver = TurnSaver(config.address, codec, turn_log, self.user_index, clock)
         self._encoder = PromptEncoder(codec)
+        self._matcher = HistoryMatcher(
+            config.name, self._encoder, checkpoints, caches, hints, balancer, standby
+        )
         self._node_name = config.name
         self._engine = engine
         self._caches = caches
@@ -140,9 +138,13 @@ class Home:
             if (saved := await self._read_earlier_attempt(call)) is None:
                 raise
             return saved
-        request = _Request(call, sink, arrival_ns, prompt_ids, len(prompt_ids))
-        if call.index == 0 and (redirect := await self._match_history(request)) is not None:
-            return redirect
+        match: HistoryMatch | Redirect = HistoryMatch(len(prompt_ids))
+        if call.index == 0:
+            may_redirect = not self.is_home_of(call.key)
+            match = await self._matcher.match_history(call, len(prompt_ids), may_redirect)
+        if isinstance(match, Redirect):
+            return match
+        request = _Request(call, sink, arrival_ns, prompt_ids, match)
         outcome = await self._run_steps(request, view or self.open_view(call.key), None)
         assert outcome is not None
         return outcome
@@ -168,9 +170,20 @@ class Home:
         idle_s = max(0.0, self._clock.get_time() - finished_at_s)
         self._caches.set_standby(key, False)
         self._caches.mark_used(key, idle_s)
-        self._add_checkpoint(key, view)
+        self.hints.announce_home(self.add_checkpoint(key, view))
         if idle_s < ACTIVE_WINDOW_S:
             self._retain_view(key, view, idle_s)
+
+    def add_checkpoint(self, key: str, view: DialogueLog) -> str:
+        """Let requests that resend the saved history find the cache `key`. Returns its digest."""
+        payloads = view.payloads
+        origin = decode_record(payloads[-1]).origin
+        history = self.checkpoints.get_history_hash(key).add_payloads(payloads)
+        digest = history.compute_digest(key, origin)
+        if self._caches.count_tokens(key):
+            placement = history.compute_placement(key, origin) if origin.request_id else None
+            self.checkpoints.add_checkpoint(key, digest, history, placement)
+        return digest
 
     def release(self, key: str, keeps_standby_copy: bool = False) -> None:
         """Drop this node's state for a dialogue that is deleted or homed elsewhere."""
@@ -218,40 +231,6 @@ class Home:
     async def _read_earlier_attempt(self, call: TurnCall) -> Saved | None:
         is_first_attempt = call.has_random_id and not call.excluded_nodes
         return None if is_first_attempt else await self.read_saved_turn(call)
-
-    async def _match_history(self, request: _Request) -> Redirect | None:
-        """Find the cache of the history that a turn 0 imports, or a better node for that turn."""
-        call = request.call
-        if not (digests := list_reply_digests(call.key, call.origin, call.turn_input.messages)):
-            return None
-        request.new_token_count = await self._count_tokens_after_reply(call, len(digests))
-        match = request.match = self.checkpoints.find_match(digests)
-        has_last_reply = match is not None and match.reply_count == len(digests)
-        is_retry = self.is_home_of(call.key)
-        if call.history_hint is HistoryHint.CACHED and not (has_last_reply or is_retry):
-            home = await self.hints.fetch_home(digests)
-            if home != self._node_name and self._balancer.can_follow_hint(
-                home, call.excluded_nodes
-            ):
-                return Redirect(home)
-        if match is None:
-            return None
-        # A popular history must not attract more conversations than this node has headroom for.
-        adds_conversation = call.history_hint and not (match.is_renamable or is_retry)
-        if adds_conversation and not self._balancer.accept_branch(
-            call.waiter_key, match.key, call.excluded_nodes
-        ):
-            return Redirect(None)
-        unmatched_count = request.new_token_count
-        if not has_last_reply:
-            unmatched_count = await self._count_tokens_after_reply(call, match.reply_count)
-        request.matched_token_count = len(request.prompt_ids) - unmatched_count
-        return None
-
-    async def _count_tokens_after_reply(self, call: TurnCall, reply_count: int) -> int:
-        messages = tuple(list_messages_after_reply(call.turn_input.messages, reply_count))
-        turn_input = msgspec.structs.replace(call.turn_input, messages=messages)
-        return len(await self._encoder.encode_prompt(turn_input, False, True))
 
     async def _run_steps(
         self, request: _Request, view: DialogueLog, own_turn: RunningTurn | None
@@ -311,7 +290,7 @@ class Home:
         has_state = (
             self._views.get(call.key) is not None
             or (bool(payloads) and self._caches.has_primary_cache(call.key))
-            or (request.match is not None and request.match.is_renamable)
+            or request.match.is_resident
         )
         return Situation(
             progress=progress,
@@ -375,20 +354,14 @@ class Home:
         except ContextLengthExceededError:
             await self._read_earlier_attempt(call)  # A conflict or a deletion takes precedence.
             raise
-        is_renamed = (
-            match is not None
-            and not self._caches.count_tokens(call.key)
-            and self.checkpoints.claim_cache(
-                call.key, match, request.matched_token_count, match.key not in self._running
-            )
-        )
+        claim = self.checkpoints.claim_cache(call, match.cache, match.token_count)
         generation_request = GenerationRequest(
             call.key,
             context_ids,
-            request.new_token_count,
+            match.new_token_count,
             msgspec.convert(resolved_input, SamplingParams, from_attributes=True),
-            parent_cache_key=None if match is None or is_renamed else match.key,
-            parent_token_count=request.matched_token_count,
+            parent_cache_key=None if match.cache is None or claim.former_key else match.cache.key,
+            parent_token_count=match.token_count,
             retry_key=call.retry_key,
             end_user=min(call.origin.user_keys, default=""),
         )
@@ -400,10 +373,10 @@ class Home:
             self.codec.tokenizer,
             request.arrival_ns,
         )
-        if match is not None and is_renamed and turn.was_admitted:
-            self._drop_view(match.key)
-        elif not turn.was_admitted:
-            self.checkpoints.undo_claim(call.key, match if is_renamed else None)
+        if not turn.was_admitted:
+            self.checkpoints.undo_claim(call.key, claim)
+        elif claim.former_key is not None:
+            self._drop_view(claim.former_key)
         history = view.get_history_token()
         task = asyncio.create_task(
             turn.resolve_with(lambda: self._complete_turn(request, turn, view, history))
@@ -415,7 +388,9 @@ class Home:
             turn.abort_generation()
             is_unsaved = self.checkpoints.is_unsaved(call.key)
             if turn.was_admitted and (is_unsaved or not self._has_saved_last_turn(view)):
-                self.checkpoints.allow_renaming(call.key)
+                self.checkpoints.mark_aborted(call)
+                if (retry_key := call.get_long_retry_key()) is not None:
+                    self.hints.announce_home(retry_key)
                 self.schedule_release(call.key)
 
         self._running[call.key] = turn
@@ -434,24 +409,14 @@ class Home:
         await self.saver.stream_and_save(turn, view, history)
         if not view.is_deleted:
             self._retain_view(call.key, view)
-            self._add_checkpoint(call.key, view)
-            if not call.origin.request_id:
-                self._standby.update_copies(call.key, count_context_tokens(view.payloads))
+            self.hints.announce_home(self.add_checkpoint(call.key, view))
+            self._standby.update_copies(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
         saved = self._find_saved_turn(call, view)
         assert saved is not None
         if not call.origin.request_id:
             self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
         return saved
-
-    def _add_checkpoint(self, key: str, view: DialogueLog) -> None:
-        payloads = view.payloads
-        origin = decode_record(payloads[-1]).origin
-        history = self.checkpoints.get_history_hash(key).add_payloads(payloads)
-        digest = history.compute_digest(key, origin)
-        self.hints.announce_home(digest)
-        if self._caches.count_tokens(key):
-            self.checkpoints.add_checkpoint(key, digest, history, bool(origin.request_id))
 
     def _retain_view(self, key: str, view: DialogueLog, idle_s: float = 0.0) -> None:
         payloads = view.payloads

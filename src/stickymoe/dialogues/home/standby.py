@@ -20,6 +20,9 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
+from stickymoe.dialogues.home.copy_names import CopyNames
+from stickymoe.dialogues.messages import Placement, TurnCall
+from stickymoe.dialogues.storage.history_digests import ImportedHistory
 from stickymoe.dialogues.storage.records import count_context_tokens, decode_record
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.tasks import TaskSet
@@ -36,6 +39,7 @@ class StandbyCaches:
         balancer: HomeBalancer,
         caches: LocalCaches,
         copier: CacheCopier,
+        names: CopyNames,
         costs: CopyCosts,
         tasks: TaskSet,
     ) -> None:
@@ -43,6 +47,7 @@ class StandbyCaches:
         self._balancer = balancer
         self._caches = caches
         self._copier = copier
+        self._names = names
         self._costs = costs
         self._tasks = tasks
         self._pending_token_counts: dict[tuple[str, str], int] = {}
@@ -74,6 +79,25 @@ class StandbyCaches:
         if key in self._restore_tasks:
             await asyncio.wait([self._restore_tasks[key]])
 
+    async def restore_history(
+        self, call: TurnCall, history: ImportedHistory, token_count: int
+    ) -> None:
+        """Like `restore_cache`, for the `token_count` tokens of history that a turn 0 imports."""
+        if call.history_home is None or self.has_whole_cache(call.key, token_count):
+            return
+        sources = self._list_sources(call.key, token_count, call.history_home, history.placement)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(RESTORE_TIMEOUT_S):
+                for node in sources:
+                    if (
+                        self._costs.is_copy_faster(node, token_count)
+                        and (key := await self._names.fetch_name(node, call.key, history.digests))
+                        and await self._copier.fetch_cache(node, key)
+                    ):
+                        self._caches.set_standby(key, key != call.key)  # Until the turn renames it.
+                        if self.has_whole_cache(key, token_count):
+                            return
+
     def _get_mirror(self, key: str) -> str | None:
         return self._balancer.get_mirror(key, self._config.name)
 
@@ -86,19 +110,26 @@ class StandbyCaches:
                 return node if self._costs.is_copy_faster(node, token_count) else None
         return None
 
-    def _list_sources(self, key: str, token_count: int, former_home: str) -> Sequence[str]:
+    def _list_sources(
+        self, key: str, token_count: int, former_home: str, placement: Placement
+    ) -> Sequence[str]:
         """A home that is stopping or cannot save turns still serves its caches. A slow one lags."""
         balancer = self._balancer
-        holders = self._get_mirror(key), balancer.get_mirror(key, former_home), former_home
+        mirror_key, standby_key = placement
+        holders = (
+            self._get_mirror(mirror_key),
+            balancer.get_mirror(mirror_key, former_home),
+            former_home,
+        )
         nodes = [node for node in holders if node and balancer.is_available(node)]
         if self._caches.count_tokens(key) < _count_sufficient_tokens(token_count):
-            nodes += filter(balancer.is_alive, balancer.list_standby_nodes(key))
+            nodes += filter(balancer.is_alive, balancer.list_standby_nodes(standby_key))
         return [node for node in dict.fromkeys(nodes) if node != self._config.name]
 
     async def _fetch_copies(self, key: str, token_count: int, former_home: str) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(RESTORE_TIMEOUT_S):
-                for node in self._list_sources(key, token_count, former_home):
+                for node in self._list_sources(key, token_count, former_home, Placement(key, key)):
                     if self.has_whole_cache(key, token_count):
                         return
                     if self._costs.is_copy_faster(node, token_count):
@@ -130,6 +161,7 @@ class StandbyCaches:
             return (
                 self._caches.has_primary_cache(key)
                 and self._balancer.accepts_copies(node)
+                and await self._names.send_name(node, key)
                 and await self._copier.send_cache(node, key, True, sufficient_count)
             )
 

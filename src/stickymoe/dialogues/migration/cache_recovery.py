@@ -60,6 +60,8 @@ class CacheRecovery:
         if view.payloads and view.home == self._node_name:
             self._home.register_idle_dialogue(key, view)
             return "primary_count"
+        if view.payloads:
+            self._home.add_checkpoint(key, view)
         mirror = self._balancer.get_mirror(key, view.home or "")
         if view.payloads and self._node_name in (mirror, *self._balancer.list_standby_nodes(key)):
             self._caches.set_standby(key, True)

@@ -38,6 +38,10 @@ class MirrorSwitch:
         if former_home in (None, self._transport.config.name) or self._home.is_home_of(call.key):
             return await self._home.run_turn(call, sink)
         assert former_home is not None
+        if call.index == 0:  # A new dialogue needs no takeover, and `Home` finds the cache.
+            with contextlib.suppress(BusyError):
+                return await self._home.run_turn(call, sink)
+            return Redirect(former_home)
         view = self._home.open_view(call.key)
         release = asyncio.create_task(self._request_release(former_home, call.key))
         try:

@@ -1,0 +1,121 @@
+"""Selects the node for each attempt at a turn.
+
+That is the dialogue's home, else the home of the history that its turn 0 imports, else a new one.
+A home's mirror replaces it if that is lost or slower.
+"""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from stickymoe.dialogues.balancing.balancer import HomeBalancer
+from stickymoe.dialogues.balancing.home_hints import HomeHints
+from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.messages import HistoryHint, TurnCall
+from stickymoe.dialogues.storage.history_digests import (
+    HistoryHash,
+    ImportedHistory,
+    hash_imported_history,
+)
+from stickymoe.turn_log.service import TurnLog
+
+
+class HomeResolver:
+    def __init__(
+        self, node_name: str, home: Home, balancer: HomeBalancer, hints: HomeHints, log: TurnLog
+    ) -> None:
+        self._node_name = node_name
+        self._home = home
+        self._balancer = balancer
+        self._dialogue_hints = hints
+        self._history_hints = home.hints
+        self._turn_log = log
+
+    def get_cached_hint(self, key: str) -> str | None:
+        return self._node_name if self._home.is_home_of(key) else self._dialogue_hints.get_home(key)
+
+    def record_home(self, call: TurnCall, node: str, reply: str) -> None:
+        if not call.has_random_id:
+            self._dialogue_hints.record_home(call.key, node)
+        # A call that may not start lacks the messages of its previous response.
+        if call.origin.request_id and call.may_start:
+            history = HistoryHash().add_turn(call.turn_input.messages, reply)
+            self._history_hints.record_home(history.compute_digest(call.key, call.origin), node)
+
+    async def resolve_home(
+        self, call: TurnCall, hint: str | None, failed_nodes: list[str], is_first_attempt: bool
+    ) -> tuple[str, TurnCall]:
+        """Return the node for the next attempt, and the call to send there.
+
+        `hint` is the cached one, or the previous attempt's redirect.
+        """
+        balancer, kind = self._balancer, HistoryHint.FETCHED
+        messages = () if call.index else call.turn_input.messages
+        history = hash_imported_history(call.key, call.origin, messages)
+        if call.history_hint and hint is not None:
+            call, hint = replace(call, history_home=hint), None
+        else:
+            call = self._exclude_if_unavailable(call, hint)
+            if not balancer.can_follow_hint(hint, call.excluded_nodes):
+                hint, history_home, kind = await self._find_homes(call, history)
+                call = replace(self._exclude_if_unavailable(call, hint), history_home=history_home)
+        call = replace(
+            call, is_new_dialogue=False, history_hint=HistoryHint.NONE, replaced_home=None
+        )
+        if hint is not None and call.index:
+            turn = call.key, call.index
+            if route := self._route_to_mirror(call, hint, *turn, is_first_attempt):
+                return route
+        if hint is not None and balancer.can_follow_hint(hint, call.excluded_nodes):
+            return hint, call
+        call = replace(call, is_new_dialogue=call.index == 0 and hint is None)
+        if (home := call.history_home) is None:
+            return balancer.select_home(call.key, call.index, call.excluded_nodes), call
+        call = self._exclude_if_unavailable(call, home)
+        hinted_call = replace(call, history_hint=kind)
+        turn = history.placement.mirror_key, len(history.digests)
+        if history.digests and (
+            route := self._route_to_mirror(hinted_call, home, *turn, is_first_attempt)
+        ):
+            return route
+        if balancer.can_follow_hint(home, call.excluded_nodes):
+            return home, hinted_call
+        # A lost home's conversations scatter, as the later turns of its dialogues do.
+        is_displaced = home in failed_nodes or not balancer.is_available(home)
+        return balancer.select_home(call.waiter_key, int(is_displaced), call.excluded_nodes), call
+
+    def _route_to_mirror(
+        self, call: TurnCall, home: str, mirror_key: str, turn_index: int, may_switch: bool
+    ) -> tuple[str, TurnCall] | None:
+        is_excluded = home in call.excluded_nodes
+        if not (may_switch or is_excluded):
+            return None
+        node = self._balancer.find_better_mirror(mirror_key, turn_index, home, call.excluded_nodes)
+        if node is None:
+            return None
+        if is_excluded:
+            return node, replace(call, history_hint=min(call.history_hint, HistoryHint.FETCHED))
+        return node, replace(call, replaced_home=home)
+
+    async def _find_homes(
+        self, call: TurnCall, history: ImportedHistory
+    ) -> tuple[str | None, str | None, HistoryHint]:
+        """Return the log's hint for the dialogue, the hint for its history, and that one's kind."""
+        hints, digests = self._history_hints, history.digests
+        known_home = call.history_home or (hints.get_home(digests[-1]) if digests else None)
+        if known_home and not call.excluded_nodes and self._balancer.is_available(known_home):
+            return None, known_home, HistoryHint.CACHED  # It redirects a retry to the log's home.
+        if call.has_random_id:
+            home, history_home = None, await hints.fetch_home(digests, call.get_long_retry_key())
+        elif not digests:
+            home, history_home = await self._turn_log.find_home(call.key), None
+        else:
+            home, history_home = await asyncio.gather(
+                self._turn_log.find_home(call.key), hints.fetch_home(digests)
+            )
+        return home, history_home or known_home, HistoryHint.FETCHED
+
+    def _exclude_if_unavailable(self, call: TurnCall, node: str | None) -> TurnCall:
+        if node is None or self._balancer.is_available(node):
+            return call
+        return call.exclude_node(node)
