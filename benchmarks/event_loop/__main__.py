@@ -32,13 +32,15 @@ from tests.support.configs import create_node_configs
 TOPOLOGY_FILE = Path(__file__).parents[2] / "scenarios" / "dunmere.toml"
 RAMP_S, LEAD_IN_S = 12, 4
 CREATION_BATCH_SIZE = 64
+LOG_SHARD_COUNT = 64
+"""Few, so that the nodes that share a process catch up quickly."""
 
 
 def create_topology(nodes_per_site):
     topology = load_topology(TOPOLOGY_FILE)
     sites = tuple(replace(site, node_count=nodes_per_site) for site in topology.sites)
     policies = replace(topology.policies, home_selection="nearest")
-    return replace(topology, sites=sites, policies=policies)
+    return replace(topology, sites=sites, policies=policies, log_shards=LOG_SHARD_COUNT)
 
 
 def generate_dialogue_ids(shard_map, node):
@@ -117,6 +119,7 @@ def run_benchmark(configs, options):
         for process in processes:
             process.start()
         shard_map, *_ = (receiver.recv() for receiver, _ in pipes)
+        print("nodes ready", flush=True)
         os.sched_setaffinity(0, [client_cpu])
         uvloop.run(measure_node(configs, shard_map, processes[0].pid, options))
     finally:

@@ -17,7 +17,9 @@ from stickymoe.transport.emulation.timer import PreciseTimer
 from stickymoe.transport.rpc.acceptor import Acceptor
 from stickymoe.transport.rpc.connection import TICK_INTERVAL_S, ConnectionContext
 from stickymoe.transport.rpc.frames import MAX_ITEM_BYTES, encode_payload
+from stickymoe.transport.rpc.handshake_limiter import HandshakeLimiter
 from stickymoe.transport.rpc.incoming import Handlers, IncomingConnection
+from stickymoe.transport.rpc.loop_delay import LoopDelay, get_timeout_allowance_s
 from stickymoe.transport.rpc.methods import (
     ItemCallback,
     Method,
@@ -42,6 +44,7 @@ class Transport:
     def __init__(self, node_config: NodeConfig, fingerprint: str) -> None:
         self.config = node_config
         self.resolver = Resolver(node.host for node in node_config.nodes)
+        self.loop_delay = LoopDelay()
         self._fingerprint = fingerprint
         self._client_tls_context = create_tls_context(node_config, is_server=False)
         self._handlers = Handlers()
@@ -63,7 +66,9 @@ class Transport:
         except OSError as error:
             endpoint = f"{address.host}:{address.peer_port}"
             raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
-        self._context = ConnectionContext(self._fingerprint, PreciseTimer())
+        self._context = ConnectionContext(
+            self._fingerprint, PreciseTimer(), self.loop_delay, HandshakeLimiter(self.loop_delay)
+        )
         serve_socket = partial(self._attach_connection, tls_context)
         self._server = Acceptor(listeners, _LISTEN_BACKLOG, serve_socket, self._context.tasks)
         self._is_running = True
@@ -110,12 +115,17 @@ class Transport:
     async def call(
         self, node: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
     ) -> ResponseT:
-        """Return the response, or raise the handler's ServiceError or PeerUnavailableError."""
+        """Return the response, or raise the handler's ServiceError or PeerUnavailableError.
+
+        The timeout grows with the delay of either event loop: a retry would only add to it.
+        """
+        connection = self._get_connection(node, method.is_bulk)
+        timeout_s += get_timeout_allowance_s(self.loop_delay.delay_s, connection.peer.loop_delay_s)
         try:
             async with asyncio.timeout(timeout_s):
-                return await self._get_connection(node, method.is_bulk).call(method, request, None)
+                return await connection.call(method, request, None)
         except TimeoutError:
-            message = f"node {node} did not answer {method.name} within {timeout_s:g} s"
+            message = f"node {node} did not answer {method.name} within {timeout_s:.1f} s"
             raise PeerUnavailableError(message) from None
 
     async def call_stream(
@@ -129,10 +139,11 @@ class Transport:
         return await self._get_connection(node, method.is_bulk).call(method, request, on_item)
 
     def send_notification(self, node: str, method: Method[RequestT, None], value: RequestT) -> None:
-        """Send `value` at most once, without a response or an error."""
+        """Send `value` at most once, without a response or an error. Its handshake goes first."""
         if self._is_running:
             payload = encode_payload(value, MAX_ITEM_BYTES)
-            self._get_connection(node, method.is_bulk).send_notification(method.name, payload)
+            connection = self._get_connection(node, method.is_bulk, has_priority=True)
+            connection.send_notification(method.name, payload)
 
     def send_ping(self, node: str) -> None:
         """Refresh the reachability, round-trip time and clock offset of `node`."""
@@ -156,6 +167,9 @@ class Transport:
 
     def set_peer_available(self, node: str, is_available: bool) -> None:
         self._get_peer(node).set_available(is_available)
+
+    def set_peer_loop_delay(self, node: str, delay_s: float) -> None:
+        self._get_peer(node).loop_delay_s = delay_s
 
     def is_congested(self, node: str) -> bool:
         """Return whether `node` was recently dead or slow, and has unanswered calls."""
@@ -200,7 +214,8 @@ class Transport:
                 lambda: IncomingConnection(self._context, self._handlers, self._get_active_peer),
                 client,
                 ssl=tls_context,
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S
+                + get_timeout_allowance_s(self.loop_delay.delay_s),
             )
 
     def _get_link(self, site: str) -> SiteLink:
@@ -226,12 +241,14 @@ class Transport:
         except KeyError:
             raise PeerUnavailableError(f"node {node!r} is not in the cluster") from None
 
-    def _get_connection(self, node: str, is_bulk: bool) -> OutgoingConnection:
+    def _get_connection(
+        self, node: str, is_bulk: bool, has_priority: bool = False
+    ) -> OutgoingConnection:
         connection = self._outgoing.get((node, is_bulk))
         if connection is None or connection.is_closed:
             peer = self._get_active_peer(node)
             connection = OutgoingConnection(
-                self._context, peer, self._client_tls_context, self.resolver
+                self._context, peer, self._client_tls_context, self.resolver, has_priority
             )
             self._outgoing[node, is_bulk] = connection
         return connection
@@ -242,6 +259,8 @@ class Transport:
 
     async def _check_timeouts(self) -> None:
         while True:
-            await asyncio.sleep(get_aligned_delay_s(TICK_INTERVAL_S))
+            delay_s, start_s = get_aligned_delay_s(TICK_INTERVAL_S), time.monotonic()
+            await asyncio.sleep(delay_s)
+            self.loop_delay.add_sample(time.monotonic() - start_s - delay_s)
             for connection in list(self._context.connections):
                 connection.check_timeouts()

@@ -1,3 +1,6 @@
+import statistics
+from collections import Counter
+
 import pytest
 
 from tests.support.gossip_simulation import GossipSimulation
@@ -106,3 +109,26 @@ def test_urgent_value_floods_before_the_interval_of_a_large_cluster():
     assert simulation.has_spread("load", urgent_node)
     assert not simulation.has_spread("load", ordinary_node)
     simulation.run_until(lambda: simulation.has_spread("load", ordinary_node), 5)
+
+
+@pytest.mark.parametrize(("loop_delay_s", "expected"), [(0, {FIRST}), (0.8, set())])
+def test_the_timeout_allows_for_the_delay_that_a_node_reports(loop_delay_s, expected):
+    simulation = start_simulation(12, 1)
+    simulation.cores[FIRST].loop_delay_s = loop_delay_s
+    simulation.run_for(1)
+    simulation.paused_nodes = {FIRST}
+    simulation.run_for(3)
+    assert {node for _, node in simulation.failure_reports} == expected
+    simulation.run_until(lambda: simulation.is_component(simulation.nodes.keys() - {FIRST}), 7)
+
+
+def test_a_flapping_node_stays_dead_for_distant_nodes_until_it_is_stable():
+    simulation = start_simulation()
+    for _ in range(20):
+        simulation.paused_nodes = {FIRST}
+        simulation.run_for(2)
+        simulation.paused_nodes = set()
+        simulation.run_for(2)
+    report_counts = Counter(observer for observer, _ in simulation.failure_reports)
+    assert statistics.median(report_counts.values()) <= 4
+    simulation.run_until(lambda: simulation.is_component(simulation.nodes), 31)

@@ -15,7 +15,7 @@ from tests.support.configs import create_node_configs
 from tests.support.transports import FINGERPRINT, start_services
 
 GET_NAME = Method("get_name", int, str)
-HELLO = frames.Hello(frames.PROTOCOL_VERSION, FINGERPRINT)
+HELLO = frames.create_hello(FINGERPRINT)
 REQUEST = frames.Request(0, GET_NAME.name, frames.encode_value(0))
 
 
@@ -123,3 +123,12 @@ def test_incomplete_payloads_are_limited():
     buffer.add_fragment(frames.Fragment(1, memoryview(bytes(10))))
     with pytest.raises(frames.ProtocolError):
         buffer.add_fragment(frames.Fragment(2, memoryview(bytes(1))))
+
+
+def test_peers_need_one_protocol_version_in_common():
+    local = frames.create_hello(FINGERPRINT, range(5, 7))
+    for peer in frames.create_hello(FINGERPRINT, range(6, 9)), frames.Hello(5, FINGERPRINT):
+        frames.check_hello(local, peer)
+    for peer in frames.create_hello(FINGERPRINT, range(7, 9)), frames.Hello(4, FINGERPRINT):
+        with pytest.raises(frames.ProtocolError, match="but this node 5 to 6"):
+            frames.check_hello(local, peer)

@@ -41,6 +41,8 @@ class GossipCore:
         self.name = name
         self.alive_nodes = {name}
         self.slow_nodes: set[str] = set()
+        self.loop_delay_s = 0.0
+        """The local `LoopDelay`, which extends the timeouts of both ends of each link."""
         self._version = first_version
         self._rng = rng
         self._nodes = frozenset([name])
@@ -54,7 +56,7 @@ class GossipCore:
         self._reported_slow_nodes: set[str] = set()
         self._connected_nodes = {name}
         self._unreachable_nodes: set[str] = set()
-        self._is_liveness_stale = False
+        self.is_liveness_stale = False
 
     def set_nodes(self, nodes: Collection[str], selected_neighbors: Collection[str]) -> None:
         """Set the cluster's node names. Nodes need not agree on them, or change them together."""
@@ -65,7 +67,7 @@ class GossipCore:
             self._get_neighbor(name)
         for name, neighbor in self._neighbors.items():
             neighbor.is_selected = name in selected_neighbors
-        self._is_liveness_stale = True
+        self.is_liveness_stale = True
 
     def publish(self, topic: str, value: bytes, is_urgent: bool = False) -> bool:
         """Set the local value of `topic`. Return whether it changed."""
@@ -91,7 +93,7 @@ class GossipCore:
             self._unreachable_nodes.add(node)
             if node in self._neighbors:
                 self._neighbors[node].mark_silent()
-        self._is_liveness_stale = True
+        self.is_liveness_stale = True
 
     def select_ping_targets(self, watched_nodes: Collection[str]) -> set[str]:
         """Return the nodes whose reachability matters and is not shown by their heartbeats."""
@@ -104,13 +106,16 @@ class GossipCore:
         """Advance the protocol by `HEARTBEAT_INTERVAL_S`."""
         self._tick += 1
         for name, neighbor in list(self._neighbors.items()):
-            previous_state = neighbor.is_up, neighbor.has_failed
-            neighbor.advance_tick()
+            previous_state = neighbor.is_up, neighbor.is_announced, neighbor.has_failed
+            neighbor.advance_tick(self.loop_delay_s)
             is_expired = neighbor.unselected_ticks > _MAX_UNSELECTED_TICKS
             if is_expired:
                 del self._neighbors[name]
-            if is_expired or (neighbor.is_up, neighbor.has_failed) != previous_state:
-                self._is_liveness_stale = True
+            if (
+                is_expired
+                or (neighbor.is_up, neighbor.is_announced, neighbor.has_failed) != previous_state
+            ):
+                self.is_liveness_stale = True
         for topic in self._last_flood_ticks:
             self._flood_topic_if_due(topic)
 
@@ -120,7 +125,7 @@ class GossipCore:
         was_up = neighbor.is_up
         if neighbor.record_heartbeat(heartbeat):
             self._queue_all_entries(neighbor)
-        self._is_liveness_stale |= neighbor.is_up != was_up
+        self.is_liveness_stale |= neighbor.is_up != was_up
         new_entries = [entry for entry in heartbeat.direct_entries if self._store_entry(entry)]
         for entry in heartbeat.flooded_entries:
             key = entry.node, entry.topic
@@ -139,16 +144,17 @@ class GossipCore:
 
     def has_pending_output(self) -> bool:
         """Return whether `update_liveness` and `create_heartbeats` are due before the next tick."""
-        return self._is_liveness_stale or any(
+        return self.is_liveness_stale or any(
             neighbor.needs_heartbeat for neighbor in self._neighbors.values()
         )
 
     def update_liveness(self) -> set[str]:
         """Recompute `alive_nodes` and `slow_nodes`. Return the nodes that entered or left one."""
-        if not self._is_liveness_stale:
+        if not self.is_liveness_stale:
             return set()
-        self.publish(_LINKS_TOPIC, msgspec.msgpack.encode(sorted(self._get_up_neighbors())))
-        self._is_liveness_stale = False
+        links = sorted(name for name, neighbor in self._neighbors.items() if neighbor.is_announced)
+        self.publish(_LINKS_TOPIC, msgspec.msgpack.encode(links))
+        self.is_liveness_stale = False
         self._connected_nodes = self._find_connected_nodes()
         failed_nodes = {name for name, neighbor in self._neighbors.items() if neighbor.has_failed}
         failed_nodes |= self._unreachable_nodes
@@ -160,7 +166,7 @@ class GossipCore:
     def create_heartbeats(self) -> list[tuple[str, Heartbeat]]:
         """Return the heartbeats that are due, each with the name of its receiver."""
         return [
-            (name, neighbor.create_heartbeat())
+            (name, neighbor.create_heartbeat(self.loop_delay_s))
             for name, neighbor in self._neighbors.items()
             if neighbor.needs_heartbeat
         ]
@@ -230,12 +236,12 @@ class GossipCore:
             self._reported_slow_nodes.add(entry.node)
         elif entry.topic == _SLOW_TOPIC:
             self._reported_slow_nodes.discard(entry.node)
-        self._is_liveness_stale |= entry.topic in _LIVENESS_TOPICS
+        self.is_liveness_stale |= entry.topic in _LIVENESS_TOPICS
         return True
 
     def _find_connected_nodes(self) -> set[str]:
         connected: set[str] = set()
-        frontier = {self.name}
+        frontier = {self.name, *self._get_up_neighbors()}
         while frontier:
             connected |= frontier
             frontier = set().union(*(self._links.get(node, ()) for node in frontier)) - connected

@@ -23,6 +23,8 @@ ValueT = TypeVar("ValueT")
 
 MAX_VALUE_BYTES = 64 << 10
 FLUSH_DELAY_S = 0.04
+MIN_CHANGE_INTERVAL_S = 0.25
+"""Subscribers get the liveness changes of this interval in one event loop iteration."""
 
 _HEARTBEAT: Method[Heartbeat, None] = Method("heartbeat", Heartbeat, type(None))
 
@@ -54,6 +56,7 @@ class Membership:
         self._watched_nodes: set[str] = set()
         self._tick_timer: asyncio.TimerHandle | None = None
         self._is_flush_scheduled = False
+        self._next_change_s = 0.0
 
     async def start(self) -> None:
         self._transport.register_notification(_HEARTBEAT, self._receive_heartbeat)
@@ -80,6 +83,7 @@ class Membership:
 
     def set_slow(self, is_slow: bool) -> None:
         self._core.set_slow(is_slow)
+        self._next_change_s = 0.0
         self._flush_output()
 
     def get_rtt_s(self, node: str) -> float:
@@ -121,6 +125,7 @@ class Membership:
         self._tick_timer = loop.call_later(
             get_aligned_delay_s(HEARTBEAT_INTERVAL_S), self._advance_tick
         )
+        self._core.loop_delay_s = self._transport.loop_delay.delay_s
         self._core.advance_tick()
         self._flush_output()
         for node in self._core.select_ping_targets(self._watched_nodes):
@@ -129,6 +134,7 @@ class Membership:
     def _receive_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         if self._tick_timer is None:
             return
+        self._transport.set_peer_loop_delay(sender, heartbeat.loop_delay_s)
         for entry in self._core.receive_heartbeat(sender, heartbeat):
             self._decoded_values.pop((entry.topic, entry.node), None)
         self._schedule_flush()
@@ -140,18 +146,26 @@ class Membership:
     def _schedule_flush(self) -> None:
         if self._tick_timer and not self._is_flush_scheduled and self._core.has_pending_output():
             self._is_flush_scheduled = True
-            asyncio.get_running_loop().call_later(FLUSH_DELAY_S, self._flush_output)
+            delay_s = min(FLUSH_DELAY_S + self._core.loop_delay_s, HEARTBEAT_INTERVAL_S)
+            asyncio.get_running_loop().call_later(delay_s, self._flush_output)
 
     def _flush_output(self) -> None:
         self._is_flush_scheduled = False
         if self._tick_timer is None:
             return
+        if time.monotonic() >= self._next_change_s:
+            self._report_changes()
+        for node, heartbeat in self._core.create_heartbeats():
+            self._transport.send_notification(node, _HEARTBEAT, heartbeat)
+        if self._core.is_liveness_stale:
+            self._schedule_flush()
+
+    def _report_changes(self) -> None:
         for node in sorted(self._core.update_liveness()):
+            self._next_change_s = time.monotonic() + MIN_CHANGE_INTERVAL_S
             is_alive = self.is_alive(node)
             fields = {"peer": node, "is_alive": is_alive, "is_slow": self.is_slow(node)}
             logger.info("peer liveness changed", extra=fields)
             self._transport.set_peer_available(node, self.is_available(node))
             for callback in self._liveness_callbacks:
                 asyncio.get_running_loop().call_soon(callback, node, is_alive)
-        for node, heartbeat in self._core.create_heartbeats():
-            self._transport.send_notification(node, _HEARTBEAT, heartbeat)

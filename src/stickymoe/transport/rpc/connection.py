@@ -14,6 +14,8 @@ from stickymoe.transport.emulation.timer import PreciseTimer
 from stickymoe.transport.rpc import frames
 from stickymoe.transport.rpc.clock import ClockOffset
 from stickymoe.transport.rpc.frames import Frame, Message, ProtocolError
+from stickymoe.transport.rpc.handshake_limiter import HandshakeLimiter
+from stickymoe.transport.rpc.loop_delay import LoopDelay, get_timeout_allowance_s
 from stickymoe.transport.rpc.peer import Peer
 
 # Timeouts advance by one interval per tick, so a stall of the local process does not count.
@@ -36,6 +38,8 @@ class ConnectionContext:
 
     fingerprint: str
     timer: PreciseTimer
+    loop_delay: LoopDelay
+    handshakes: HandshakeLimiter
     connections: set["Connection"] = field(default_factory=set)
     tasks: TaskSet = field(default_factory=TaskSet)
 
@@ -56,7 +60,7 @@ class Connection(asyncio.Protocol, ABC):
         self._stream: asyncio.Transport | None = None
         self._clock = ClockOffset()
         self._silence_s = 0.0
-        self._outbox: list[Message] = [frames.Hello(frames.PROTOCOL_VERSION, context.fingerprint)]
+        self._outbox: list[Message] = [frames.create_hello(context.fingerprint)]
         self._outbox_bytes = 0
         self._last_delivery_ns = 0
         self._writable = asyncio.Event()
@@ -76,6 +80,15 @@ class Connection(asyncio.Protocol, ABC):
 
     @abstractmethod
     def _abort_calls(self, reason: str) -> None: ...
+
+    def _get_overdue_s(self) -> float:
+        """Return the part of the silence that neither the link nor an event loop explains."""
+        delays_s = self._context.loop_delay.delay_s, self.peer.loop_delay_s
+        return (
+            self._silence_s
+            - self.peer.link.max_response_delay_s
+            - get_timeout_allowance_s(*delays_s)
+        )
 
     def close(self, reason: str) -> None:
         if self.is_closed:
@@ -234,9 +247,7 @@ class Connection(asyncio.Protocol, ABC):
     def _check_hello(self, message: Message) -> None:
         if not isinstance(message, frames.Hello):
             raise ProtocolError(f"expected Hello, got {type(message).__name__}")
-        expected = frames.Hello(frames.PROTOCOL_VERSION, self._context.fingerprint)
-        if message != expected:
-            raise ProtocolError(f"the peer has {message}, but this node has {expected}")
+        frames.check_hello(frames.create_hello(self._context.fingerprint), message)
         self._has_received_hello = True
 
     def _reject_peer(self, error: ProtocolError) -> None:

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 import msgspec
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSIONS = range(5, 6)
+"""The versions that this release speaks. Two peers need one in common."""
 MAX_FRAME_BYTES = 2 << 20
 MAX_ITEM_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = 64 << 20
@@ -25,12 +26,18 @@ class _Message(msgspec.Struct, array_like=True, gc=False):
 class Hello(_Message, tag=0):
     """The first message in each direction."""
 
-    version: int
+    max_version: int
     fingerprint: str
+    min_version: int | None = None
+    """Absent if the peer speaks only `max_version`."""
+
+    @property
+    def versions(self) -> range:
+        return range(self.min_version or self.max_version, self.max_version + 1)
 
 
 class Ping(_Message, tag=1):
-    pass
+    loop_delay_s: float = 0.0
 
 
 class Pong(_Message, tag=2):
@@ -38,6 +45,7 @@ class Pong(_Message, tag=2):
 
     ping_sent_ns: int
     needs_clock_bound: bool
+    loop_delay_s: float = 0.0
 
 
 class Fragment(_Message, tag=3):
@@ -103,6 +111,23 @@ class Frame(NamedTuple):
 
 encode_value = msgspec.msgpack.Encoder().encode
 _decode_messages = msgspec.msgpack.Decoder(list[Message]).decode
+
+
+def create_hello(fingerprint: str, versions: range = PROTOCOL_VERSIONS) -> Hello:
+    return Hello(versions[-1], fingerprint, versions[0])
+
+
+def check_hello(local: Hello, peer: Hello) -> None:
+    """Raises ProtocolError unless both have a version in common, and the same fingerprint."""
+    if max(local.versions.start, peer.versions.start) > min(local.max_version, peer.max_version):
+        raise ProtocolError(
+            f"the peer speaks protocol versions {peer.versions.start} to {peer.max_version}, "
+            f"but this node {local.versions.start} to {local.max_version}"
+        )
+    if peer.fingerprint != local.fingerprint:
+        raise ProtocolError(
+            f"the peer has fingerprint={peer.fingerprint!r}, but this node {local.fingerprint!r}"
+        )
 
 
 def encode_payload(value: object, max_bytes: int = MAX_PAYLOAD_BYTES) -> bytes:

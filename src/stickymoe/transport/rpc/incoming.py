@@ -65,7 +65,7 @@ class IncomingConnection(Connection):
         self._silence_s += TICK_INTERVAL_S
         # A caller sends frames while it waits, and closes an idle connection first.
         timeout_s = SILENCE_TIMEOUT_S if self._cancellable_tasks else 2 * IDLE_TIMEOUT_S
-        if self._silence_s > timeout_s + TICK_INTERVAL_S + self.peer.link.max_response_delay_s:
+        if self._get_overdue_s() > timeout_s + TICK_INTERVAL_S:
             self.close(f"no frame received for {self._silence_s:.1f} s")
 
     def _handle_message(self, message: frames.Message, frame: frames.Frame) -> None:
@@ -76,7 +76,8 @@ class IncomingConnection(Connection):
         elif isinstance(message, frames.Ping):
             if self._clock.has_both_bounds:
                 self.peer.clock = self._clock
-            self.send_message(frames.Pong(frame.sent_ns, not self._clock.has_both_bounds))
+            self.peer.loop_delay_s, delay_s = message.loop_delay_s, self._context.loop_delay.delay_s
+            self.send_message(frames.Pong(frame.sent_ns, not self._clock.has_both_bounds, delay_s))
         elif isinstance(message, frames.Fragment):
             self._fragments.add_fragment(message)
         elif isinstance(message, frames.Cancel):

@@ -52,6 +52,7 @@ class OutgoingConnection(Connection):
         peer: Peer,
         tls_context: ssl.SSLContext,
         resolver: Resolver,
+        has_priority: bool,
     ) -> None:
         super().__init__(context)
         self.peer = peer
@@ -61,9 +62,10 @@ class OutgoingConnection(Connection):
         self._last_ping_ns = 0
         self._is_ping_pending = False
         self._has_received_item = False
-        # The TCP and TLS handshakes take two round trips before the first frame's one-way delay.
-        self._last_delivery_ns = time.monotonic_ns() + peer.link.state.rtt_ns * 5 // 2
-        self._connect_task = context.tasks.spawn_task(self._open_connection(tls_context, resolver))
+        self._is_queued = True
+        self._connect_task = context.tasks.spawn_task(
+            self._open_connection(tls_context, resolver, has_priority)
+        )
         context.connections.add(self)
 
     async def call(
@@ -102,9 +104,11 @@ class OutgoingConnection(Connection):
         self._idle_s = 0.0
         self._last_ping_ns = time.monotonic_ns()
         self._is_ping_pending = True
-        self.send_message(frames.Ping())
+        self.send_message(frames.Ping(self._context.loop_delay.delay_s))
 
     def check_timeouts(self) -> None:
+        if self._is_queued:
+            return
         # Stream items one way and heartbeats the other way keep both ends alive without a ping.
         is_active_both_ways = self._has_received_item and not self._idle_s
         self._has_received_item = False
@@ -114,9 +118,10 @@ class OutgoingConnection(Connection):
                 self.close("idle")
             return
         self._silence_s += TICK_INTERVAL_S
-        overdue_s = self._silence_s - self.peer.link.max_response_delay_s
+        overdue_s = self._get_overdue_s()
         if overdue_s > _UNREACHABLE_TIMEOUT_S:
             self.peer.set_reachable(False)
+            self._fail_streams()
         if overdue_s > SILENCE_TIMEOUT_S:
             self.close(f"no frame received for {self._silence_s:.1f} s")
         elif self._calls and not is_active_both_ways:
@@ -131,16 +136,30 @@ class OutgoingConnection(Connection):
         else:
             self._attach_stream(transport)
 
-    async def _open_connection(self, tls_context: ssl.SSLContext, resolver: Resolver) -> None:
+    async def _open_connection(
+        self, tls_context: ssl.SSLContext, resolver: Resolver, has_priority: bool
+    ) -> None:
         host, port = self.peer.address.host, self.peer.address.peer_port
         connect = partial(self._loop.create_connection, lambda: self, port=port, ssl=tls_context)
         try:
-            await resolver.connect_to_host(host, connect)
+            async with self._context.handshakes.acquire_slot(has_priority):
+                self._is_queued = False
+                # TCP and TLS take two round trips before the first frame's one-way delay.
+                self._last_delivery_ns = time.monotonic_ns() + self.peer.link.state.rtt_ns * 5 // 2
+                await resolver.connect_to_host(host, connect)
         except ssl.SSLCertVerificationError as error:
             self._reject_peer(frames.ProtocolError(str(error)))
         except OSError as error:
             self.peer.set_reachable(False)
             self.close(f"cannot connect to {host}:{port}: {error!r}")
+
+    def _fail_streams(self) -> None:
+        """A client is waiting for each, so they end sooner than the connection and other calls."""
+        for call_id, call in list(self._calls.items()):
+            if call.on_item is not None:
+                reason = f"no frame received for {self._silence_s:.1f} s"
+                self._finish_call(call_id, self._create_error(reason))
+                self.send_message(frames.Cancel(call_id))
 
     def _record_use(self) -> None:
         self._idle_s = 0.0
@@ -166,6 +185,7 @@ class OutgoingConnection(Connection):
 
     def _record_pong(self, pong: frames.Pong) -> None:
         self._is_ping_pending = False
+        self.peer.loop_delay_s = pong.loop_delay_s
         self.peer.rtt_samples_ns.append(time.monotonic_ns() - pong.ping_sent_ns)
         self.peer.clock = self._clock
         if pong.needs_clock_bound:

@@ -30,6 +30,8 @@ class Peer:
         self.clock = ClockOffset()
         self.rtt_samples_ns: deque[int] = deque(maxlen=_MAX_RTT_SAMPLES)
         self.is_reachable = True
+        self.loop_delay_s = 0.0
+        """Its `LoopDelay`, as of its last ping, pong or heartbeat."""
         self._on_reachability = on_reachability
         self._last_protocol_error = ""
         self._suspicion_end_s = -math.inf
