@@ -193,6 +193,16 @@ async def test_erasure_ends_a_running_branch(cluster):
         await turn
 
 
+@pytest.mark.parametrize("entry_index", [0, 1])
+async def test_erasure_discards_a_paused_first_turn(cluster, entry_index):
+    home = cluster.nodes[0]
+    (await start_indexed_turn(home)).task.cancel()
+    await cluster.wait_until_idle()
+    assert home.engine.caches
+    await cluster.nodes[entry_index].client.erase_dialogues("ann")
+    assert not home.engine.caches
+
+
 async def test_erasure_keeps_the_first_turn_of_the_next_user_of_an_id(cluster):
     node = cluster.nodes[0]
     (await start_indexed_turn(node)).task.cancel()

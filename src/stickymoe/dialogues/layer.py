@@ -95,7 +95,7 @@ class DialogueLayer:
         self._router = TurnRouter(
             self.home, self.balancer, self._hints, mirror_switch, self.shedder, turn_log, transport
         )
-        self._deleter = DialogueDeleter(self.home)
+        self._deleter = DialogueDeleter(self.home, transport)
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)

@@ -1,23 +1,43 @@
 """Deletes dialogues from the log. Each node with a cache of one learns that from its watch."""
 
 import asyncio
+import contextlib
 
 from stickymoe.dialogues.home.cache_copies import LocalCaches
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.errors import RetryableError
+from stickymoe.transport.rpc.methods import Method
+from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 from stickymoe.turn_log.watch_client import WatchClient
 
 FENCE_CHECK_INTERVAL_S = 1.0
+DISCARD_TIMEOUT_S = 1.0
+
+DISCARD_PAUSED_TURN: Method[str, None] = Method("dialogues.discard_paused_turn", str, type(None))
 
 
 class DialogueDeleter:
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, transport: Transport) -> None:
         self._home = home
+        self._transport = transport
+        transport.register(DISCARD_PAUSED_TURN, self._discard_paused_turn)
+
+    async def discard_paused_turn(self, key: str, home: str) -> None:
+        """A home that does not answer discards the turn by itself, within a minute."""
+        if home == self._transport.config.name:
+            self._home.discard_paused_turn(key)
+        elif any(node.name == home for node in self._transport.config.nodes):
+            with contextlib.suppress(RetryableError):
+                await self._transport.call(home, DISCARD_PAUSED_TURN, key, DISCARD_TIMEOUT_S)
 
     async def delete(self, key: str) -> None:
         view = self._home.open_view(key)
         if not view.is_deleted:
             await view.delete()
+
+    async def _discard_paused_turn(self, _peer: str, key: str) -> None:
+        self._home.discard_paused_turn(key)
 
 
 class CachePurger:

@@ -132,6 +132,8 @@ class EndUserService:
             # A running request may hold a copy of erased turns.
             await view.delete_if_length(0)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
+            if view.home is not None:
+                await self._deleter.discard_paused_turn(key, view.home)
             return False
         await self._deleter.delete(key)
         return True

@@ -14,6 +14,7 @@ from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.cache_copies import LocalCaches
 from stickymoe.dialogues.home.checkpoints import CheckpointIndex
+from stickymoe.dialogues.home.duplicates import classify_running_turn, find_saved_turn
 from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.dialogues.home.history_matcher import HistoryMatch, HistoryMatcher
 from stickymoe.dialogues.home.prompt_encoder import PromptEncoder
@@ -48,6 +49,8 @@ VIEW_OVERHEAD_BYTES = 4096
 CACHED_TOKEN_BYTES = 2
 # At shutdown, lets the last outcomes reach their entry nodes before the transport closes.
 RELAY_DELIVERY_TIME_S = 0.1
+# A move stalls its stream for a prefill, so a leaving node first lets most replies end.
+MOVE_DELAY_S = 10.0
 # Lets another node finish a takeover, and a retry return, before the log is read.
 RELEASE_DELAY_S = 2.0
 # The client of an unsaved first turn may retry it, but may have no id with which to delete it.
@@ -164,6 +167,15 @@ class Home:
         if (turn := self._running.get(key)) is not None:
             await asyncio.wait([turn.outcome])
 
+    async def finish_or_move_turn(self, key: str) -> bool:
+        """Like `wait_for_turn`, but sends a long turn to another node. Returns whether it did."""
+        turn = self._running.get(key)
+        while turn is not None and not turn.outcome.done():
+            await asyncio.wait([turn.outcome], timeout=MOVE_DELAY_S)
+            if self._balancer.has_admitting_node({self._node_name}) and turn.redirect_clients():
+                return True
+        return False
+
     def register_idle_dialogue(self, key: str, view: DialogueLog) -> None:
         """Date a recovered or adopted dialogue by its last saved turn: it may have ended."""
         finished_at_s = decode_record(view.payloads[-1]).finished_at_s
@@ -204,6 +216,11 @@ class Home:
             task.cancel()
         self._release_tasks[key] = self._tasks.spawn_task(self._release_unless_home(key))
 
+    def discard_paused_turn(self, key: str) -> None:
+        """Drop the tokens and KV of an aborted turn, with the rest of the dialogue's cache."""
+        if key not in self._running:
+            self._engine.drop_cache(key)
+
     def purge(self, key: str) -> None:
         """Fail the running turn of a deleted dialogue, and drop its state."""
         turn = self._running.get(key)
@@ -213,11 +230,13 @@ class Home:
         self.release(key)
 
     async def finish_running_turns(self, timeout_s: float) -> None:
-        """Send new turns to other nodes, and cancel the turns still running after `timeout_s`."""
+        """Send new and long turns to other nodes, and fail those that remain after `timeout_s`."""
         self._is_stopping = True
         self._balancer.set_draining(True)
-        if self._running:
-            await asyncio.wait([turn.outcome for turn in self._running.values()], timeout=timeout_s)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                if any(await asyncio.gather(*map(self.finish_or_move_turn, self._running))):
+                    await asyncio.sleep(RELEASE_DELAY_S)  # The new homes may fetch their caches.
         for turn in self._running.values():
             if not turn.outcome.done():
                 turn.outcome.set_exception(UnavailableError("the home node is shutting down"))
@@ -292,9 +311,13 @@ class Home:
             or (bool(payloads) and self._caches.has_primary_cache(call.key))
             or request.match.is_resident
         )
+        if own_turn is None:
+            running = classify_running_turn(self.codec, call, self._running.get(call.key))
+        else:
+            running = Running.OWN if own_turn.was_admitted else Running.OWN_REFUSED
         return Situation(
             progress=progress,
-            running=self._classify_running_turn(call, own_turn),
+            running=running,
             turn_count=len(payloads),
             is_deleted=view.is_deleted,
             has_full_replica=view.has_full_replica,
@@ -306,43 +329,12 @@ class Home:
             is_declining=not has_state and self._balancer.is_declining(call.excluded_nodes),
         )
 
-    def _classify_running_turn(self, call: TurnCall, own_turn: RunningTurn | None) -> Running:
-        if own_turn is not None:
-            return Running.OWN if own_turn.was_admitted else Running.OWN_REFUSED
-        if (turn := self._running.get(call.key)) is None:
-            return Running.NONE
-        if call.index == turn.call.index and not turn.outcome.done():
-            prompt_tokens, limit = len(turn.request.prompt_token_ids), self.codec.context_limit
-            is_same_request = call.origin.is_same_request(turn.call.origin) or (
-                call.origin.may_repeat(turn.call.origin)
-                and self.codec.is_duplicate(
-                    call.turn_input, turn.resolved_input, prompt_tokens, limit
-                )
-            )
-            return Running.SAME_REQUEST if is_same_request else Running.RIVAL
-        is_predecessor = call.index - turn.call.index in (0, 1)
-        return Running.PREDECESSOR if is_predecessor else Running.UNRELATED
-
     def _find_saved_turn(self, call: TurnCall, view: DialogueLog) -> Saved | None:
         """Return the saved turn at `call.index`. Raises if it differs or was deleted."""
         if view.is_deleted:
             self.release(call.key)
             raise NotFoundError(DELETED_DIALOGUE)
-        payloads = view.payloads
-        if call.index >= len(payloads):
-            return None
-        if not is_alias(payloads):
-            record = decode_record(payloads[call.index])
-            prompt_tokens = record.usage.prompt_tokens
-            if call.origin.is_same_request(record.origin) or (
-                call.origin.may_repeat(record.origin)
-                and self.codec.is_duplicate(
-                    call.turn_input, record.turn_input, prompt_tokens, record.context_limit
-                )
-            ):
-                token_ids = self.codec.get_sampled_token_ids(record)
-                return Saved(record.to_complete_event(call.index, view.saved_on), token_ids)
-        raise TurnConflictError(f"index={call.index} holds a different request")
+        return find_saved_turn(self.codec, call, view)
 
     async def _start_turn(self, request: _Request, view: DialogueLog) -> TurnOutcome:
         call, match = request.call, request.match

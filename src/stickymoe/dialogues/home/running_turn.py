@@ -9,7 +9,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from stickymoe.dialogues.events import EventSink, KeepAlive, Tokens, TurnEvent, TurnOutcome
-from stickymoe.dialogues.messages import TurnCall
+from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.engine.interface import (
     Generation,
     GenerationRequest,
@@ -66,6 +66,8 @@ class RunningTurn:
         self._client_count = 0
         self._waiter_count = 0
         self._streaming_sinks: list[EventSink] = []
+        self._silent_sinks: list[EventSink] = []
+        self._has_result = False
         self.has_started = self.is_streaming = False
         if call.sent_token_ids:
             request = dataclasses.replace(request, forced_token_ids=call.sent_token_ids)
@@ -118,6 +120,7 @@ class RunningTurn:
             result = await generation.wait()
         finally:
             self._keep_alive_timer.cancel()
+        self._has_result = True
         if result.finish_reason == "cancelled":  # The decoder may be past the kept tokens.
             self._decoder = StopDecoder(self._tokenizer.create_decoder(), self.resolved_input.stop)
             self._text_parts = [self._decoder.decode(result.output_token_ids)]
@@ -130,6 +133,17 @@ class RunningTurn:
             self._admission.abort()
         # Breaks the reference cycle through `_on_tokens`, so the engine's buffers are freed now.
         self._admission = UnavailableError("the generation was aborted")
+
+    def redirect_clients(self) -> bool:
+        """End the turn, so that its entry nodes continue it elsewhere after its tokens.
+
+        Returns False if it may be saved here, or has no client to continue it.
+        """
+        if self._has_result or self.outcome.done() or not self._client_count:
+            return False
+        self._send_backlog(self._silent_sinks, is_paced=False)
+        self.outcome.set_result(Redirect(None))
+        return True
 
     async def join(self, call: TurnCall, sink: EventSink | None) -> TurnOutcome:
         """Stream the reply from its start. Cancelling the last call cancels `outcome`."""
@@ -144,13 +158,15 @@ class RunningTurn:
             self._streaming_sinks.append(sink)
             # An entry node that rejoins still has tokens in its jitter buffer.
             self._send_backlog([sink], self._check_pacing() and bool(call.sent_token_ids))
+        elif sink is not None:
+            self._silent_sinks.append(sink)
         try:
             return await asyncio.shield(self.outcome)
         except ServiceError as error:
             raise copy.copy(error.with_traceback(None)) from None
         finally:
-            if sink is not None and call.is_streamed:
-                self._streaming_sinks.remove(sink)
+            if sink is not None:
+                (self._streaming_sinks if call.is_streamed else self._silent_sinks).remove(sink)
             self._client_count -= 1
             if self._client_count == 0 and not self._is_background:
                 self.outcome.cancel()

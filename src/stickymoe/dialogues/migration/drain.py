@@ -16,7 +16,7 @@ from stickymoe.capacity.moves import MOVE_INTERVAL_S
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
-from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.lifecycle import RELEASE_DELAY_S, Home
 from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.storage.records import count_context_tokens
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
@@ -165,7 +165,8 @@ class Drainer:
     async def _try_move(self, key: str) -> None:
         async with contain_failure("move dialogue"):
             try:
-                await self._home.wait_for_turn(key)
+                if await self._home.finish_or_move_turn(key):
+                    await asyncio.sleep(RELEASE_DELAY_S)  # Its new home may fetch the cache.
                 await self._move_between_turns(key)
             except RetryableError as error:
                 logger.debug("dialogue move deferred", extra={"reason": error.message})
