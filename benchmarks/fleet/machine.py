@@ -93,10 +93,10 @@ class Machine:
             directories = self.cluster_directory, self.run_directory
             self.spawn_module("shard", "benchmarks.fleet.shard", *directories, *arguments)
 
-    def wait(self) -> None:
-        """Print the shard's last lines once it has ended or planned a fault, or at the timeout."""
+    def wait(self, all_shards: bool) -> None:
+        """Print shard 0's last lines once it has ended or planned a fault, or at the timeout."""
         self.load_run()
-        if self.role["shard_index"] is None:
+        if self.role["shard_index"] is None or (self.role["shard_index"] and not all_shards):
             return
         log_path, count_path = self.root / "logs/shard.log", self.root / "logs/fault-count"
         reported_count = int(count_path.read_text()) if count_path.exists() else 0
@@ -271,6 +271,7 @@ def main() -> None:
     }
     parsers["start"].add_argument("run")
     parsers["start"].add_argument("build")
+    parsers["wait"].add_argument("--all-shards", action="store_true")
     parsers["load"].add_argument("arguments", nargs=argparse.REMAINDER)
     for name in "fault", "run-fault":
         parsers[name].add_argument("site")

@@ -104,7 +104,8 @@ def run_step(tmp_path):
         command = sys.executable, script, index, *directories, *arguments
         return subprocess.run(list(map(str, command)), capture_output=True, text=True)
 
-    def run_on_machines(*arguments, indices=range(MACHINE_COUNT)):
+    def run_on_machines(*arguments):
+        indices = range(MACHINE_COUNT)
         with ThreadPoolExecutor(MACHINE_COUNT) as executor:
             results = list(executor.map(lambda index: run_on_machine(index, arguments), indices))
         assert not any(result.returncode for result in results), [item.stderr for item in results]
@@ -121,13 +122,13 @@ def test_two_builds_alternate_and_run_loads_and_a_fault(run_step, tmp_path):
     run_step("install")
     run_step("start", "first", "old")
     run_step("load", f"{tmp_path}/flat.toml,4", f"{tmp_path}/loss.toml,6,3", "--lead-in=2")
-    lines = run_step("wait", indices=[SERVER_COUNT]).splitlines()
+    lines = run_step("wait").splitlines()
     run_step(*lines[-2].removeprefix(machine.FAULT_PREFIX).split())
-    assert run_step("wait").count("0 violations\nThe shard has ended") == 2
+    assert run_step("wait", "--all-shards").count("0 violations\nThe shard has ended") == 2
     run_step("stop")
     run_step("start", "second", "new")
     run_step("load", f"{tmp_path}/flat.toml,4", "--lead-in=0")
-    assert run_step("wait").count("0 violations\nThe shard has ended") == 2
+    assert run_step("wait", "--all-shards").count("0 violations\nThe shard has ended") == 2
     run_step("stop")
 
     assert write_reports(tmp_path, [tmp_path / "outputs"]) == 0

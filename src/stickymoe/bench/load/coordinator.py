@@ -19,7 +19,7 @@ from stickymoe.bench.load.server_usage import measure_server_usage
 from stickymoe.bench.load.worker import WorkerProcess
 from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.progress import print_status, show_progress
-from stickymoe.bench.results import Audit, FaultEvent, ProcessResult, StepResult
+from stickymoe.bench.results import Audit, FaultEvent, ProcessResult, ServerUsage, StepResult
 from stickymoe.errors import UsageError
 
 T = TypeVar("T")
@@ -71,7 +71,7 @@ class Coordinator:
         await self._broadcast_command(generator.StartStep(clock.window), NoneType)
         async with self._schedule_faults(faults, clock):
             server_usage, _ = await asyncio.gather(
-                measure_server_usage(self._session, cluster, clock), self._wait_for_window(clock)
+                self._measure_servers(clock), self._wait_for_window(clock)
             )
             await self._wait_for_measured_turns(clock)
             await self.barrier.wait_for_shards()  # Keep the load on other shards' measured turns.
@@ -113,6 +113,12 @@ class Coordinator:
             return sum(map(Counter, load.result()), Counter())
         finally:
             load.cancel()
+
+    async def _measure_servers(self, clock: WindowClock) -> ServerUsage:
+        """Only shard 0 samples, because each status takes time from a node's event loop."""
+        if self._options.shard_index > 0:
+            return ServerUsage([], [])
+        return await measure_server_usage(self._session, self._config.cluster, clock)
 
     def _plan_window(self) -> Window:
         start_at, workload = self._options.start_at, self._config.workload

@@ -62,7 +62,7 @@ class TimeBreakdown(Struct, kw_only=True):
     event_loop_cores_by_node: Spread
     stolen_cores_by_node: Spread
     mean_cores: dict[str, float]
-    mean_sent_mbps: float
+    mean_sent_mbps: float | None
     slowest_nodes: list[NodeTime]
 
 
@@ -124,9 +124,11 @@ def build_time_breakdown(
         stolen_cores_by_node=compute_spread(node.cores["steal"] for node in intact_nodes),
         mean_cores={
             state: float(np.mean([node.cores[state] for node in intact_nodes]))
-            for state in intact_nodes[0].cores
+            for state in (intact_nodes[0].cores if nodes else ())
         },
-        mean_sent_mbps=float(np.mean([node.sent_mbps for node in intact_nodes])),
+        mean_sent_mbps=compute_ratio(
+            sum(node.sent_mbps for node in intact_nodes), len(intact_nodes)
+        ),
         slowest_nodes=sorted(nodes, key=lambda node: -(node.pass_ms or 0))[:LISTED_NODE_COUNT],
     )
 
