@@ -132,7 +132,7 @@ def test_evictions_do_not_rank_every_cache_for_each_victim():
 
 async def test_a_read_times_out_although_its_caller_was_cancelled(manager):
     with shorten_io_timeout(), hold_reads(manager) as held_reads:
-        read = asyncio.create_task(manager.read_block(manager.get_entry("0"), 0, range(1)))
+        read = asyncio.create_task(manager.read_blocks(manager.get_entry("0"), range(1), range(1)))
         await wait_until(lambda: held_reads)
         read.cancel()
         await wait_until(lambda: manager.is_disk_stalled)

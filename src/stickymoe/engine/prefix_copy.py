@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 
-import numpy as np
-
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.entry import CacheLease, TokenIds, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
+
+MAX_CHUNK_BYTES = 4 << 20
+"""A chunk holds the event loop for about 1 ms, and waits for one of its iterations."""
 
 
 async def copy_prefix(
@@ -26,20 +27,22 @@ async def copy_prefix(
         is_same_entry = kv_cache.get_entry(source_key) is source and source.version == version
         return is_same_entry and len(source.token_ids) >= token_count
 
-    async def copy_layers(block_index: int, layers: range) -> bool:
-        await asyncio.sleep(0)
+    async def copy_chunk(run: range, layers: range) -> bool:
+        if run.start or layers.start:
+            await asyncio.sleep(0)
         with contextlib.suppress(OSError):
             if is_source_unchanged():
-                chunk = np.frombuffer(
-                    await kv_cache.read_block(source, block_index, layers), np.uint8
-                )
-                target = kv_cache.pool[layers.start : layers.stop, lease.block_table[block_index]]
-                target[:] = chunk.reshape(target.shape)
+                blocks = await kv_cache.read_blocks(source, run, layers)
+                block_ids = lease.block_table[run.start : run.stop]
+                kv_cache.pool[layers.start : layers.stop, block_ids] = blocks
                 return is_source_unchanged()
         return False
 
-    for block_index in range(count_blocks(token_count)):
+    block_indices = range(count_blocks(token_count))
+    group_bytes = len(kv_cache.layer_groups[0]) * kv_cache.pool.shape[2]
+    run_length = max(MAX_CHUNK_BYTES // group_bytes, 1)
+    for start in block_indices[::run_length]:
         for layers in kv_cache.layer_groups:
-            if not await copy_layers(block_index, layers):
-                return block_index * BLOCK_SIZE
+            if not await copy_chunk(block_indices[start : start + run_length], layers):
+                return start * BLOCK_SIZE
     return token_count

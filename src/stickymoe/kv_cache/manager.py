@@ -280,10 +280,6 @@ class KvCacheManager:
         self.release(lease, token_ids)
         return True
 
-    async def read_block(self, entry: CacheEntry, block_index: int, layers: range) -> bytes:
-        blocks = await self.read_blocks(entry, range(block_index, block_index + 1), layers)
-        return blocks.tobytes()
-
     async def read_blocks(self, entry: CacheEntry, block_indices: range, layers: range) -> Pool:
         """Return a copy of `layers` of a run of blocks, from either tier. Raises OSError.
 

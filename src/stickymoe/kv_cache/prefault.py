@@ -43,7 +43,7 @@ class Prefaulter:
             self._block_count = block_count
 
     async def wait_until_resident(self) -> None:
-        if self._completion:
+        if self._completion and not self._completion.done():
             await asyncio.shield(asyncio.wrap_future(self._completion))
 
     def _touch_blocks(self, block_ids: range) -> None:
