@@ -154,8 +154,8 @@ class Simulation:
             self._now_s += SAMPLE_INTERVAL_S
             network_s = NETWORK_PASS_S * self._apply_trigger()
             nodes = [node for node in self._nodes if node.is_up]
-            peer_utilization = sum(node.utilization for node in nodes) / len(nodes)
-            wait_s = network_s * (1 + PEER_FRACTION * peer_utilization**2 / (1.1 - peer_utilization))
+            utilization = sum(node.utilization for node in nodes) / len(nodes)
+            wait_s = network_s * (1 + PEER_FRACTION * utilization**2 / (1.1 - utilization))
             for node in nodes:
                 noise = self._rng.lognormvariate(0, 0.1)
                 for client in node.advance_time(wait_s * noise, self._now_s):

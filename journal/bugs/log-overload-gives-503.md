@@ -24,7 +24,9 @@ keeps that throughput.
 declared each other dead during the burst. `busy` would be wrong then, since it promises that nothing was saved, and the
 first home may still save the turn. With [more batches per submission](replica-behind-event-loop.md), one such burst had 979 of
 these and 34 missing quorums; one without had 4,630 and 519.
-Replicas that are overloaded nonetheless, for example by over 16 nodes at once, still cause 503.
+
+**Full replica queues.** A replica now refuses with `busy`. A read or takeover that fails after such a refusal gives `busy` too,
+since it saved nothing. An append still gives `unavailable`: it may have been saved.
 
 **Test.** `tests/turn_log/test_read_queue.py`.
-`tests/turn_log/test_open_limits.py::test_new_turn_gets_busy_from_full_log_queues` is expected to fail.
+`tests/turn_log/test_open_limits.py::test_new_turn_gets_busy_from_full_log_queues`.

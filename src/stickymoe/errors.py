@@ -66,6 +66,10 @@ class UnavailableError(RetryableError):
     code, status = "unavailable", 503
 
 
+class LogQueueError(BusyError, UnavailableError):
+    """Clients get `busy`. Callers that tolerate an unavailable log also tolerate this error."""
+
+
 ERROR_TYPES: dict[str, type[ServiceError]] = {
     error_type.code: error_type
     for error_type in (*ServiceError.__subclasses__(), *RetryableError.__subclasses__())

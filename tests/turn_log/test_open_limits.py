@@ -281,9 +281,9 @@ async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(clus
     await assert_text_is_erased([node])
 
 
-@expect_failure("log-overload-gives-503")
 async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeypatch):
     monkeypatch.setattr("stickymoe.turn_log.replica_worker.MAX_QUEUED_JOBS", 0)
+    monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", 1)
 
     with pytest.raises(RetryableError) as error:
         await dialogue_cluster.nodes[0].put_turn("dialogue", 0)

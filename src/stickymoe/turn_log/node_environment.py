@@ -9,7 +9,7 @@ from typing import Any, TypeGuard, cast
 
 from msgspec.structs import replace
 
-from stickymoe.errors import ServiceError, UnavailableError
+from stickymoe.errors import BusyError, ServiceError, UnavailableError
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
@@ -72,6 +72,8 @@ class NodeEnvironment:
         self._recovery_version = UNKNOWN_SHARD_MAP, 0
         self.tasks = TaskSet()
         self.reads = ReadQueue()
+        self.full_queue_times_s: dict[str, float] = {}
+        """When each replica last refused a request because of its load, by `time.monotonic`."""
         self.transfers = TransferLimiter()
         self.process_order = ProcessOrder(transport)
 
@@ -130,13 +132,16 @@ class NodeEnvironment:
         self, node: str, request: Request[ResponseT], is_large: bool
     ) -> ResponseT:
         """The time of a large call depends on link and disk, so it fails only if `node` does."""
-        if node == self.name:
-            return await self._run_local_request(request)
         method: Method[Any, ResponseT] = METHODS[type(request)]
         try:
+            if node == self.name:
+                return await self._run_local_request(request)
             if is_large:
                 return await self._transport.call_stream(node, method, request, lambda _item: None)
             return await self._transport.call(node, method, request, CALL_TIMEOUT_S)
+        except BusyError as error:
+            self.full_queue_times_s[node] = time.monotonic()
+            raise UnavailableError(error.message) from None
         except UnavailableError:
             raise
         except ServiceError as error:

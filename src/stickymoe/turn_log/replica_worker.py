@@ -11,7 +11,7 @@ from contextlib import closing
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
-from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.errors import LogQueueError, UnavailableError, UsageError
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.records import Entry
 from stickymoe.turn_log.core.replica import Replica
@@ -112,7 +112,7 @@ class ReplicaWorker:
         With `is_urgent`, `job` precedes other requests, and has twice their limit.
         """
         if len(self._queue) >= MAX_QUEUED_JOBS * (2 if is_urgent else 1):
-            raise UnavailableError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
+            raise LogQueueError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
         return await self._enqueue_job(job, is_request=True, is_urgent=is_urgent)
 
     async def _enqueue_job(

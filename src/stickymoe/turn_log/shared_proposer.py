@@ -2,13 +2,14 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import LogQueueError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.proposer import Proposer
@@ -81,14 +82,24 @@ class SharedProposer:
             self._tasks.add_task(task)
             execution = self._queued[operation] = _Execution(task)
         execution.waiter_count += 1
+        start_s = time.monotonic()
         try:
             return await self._wait_for_snapshot(execution, timeout_s)
+        except UnavailableError:
+            if operation in (self.proposer.read, self.proposer.take_over):  # They save nothing.
+                self._raise_if_overloaded(start_s)
+            raise
         finally:
             execution.waiter_count -= 1
             if not execution.waiter_count:
                 execution.task.cancel()
                 if self._queued.get(operation) is execution:
                     del self._queued[operation]
+
+    def _raise_if_overloaded(self, since_s: float) -> None:
+        for node in self._get_members():
+            if self._environment.full_queue_times_s.get(node, -math.inf) >= since_s:
+                raise LogQueueError(f"the turn log replica {node} is overloaded") from None
 
     def _has_current_epoch(self) -> bool:
         return self.proposer.recovery_epoch == self.proposer.get_current_recovery_epoch()

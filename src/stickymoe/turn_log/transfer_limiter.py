@@ -6,16 +6,12 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from weakref import WeakValueDictionary
 
-from stickymoe.errors import BusyError, UnavailableError
+from stickymoe.errors import LogQueueError
 
 MAX_CALLS_PER_NODE = 32
 MAX_LARGE_READS = 4
 MAX_LARGE_READS_PER_TENANT = 3
 QUEUE_TIMEOUT_S = 5.0
-
-
-class TransferQueueError(BusyError, UnavailableError):
-    """Clients get `busy`. Callers that tolerate an unavailable log also tolerate this error."""
 
 
 class TransferActivity:
@@ -36,7 +32,7 @@ class TransferActivity:
 
 
 class TransferLimiter:
-    """Each limit raises TransferQueueError after a wait of QUEUE_TIMEOUT_S."""
+    """Each limit raises LogQueueError after a wait of QUEUE_TIMEOUT_S."""
 
     def __init__(self) -> None:
         self._call_semaphores = defaultdict[tuple[str, bool], asyncio.Semaphore](
@@ -94,4 +90,4 @@ async def _limit_wait(description: str) -> AsyncIterator[None]:
         async with asyncio.timeout(QUEUE_TIMEOUT_S):
             yield
     except TimeoutError:
-        raise TransferQueueError(f"too many {description} are waiting") from None
+        raise LogQueueError(f"too many {description} are waiting") from None

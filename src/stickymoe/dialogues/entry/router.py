@@ -78,6 +78,10 @@ class TurnRouter:
             )
             try:
                 outcome = await self._call_home(node, call, stream)
+            except BusyError:
+                if not self._can_start_elsewhere(call, node):
+                    raise
+                outcome = Redirect(None)
             except UnavailableError as error:
                 if not self._has_home_failed(node, error):
                     # Only an attempt at another site shows whether the error recurs at any home.
@@ -88,10 +92,6 @@ class TurnRouter:
                     has_replaced_site = True
                 self.counters["home_failures"] += 1
                 failed_nodes.append(node)
-                outcome = Redirect(None)
-            except BusyError:
-                if not self._can_start_elsewhere(call, node):
-                    raise
                 outcome = Redirect(None)
             if isinstance(outcome, Saved):
                 self._resolver.record_home(call, node, outcome.complete.reply)
