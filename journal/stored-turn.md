@@ -27,6 +27,16 @@ message and reply at 12 turns, 150 at 100. Granite's tokenizer ran without its w
 | Granite, 12 | 61,943 | 22,521 | 24, 38 | 71, 84 | 916, 1,366 |
 | Granite, 100 | 182,436 | 83,115 | 148, 240 | 71, 74 | 4,671, 4,813 |
 
+That was slower than before at 12 turns with Granite, because the next turn tokenized the last one again. The home now caches
+the context that it already has when it saves a turn. Two more alternating runs, in µs:
+
+| Tokenizer, turns | Context before | After | And after the save |
+| --- | --- | --- | --- |
+| Synthetic, 12 | 41, 32 | 3, 4 | 10, 16 |
+| Synthetic, 100 | 249, 230 | 5, 6 | 10, 16 |
+| Granite, 12 | 49, 40 | 3, 3 | 26, 26 |
+| Granite, 100 | 143, 264 | 4, 4 | 19, 18 |
+
 Encoding a turn of 900 tokens rose from 26-84 to 73-165 µs, once per turn.
 
 ## Compression level
