@@ -225,8 +225,12 @@ class RebalanceRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_f
 
 
 class ErrorDetail(Struct, frozen=True):
+    """`type` and `param` are for OpenAI's SDKs, whose error object requires them."""
+
     code: str
     message: str
+    type: str = "server_error"
+    param: None = None
 
 
 class ErrorEvent(Struct, frozen=True):
@@ -254,11 +258,17 @@ def resolve_max_tokens(
     if max_tokens is None:
         max_tokens = max(1, min(default, remaining_tokens))
     if max_tokens > remaining_tokens:
-        raise ContextLengthExceededError(
-            f"history and message ({prompt_tokens} tokens) plus max_tokens={max_tokens} "
-            f"exceed the context limit of {context_limit} tokens"
-        )
+        subject = f"history and message ({prompt_tokens} tokens) plus max_tokens={max_tokens}"
+        raise create_context_error(subject, context_limit)
     return max_tokens
+
+
+def create_context_error(subject: str, context_limit: int) -> ContextLengthExceededError:
+    """LiteLLM and other clients recognize an overflow by the wording of the second sentence."""
+    return ContextLengthExceededError(
+        f"{subject} exceed the context limit of {context_limit} tokens. "
+        f"This model's maximum context length is {context_limit} tokens"
+    )
 
 
 def decode_request(body: bytes, request_type: type[RequestT]) -> RequestT:

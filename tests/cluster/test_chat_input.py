@@ -29,6 +29,26 @@ async def list_messages(cluster):
     return [turn.message for turn in (await cluster.nodes[0].client.get_dialogue("d")).turns]
 
 
+async def test_pasted_lines_are_one_message(tmp_path):
+    async with run_dialogue_cluster(tmp_path) as cluster:
+        terminal, device = pty.openpty()
+        command = build_command("chat", f"--cluster={tmp_path}", "--dialogue=d", "--max-tokens=4")
+        streams = {"stdin": device, "stdout": device, "stderr": device}
+        with subprocess.Popen(command, env=os.environ | {"TERM": "xterm"}, **streams) as process:
+            os.close(device)
+            try:
+                output = b""
+                while b"> " not in output:
+                    output += await asyncio.to_thread(os.read, terminal, 4096)
+                assert b"\x1b[?2004h" in output  # Only then does a terminal mark a paste.
+                os.write(terminal, b"\x1b[200~one\rtwo\x1b[201~\r/exit\r")
+                await wait_until(lambda: process.poll() is not None, 120)
+            finally:
+                process.kill()
+                os.close(terminal)
+        assert await list_messages(cluster) == ["one\ntwo"]
+
+
 @pytest.mark.parametrize("case", ["plain", "redirected", "resumed"])
 async def test_a_line_pasted_during_a_reply_is_never_saved_truncated(tmp_path, case):
     is_redirected = case == "redirected"

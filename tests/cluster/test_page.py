@@ -520,6 +520,30 @@ async def test_right_to_left_text_ends_on_the_left(cluster, page):
     assert last_x < first_x
 
 
+async def test_a_broken_stream_resumes_after_its_last_event(cluster, page):
+    last_event_ids = []
+
+    async def break_first_stream(route):
+        last_event_ids.append(route.request.headers["last-event-id"])
+        if len(last_event_ids) > 1:
+            return await route.continue_()
+        response = await route.fetch(timeout=TIMEOUT_MS)
+        first_event = re.search(r"event: token\nid: (\d+)\n.*\n\n", await response.text())
+        last_event_ids.append(first_event[1])
+        await route.fulfill(response=response, body=first_event[0])
+
+    await sign_in(page, "API key", cluster.api_key)
+    await page.route("**/turns/*", break_first_stream)
+    await page.evaluate("crypto.getRandomValues = (values) => values.fill(1); null")  # Fixed seed.
+    await send_message(page, "hello")
+    await expect(page.locator(".saved-on .badge")).to_have_count(2)
+    initial_id, received_id, resumed_id = last_event_ids
+    assert initial_id == "0" and resumed_id == received_id
+    async with cluster.connect() as client:
+        dialogue = await client.get_dialogue(await page.locator("#dialogue-id").text_content())
+    assert await page.locator(".reply").text_content() == dialogue.turns[0].reply
+
+
 async def test_a_silent_node_is_reported_and_the_turn_is_retried(cluster, page):
     routes = []
     await page.clock.install()

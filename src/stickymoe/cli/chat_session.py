@@ -177,7 +177,8 @@ def _read_message() -> str | None:
     is_interactive = sys.stdin.isatty()
     if is_interactive:
         with contextlib.suppress(ImportError):
-            importlib.import_module("readline")  # Line editing, and lines over 4,096 bytes.
+            readline = importlib.import_module("readline")  # Also for lines over 4,096 bytes.
+            readline.parse_and_bind("set enable-bracketed-paste on")  # Keeps pasted lines together.
     message = ""
     try:
         while not message.strip():

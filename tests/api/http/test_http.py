@@ -95,7 +95,8 @@ async def test_failure_is_a_status_before_the_first_token_and_an_event_after_it(
     response, body = await send_request(cluster, "PUT", TURN_PATH, json=request)
     assert response.status == 200 and body.startswith("event: token\n")
     assert body.endswith(
-        'event: error\ndata: {"error":{"code":"unavailable","message":"no replica"}}\n\n'
+        'event: error\ndata: {"error":{"code":"unavailable","message":"no replica",'
+        '"type":"server_error","param":null}}\n\n'
     )
 
 

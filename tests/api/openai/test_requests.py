@@ -7,6 +7,7 @@ import openai
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from openai.types import ErrorObject
 
 from stickymoe.api.openai.chat_completions import ChatRequest
 from stickymoe.api.openai.parameters import NEUTRAL_VALUES, decode_parameters
@@ -14,7 +15,7 @@ from stickymoe.api.openai.responses import ResponseRequest
 from stickymoe.errors import InvalidRequestError
 from stickymoe.model.chat_input import ChatInput, to_chat_input, to_turn
 from stickymoe.schema import Exchange, Message, TurnInput
-from tests.support.openai_clients import MODEL_NAME, build_messages, create_client
+from tests.support.openai_clients import MODEL_NAME, TurnSender, build_messages, create_client
 
 HELLO = build_messages("hello")
 
@@ -142,6 +143,13 @@ async def test_errors_have_their_status_whether_streamed_or_not(cluster, sender)
             await sender.send(node, HELLO, **fields)
         assert (error.value.status_code, error.value.code) == expected
     assert cluster.count_generations() == 0
+
+
+@pytest.mark.parametrize("length", [40_000, 400_000])
+async def test_context_overflow_has_the_fields_and_wording_that_clients_expect(cluster, length):
+    with pytest.raises(openai.BadRequestError, match="maximum context length is 32768") as error:
+        await TurnSender("chat", False).send(cluster.nodes[0], build_messages("x" * length))
+    assert ErrorObject.model_validate(error.value.body).type == "invalid_request_error"
 
 
 async def test_models_lists_the_served_model(cluster):

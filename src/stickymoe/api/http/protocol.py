@@ -117,7 +117,8 @@ def to_service_error(error: Exception) -> ServiceError:
 
 
 def to_error_event(error: ServiceError) -> ErrorEvent:
-    return ErrorEvent(ErrorDetail(error.code, error.message))
+    error_type = "server_error" if isinstance(error, RetryableError) else "invalid_request_error"
+    return ErrorEvent(ErrorDetail(error.code, error.message, error_type))
 
 
 async def check_expectation(

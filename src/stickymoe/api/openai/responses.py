@@ -172,8 +172,8 @@ class ResponseEncoder:
 
     def encode_error(self, detail: ErrorDetail) -> bytes:
         """The SDK's schema has flat fields, but the SDK raises only for a nested `error`."""
-        fields = {"sequence_number": self._sequence_number + 1, "param": None, "error": detail}
-        return encode_event(b"error", {"type": "error", **msgspec.structs.asdict(detail), **fields})
+        fields = {"type": "error", "sequence_number": self._sequence_number + 1, "error": detail}
+        return encode_event(b"error", msgspec.structs.asdict(detail) | fields)
 
     def _build_item(self, event: CompleteEvent) -> dict[str, object]:
         status = "completed" if event.finish_reason == "stop" else "incomplete"

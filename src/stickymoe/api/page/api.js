@@ -18,9 +18,11 @@ export function isRetryable(error) {
 /** Never resolve in a document that `main.js` has emptied: its key and its state are outdated. */
 const stopIfEmptied = (value) => (document.body.hasChildNodes() ? value : new Promise(() => {}));
 
-export async function sendRequest(method, path, key, signal, body) {
+export async function sendRequest(method, path, key, signal, body, extraHeaders = {}) {
   await stopIfEmptied();
-  const headers = { Authorization: `Bearer ${key}`, "Content-Type": "application/json" };
+  const headers = {
+    Authorization: `Bearer ${key}`, "Content-Type": "application/json", ...extraHeaders,
+  };
   // A history navigation would accept a stale response that an earlier release left in the cache.
   const options = { method, headers, signal, body: JSON.stringify(body), cache: "no-store" };
   const response = await fetch(path, options).then(stopIfEmptied);
@@ -72,15 +74,15 @@ async function readErrorDetail(response) {
   return { code, message: `HTTP ${status} ${statusText}` };
 }
 
-/** Pass each token's text to `onText`, and return the `complete` event. */
-export async function readTurnEvents(response, onText, onData) {
+/** Pass each `token` event to `onToken`, and return the `complete` event. */
+export async function readTurnEvents(response, onToken, onData) {
   let partialEvent = "";
   for await (const chunk of readTextChunks(response, onData)) {
     const events = (partialEvent + chunk).split("\n\n");
     partialEvent = events.pop();
     for (const event of events) {
-      const [, name, data] = event.match(/^event: (\w+)\ndata: (.*)$/s) ?? [];
-      if (name === "token") onText(JSON.parse(data).text);
+      const [, name, data] = event.match(/^event: (\w+)\n(?:id: \d+\n)?data: (.*)$/s) ?? [];
+      if (name === "token") onToken(JSON.parse(data));
       if (name === "complete") return JSON.parse(data);
       if (name === "error") throw new ApiError(JSON.parse(data).error);
     }

@@ -138,6 +138,7 @@ async function sendMessage(signal) {
     message: takeMessage(),
     max_tokens: getElement("max-tokens").valueAsNumber || undefined,
     seed: crypto.getRandomValues(new Uint32Array(1))[0],
+    resumable: true,
   };
   updateDialogue({ unconfirmedSeeds: [...(dialogue.unconfirmedSeeds ?? []), request.seed] });
   const turn = appendTurn(request.message, "", UNSAVED_STATUS);
@@ -162,19 +163,25 @@ async function runTurnWithRetries(request, turn, signal) {
   const path = `${getDialoguePath()}/turns/${dialogue.turnCount}`;
   const startMs = performance.now();
   let ttftS = null;
-  const appendText = (text) => {
+  let tokenCount = 0;
+  const appendToken = ({ text, token_count }) => {
+    tokenCount += token_count;
     ttftS ??= (performance.now() - startMs) / 1000;
     updateAndScroll(() => turn.reply.append(text));
   };
   for (;;) {
     try {
       const event = await runWithSilenceTimeout(signal, async (requestSignal, onData) => {
-        const response = await sendRequest("PUT", path, session.key, requestSignal, request);
-        turn.reply.replaceChildren(); // A retry streams the reply from its start.
+        const headers = { "Last-Event-ID": tokenCount };
+        const response = await sendRequest(
+          "PUT", path, session.key, requestSignal, request, headers,
+        );
         turn.details.textContent = UNSAVED_STATUS;
-        return readTurnEvents(response, appendText, onData);
+        return readTurnEvents(response, appendToken, onData);
       });
       signal.throwIfAborted(); // Buffered events can arrive after `dialogue` has been replaced.
+      // A node that resumes a stream cannot check the text that was sent before.
+      if (turn.reply.textContent !== event.reply) turn.reply.replaceChildren(event.reply);
       showFinishReason(turn, event.finish_reason);
       return updateAndScroll(() => turn.details.replaceChildren(...createDetails(event, ttftS)));
     } catch (error) {

@@ -10,8 +10,9 @@ export function showSavedTurns(turns) {
 }
 
 export function showFinishReason(turn, finishReason) {
-  if (finishReason !== "length") return;
-  const notice = createElement("p", "finish-reason warning", "Cut off at the token limit.");
+  const text = { length: "Cut off at the token limit.", cancelled: "Stopped." }[finishReason];
+  if (!text) return;
+  const notice = createElement("p", "finish-reason warning", text);
   updateAndScroll(() => turn.reply.after(notice));
 }
 

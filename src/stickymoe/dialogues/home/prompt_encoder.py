@@ -9,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from msgspec import UNSET
 
 from stickymoe.dialogues.storage.records import HistoryCodec, count_content_bytes
-from stickymoe.errors import ContextLengthExceededError
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput, render_text
 from stickymoe.model.prompt import check_messages, encode_messages
+from stickymoe.schema import create_context_error
 from stickymoe.turn_log.service import DialogueLog
 
 MAX_INLINE_TOKENIZE_CHARACTERS = 4096
@@ -69,7 +69,5 @@ class PromptEncoder:
                 chunk = text[start : start + CHUNK_CHARACTERS]
                 token_count += len(self._model.tokenizer.encode_text(chunk))
                 if token_count > TOKEN_COUNT_MARGIN * self._context_limit:
-                    raise ContextLengthExceededError(
-                        f"history and message ({sum(map(len, texts))} characters) "
-                        f"exceed the context limit of {self._context_limit} tokens"
-                    )
+                    subject = f"history and message ({sum(map(len, texts))} characters)"
+                    raise create_context_error(subject, self._context_limit)
