@@ -1,4 +1,4 @@
-"""Measures one node's event loop among the 43 sites of dunmere.toml. Needs six or more CPUs.
+"""Measures one node's event loop among the 43 sites of dunmere.toml. The defaults need ten CPUs.
 
     python -m benchmarks.event_loop [--entry-streams N] [--paced-at home|entry] [--https]
 
@@ -36,11 +36,15 @@ LOG_SHARD_COUNT = 64
 """Few, so that the nodes that share a process catch up quickly."""
 
 
-def create_topology(nodes_per_site):
+def create_topology(site_count, nodes_per_site):
     topology = load_topology(TOPOLOGY_FILE)
-    sites = tuple(replace(site, node_count=nodes_per_site) for site in topology.sites)
+    sites = tuple(replace(site, node_count=nodes_per_site) for site in topology.sites[:site_count])
     policies = replace(topology.policies, home_selection="nearest")
-    return replace(topology, sites=sites, policies=policies, log_shards=LOG_SHARD_COUNT)
+    names = {name for site in sites for name in (site.name, site.zone)}
+    links = tuple(link for link in topology.links if names.issuperset(link.between))
+    return replace(
+        topology, sites=sites, links=links, policies=policies, log_shards=LOG_SHARD_COUNT
+    )
 
 
 def generate_dialogue_ids(shard_map, node):
@@ -104,6 +108,7 @@ def stream_memory(cpu_id):
 
 def run_benchmark(configs, options):
     measured_cpu, client_cpu, *peer_cpus = sorted(os.sched_getaffinity(0), reverse=True)
+    peer_cpus = peer_cpus or [client_cpu]
     groups = [(configs[:1], [measured_cpu])] + [
         (configs[1 + index :: len(peer_cpus)], peer_cpus) for index in range(len(peer_cpus))
     ]
@@ -132,6 +137,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--entry-streams", type=int, default=1800)
     parser.add_argument("--home-streams", type=int, default=350)
+    parser.add_argument("--sites", type=int, default=43)
     parser.add_argument("--nodes-per-site", type=int, default=3)
     parser.add_argument("--paced-at", choices=["home", "entry"], default="entry")
     parser.add_argument("--https", action="store_true", help="at the measured node")
@@ -141,7 +147,9 @@ def main():
     interrupt_on_stop_signals()
     raise_open_file_limit()
     with tempfile.TemporaryDirectory() as root:
-        configs = create_node_configs(Path(root), create_topology(options.nodes_per_site))
+        configs = create_node_configs(
+            Path(root), create_topology(options.sites, options.nodes_per_site)
+        )
         if options.https:
             files = {name: getattr(configs[0], name) for name in ("certificate_file", "key_file")}
             configs[0] = replace(configs[0], https=HttpsConfig(**files))
