@@ -14,7 +14,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from stickymoe.dialogues.relay.pacer import SLOT_NS, ReleaseSchedule, get_nearest_slot
-from stickymoe.engine.step_loop.pacing import BATCH_INTERVAL_NS
+from stickymoe.engine.step_loop.pacing import BATCH_INTERVAL_NS, BATCH_RESERVE_NS, TICK_RESERVE_NS
 from stickymoe.slo import MAX_SLOWEST_TENTH_GAP_S, compute_slowest_tenth_gap
 from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS, TICK_NS, get_tick_phase_ns
 
@@ -81,13 +81,20 @@ def pace_at_home(reply):
     return times_s, len(set(times_s))
 
 
+def choose_release_s(now_s, phase_s, underflow_s):
+    for interval_s, reserve_ns in (BATCH_S, BATCH_RESERVE_NS), (TICK_S, TICK_RESERVE_NS):
+        due_s = now_s - (now_s - phase_s) % interval_s + interval_s
+        if due_s + reserve_ns / 1e9 <= underflow_s:
+            return due_s
+    return now_s
+
+
 def send_batches(reply):
     """Return the (arrival time, length) of each item, by the rule of `step_loop.pacing`."""
     items, sent_count, underflow_s, due_s = [], 0, 0.0, math.inf
     while reply.length < reply.token_count:
         now_s, length = reply.time_s, reply.length
-        batch_s = now_s - (now_s - reply.phase_s) % BATCH_S + BATCH_S
-        due_s = min(due_s, batch_s if batch_s + 3 * GAP_S <= underflow_s else now_s)
+        due_s = min(due_s, choose_release_s(now_s, reply.phase_s, underflow_s))
         reply.run_pass(max(0, underflow_s - now_s) / GAP_S + length - sent_count)
         if due_s < reply.time_s:
             end_s = max(underflow_s, due_s - GAP_S / 2) + (length - sent_count) * GAP_S

@@ -71,7 +71,8 @@ async def measure_node(configs, shard_map, pid, options):
         await asyncio.gather(*(create_dialogue(home, key) for (_, home), key in batch))
     results = Results()
     tasks = [
-        asyncio.create_task(run_stream(entry, key, RAMP_S, results)) for (entry, _), key in streams
+        asyncio.create_task(run_stream(entry, key, RAMP_S, options.reply_tokens, results))
+        for (entry, _), key in streams
     ]
     await asyncio.sleep(RAMP_S + LEAD_IN_S)
     print(f"measuring pid {pid}", flush=True)
@@ -137,6 +138,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--entry-streams", type=int, default=1800)
     parser.add_argument("--home-streams", type=int, default=350)
+    parser.add_argument("--reply-tokens", type=int, default=350)
     parser.add_argument("--sites", type=int, default=43)
     parser.add_argument("--nodes-per-site", type=int, default=3)
     parser.add_argument("--paced-at", choices=["home", "entry"], default="entry")

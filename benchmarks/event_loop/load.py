@@ -10,7 +10,7 @@ from collections import Counter
 
 from stickymoe.slo import compute_slowest_tenth_gap
 
-CONTEXT_TOKENS, MESSAGE_TOKENS, REPLY_TOKENS = 5200, 200, 350
+CONTEXT_TOKENS, MESSAGE_TOKENS = 5200, 200
 
 _TOKEN_COUNT_PATTERN = re.compile(rb'"token_count":(\d+)')
 
@@ -81,14 +81,14 @@ async def create_dialogue(home, dialogue_id):
     connection.transport.close()
 
 
-async def run_stream(entry, dialogue_id, ramp_s, results):
+async def run_stream(entry, dialogue_id, ramp_s, reply_tokens, results):
     """The first reply has a random length, so that turns end at evenly spread times."""
     delay_s = random.uniform(0, ramp_s)
     await asyncio.sleep(delay_s)
     connection = await open_connection(entry, results)
-    index, reply_tokens = 1, random.randint(2, REPLY_TOKENS) + int(10 * (ramp_s - delay_s))
+    index, token_count = 1, random.randint(2, reply_tokens) + int(10 * (ramp_s - delay_s))
     while True:
-        if await connection.put_turn(dialogue_id, index, MESSAGE_TOKENS, reply_tokens):
-            index, reply_tokens = index + 1, REPLY_TOKENS
+        if await connection.put_turn(dialogue_id, index, MESSAGE_TOKENS, token_count):
+            index, token_count = index + 1, reply_tokens
         else:
             await asyncio.sleep(1)

@@ -16,8 +16,8 @@ from tests.support.fake_engine import FakeEngine
 
 TICK_S = ticks.TICK_NS / 1e9
 TICKS_PER_BATCH = 4
-URGENT_FRACTION = 0.25
-"""Of a reply's batches, as in `benchmarks.pacing`. They leave at a random time."""
+URGENT_FRACTION = 0.14
+"""Of a reply's items, with passes of 200 ms. Half leave on a tick, and half at any time."""
 
 
 class TimedGeneration:
@@ -75,7 +75,7 @@ class TimedEngine(FakeEngine):
                     generation.delay_ticks = 1 + (random.random() < 0.6)
                     generation.emit_tokens(1)
             elif random.random() < URGENT_FRACTION:
-                delay_s = random.randrange(1, 10) * interval_s / 10
+                delay_s = TICK_S * random.choice([random.randint(1, 3), random.uniform(0, 4)])
                 self._loop.call_at(time_s + delay_s, generation.emit_tokens, random.randint(2, 3))
             else:
                 generation.emit_tokens(random.randint(2, 3))

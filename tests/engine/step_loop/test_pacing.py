@@ -22,7 +22,7 @@ from stickymoe.native.atomic import create_lock
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
-from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS
+from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS, TICK_NS
 
 BUFFER_NS = choose_buffer_ns(99, is_far=False)
 
@@ -64,13 +64,22 @@ def test_batches_delay_neither_the_first_token_nor_the_end():
     assert scheduler.updated_sequences.count == 0
 
 
-@pytest.mark.parametrize(("buffer_ns", "held_count"), [(BUFFER_NS, 2), (0, MAX_BUFFERED_TOKENS)])
-def test_tokens_do_not_wait_for_a_batch_if_their_buffer_is_low_or_absent(buffer_ns, held_count):
+@pytest.mark.parametrize(("buffer_ns", "held_count"), [(BUFFER_NS, 0), (0, MAX_BUFFERED_TOKENS)])
+def test_tokens_do_not_wait_for_a_batch_if_their_buffer_is_empty_or_absent(buffer_ns, held_count):
     scheduler = create_scheduler(buffer_ns)
     delay_clock(scheduler)
     underflow_ns = scheduler.exchange.now_ns + held_count * MEAN_RELEASE_GAP_NS
     fields = {"released_length": 5, "length": 7, "underflow_ns": underflow_ns}
     assert collect_after_update(scheduler, **fields) == (7, RUNNING)
+
+
+def test_tokens_that_cannot_wait_for_a_batch_share_the_next_tick():
+    scheduler = create_scheduler()
+    delay_clock(scheduler)
+    start_ns = scheduler.exchange.now_ns
+    fields = {"released_length": 5, "length": 7, "underflow_ns": start_ns + 2 * MEAN_RELEASE_GAP_NS}
+    assert collect_after_update(scheduler, **fields) is None
+    assert scheduler.notification_ns == (start_ns // TICK_NS + 1) * TICK_NS
 
 
 @pytest.mark.parametrize(("token_count", "expected_count"), [(1, 0.5), (5, 4.5), (50, 12)])

@@ -17,8 +17,8 @@ from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS, TICK_NS
 
 UPDATE_FIELD_COUNT = 3
 BATCH_INTERVAL_NS = 4 * TICK_NS
-_BATCH_RESERVE_NS = 3 * MEAN_RELEASE_GAP_NS
-"""Tokens wait for a batch only if the jitter buffer outlasts that wait by this much."""
+BATCH_RESERVE_NS, TICK_RESERVE_NS = 2 * MEAN_RELEASE_GAP_NS, MEAN_RELEASE_GAP_NS // 2
+"""Tokens wait for a batch, or else a tick, only if the jitter buffer outlasts it by this much."""
 _BUFFER_NS = MAX_BUFFERED_TOKENS * MEAN_RELEASE_GAP_NS
 _REFILLED_TOKEN_COUNT = 9.6
 _MIN_HELD_TOKENS = 4
@@ -67,13 +67,19 @@ def is_pass_urgent(scheduler: Scheduler, sequence: Sequence, length: int) -> boo
 
 @kernel
 def _choose_release_ns(scheduler: Scheduler, sequence: Sequence) -> int:
-    """Return the time of the next batch, or 0 if the sequence's update cannot wait for it."""
+    """Return the time of the next batch or tick, or 0 if the sequence's update cannot wait."""
     is_first = sequence.released_length == sequence.prompt_length
     if sequence.status != RUNNING or scheduler.buffer_ns == 0 or is_first:
         return 0
-    elapsed_ns = (scheduler.exchange.now_ns - scheduler.tick_phase_ns) % BATCH_INTERVAL_NS
-    batch_ns = scheduler.exchange.now_ns - elapsed_ns + BATCH_INTERVAL_NS
-    return batch_ns if batch_ns + _BATCH_RESERVE_NS <= sequence.underflow_ns else 0
+    for interval_ns, reserve_ns in (
+        (BATCH_INTERVAL_NS, BATCH_RESERVE_NS),
+        (TICK_NS, TICK_RESERVE_NS),
+    ):
+        now_ns = scheduler.exchange.now_ns
+        due_ns = now_ns - (now_ns - scheduler.tick_phase_ns) % interval_ns + interval_ns
+        if due_ns + reserve_ns <= sequence.underflow_ns:
+            return due_ns
+    return 0
 
 
 @kernel
