@@ -212,10 +212,9 @@ class RebalanceRound(ProbeRound):
         await asyncio.sleep(REPAIR_DELAY_S)
         faults.append(self.inject_fault("wipe", sites[1]))
         options = [f"--lost={site}" for site in sites]
-        if await self.run_command("rebalance", *options, timeout_s=STALLED_COMMAND_TIMEOUT_S) == 0:
-            self.add_finding(
-                "not_refused", " ".join(options), "succeeded without --accept-data-loss"
-            )
-        if await self.check_command_succeeds("rebalance", *options, "--accept-data-loss"):
+        for name in ("rebalance", "recover"):
+            if await self.run_command(name, *options, timeout_s=STALLED_COMMAND_TIMEOUT_S) == 0:
+                self.add_finding("not_refused", name, "succeeded without --accept-data-loss")
+        if await self.check_command_succeeds("recover", *options, "--accept-data-loss"):
             await self.check_dialogues_are_readable("after --accept-data-loss", *sites)
         await asyncio.gather(*map(self.injector.revert_fault, faults))

@@ -35,3 +35,6 @@ is expected to fail.
 
 **Test.** The races from `restore_survivor_from_before_data_loss` to `restart_restored_survivor_that_has_only_the_map`,
 in `tests/turn_log/test_simulation.py`.
+
+**Since then** [five replicas, marks and the address check](../turn-log-marks.md) have replaced the mechanisms above. The expected
+failure became `restore_backups_from_before_recovery` in the simulation.

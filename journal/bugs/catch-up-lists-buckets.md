@@ -21,4 +21,4 @@ of a differing bucket. A start also reads every key once more, and remains linea
 start no range make their bucket as slow as before.
 
 **Test.** `tests/turn_log/test_key_ranges.py`, and
-`tests/turn_log/test_open_bugs.py::test_catch_up_lists_few_heads_for_one_missing_turn`.
+`tests/turn_log/test_catch_up_cost.py::test_catch_up_lists_few_heads_for_one_missing_turn`.

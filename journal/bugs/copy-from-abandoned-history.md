@@ -71,3 +71,6 @@ continued without the turn, and they erased it. Refusing that map is no option: 
 **Test.** `tests/turn_log/test_rolled_back_cluster.py`, and the race `restore_snapshot_of_abandoned_history`. Every random
 schedule fails if a sync is refused. `test_abandoned_deletion_erases_no_turn_saved_after_a_rollback` and
 `tests/turn_log/test_open_bugs.py::test_abandoned_site_change_loses_no_turn_saved_after_a_rollback` are expected to fail.
+
+**Since then** [five replicas, marks and the address check](../turn-log-marks.md) have replaced the mechanisms above. The expected
+failure became `restore_abandoned_deletion` and `restore_abandoned_map_at_member` in the simulation.

@@ -20,3 +20,6 @@ A third node's clock could reveal the pause, but each registration would then ne
 
 **Test.** `tests/turn_log/test_replaced_processes.py::test_peers_whose_clocks_were_paused_do_not_fence_a_restarted_node`, and the
 race `restart_while_clock_of_peer_is_paused`.
+
+**Since then** [five replicas, marks and the address check](../turn-log-marks.md) have replaced the mechanisms above. The expected
+failure became `restart_with_earlier_clocks` in the simulation.

@@ -22,3 +22,6 @@ processes, and a saved turn outranks availability.
 **Test.** `tests/turn_log/test_open_bugs.py::test_shard_is_available_after_a_restart_while_another_replica_is_down` is
 expected to fail. The race `restore_backup_beside_replaced_process` loses a turn under the mutation
 `trust_disk_that_one_voter_confirms`.
+
+**Since then** [five replicas, marks and the address check](../turn-log-marks.md) have replaced the mechanisms above. The expected
+failure became `restart_each_node_during_outage` in the simulation.

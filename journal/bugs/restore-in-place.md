@@ -16,3 +16,6 @@ salvage changes it. Its change time is also changed by `chown`, after which an o
 shows a backup that predates a restart, but a waiting replacement raises that fence too.
 
 **Expected to fail:** `tests/turn_log/test_open_bugs.py::test_two_nodes_that_are_restored_into_their_directories_wait`.
+
+**Since then** [five replicas, marks and the address check](../turn-log-marks.md) have replaced the mechanisms above. The expected
+failure became `restore_two_nodes_in_place` and `revert_quorum_to_snapshots_of_the_same_processes` in the simulation.

@@ -27,3 +27,6 @@ lock a node out.
 `tests/turn_log/test_replaced_processes.py`, and the race `route_address_back_to_unregistered_process`. In
 `tests/turn_log/test_open_bugs.py`,
 `test_old_process_that_regains_its_address_beside_a_restarted_peer_fences_no_successor` is expected to fail.
+
+**Since then** [five replicas, marks and the address check](../turn-log-marks.md) have replaced the mechanisms above. The expected
+failure became `route_address_to_old_process_and_back` in the simulation.

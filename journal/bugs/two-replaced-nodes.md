@@ -45,3 +45,6 @@ With three replaced nodes, run 2 is a move of the cluster, and the same argument
 expected to fail. The random schedules duplicate several nodes, each once the last successor has caught up. Those that
 compare uptimes have no other limit on duplicates. The others keep one, because without clocks an old process that
 is catching up equals a later restart on an old disk.
+
+**Since then** [five replicas, marks and the address check](../turn-log-marks.md) have replaced the mechanisms above. The expected
+failure became `clone_two_nodes_beside_their_old_processes` in the simulation.

@@ -220,8 +220,6 @@ class RebalanceRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_f
 
     retiring_sites: tuple[str, ...] = ()
     lost_sites: tuple[str, ...] = ()
-    accept_data_loss: bool = False
-    recover_all_shards: bool = False
 
 
 class ErrorDetail(Struct, frozen=True):

@@ -40,12 +40,13 @@ async def test_backups_from_before_the_removal_of_a_site_can_be_recovered(tmp_pa
             shutil.copytree(tmp_path / "backups" / node.name, node.data_dir)
         await cluster.restart(*cluster.sites)
         status = await deployment.run_admin_command("status")
-        assert_usage_error(await deployment.rebalance_shards("--lost=edge-5"), "unknown site")
+        refusal = await deployment.run_admin_command("recover", "--lost=edge-5")
+        assert_usage_error(refusal, "unknown site")
 
-        result = await deployment.rebalance_shards("--lost=edge-4", "--accept-data-loss")
+        result = await deployment.run_admin_command("recover")
 
         assert result.returncode == 0, result.stderr
-        assert "its shard map names edge-4-0, which its configuration lacks" in status.stdout
+        assert status.returncode == 1 and "`stickymoe recover`" in status.stdout
         await assert_replies_are_saved(cluster, replies)
 
 

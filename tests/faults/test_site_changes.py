@@ -122,9 +122,8 @@ async def replace_two_sites(deployment, recorder):
     assert_usage_error(await deployment.rebalance_shards("--retire=edge-9"), "edge-9")
     await wait_for_more_turns(recorder)
 
-    needless_recovery = await deployment.rebalance_shards("--accept-data-loss")
-    assert needless_recovery.returncode == 0
-    assert needless_recovery.stdout.count("16 of 16 shards continue") == 1
+    needless_recovery = await deployment.run_admin_command("recover")
+    assert needless_recovery.returncode == 0, needless_recovery.stderr
     retirement, _ = await asyncio.gather(
         deployment.rebalance_shards("--retire=edge-1"), restart_at_next_shard_map(cluster, "edge-4")
     )

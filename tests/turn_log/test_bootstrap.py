@@ -10,6 +10,7 @@ from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP
 from stickymoe.turn_log.log_file import LogFile
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster
+from tests.support.log_histories import recover_cluster
 from tests.support.log_stores import write_payload
 from tests.support.waiting import wait_until
 
@@ -26,9 +27,12 @@ async def test_empty_nodes_wait_for_every_other_node(tmp_path, monkeypatch, has_
         await asyncio.wait([task], timeout=0.5)
         assert not task.done() and not first.log.shard_map.shards
         await last.start(is_joining=not has_surviving_map)
-        await cluster.wait_until_caught_up()
-        await wait_until(task.done)
+        await wait_until(task.done, WAIT_TIMEOUT_S)
         assert bool(first.log.shard_map.timeline) != has_surviving_map
+        if has_surviving_map:  # The two empty disks may have held turns.
+            await wait_until(lambda: last.log.get_statistics().needs_recovery)
+            await recover_cluster(cluster, accept_data_loss=True)
+        await cluster.wait_until_caught_up()
         await second.append_payloads("alice/d", [b"turn"])
     finally:
         await cluster.stop()
@@ -65,4 +69,5 @@ async def test_log_that_lost_its_map_keeps_its_turns(cluster):
     await node.start(is_joining=True)
 
     await cluster.wait_until_caught_up()
-    assert await node.get_stored_payloads("alice/d") == [b"only copy"]
+    await recover_cluster(cluster, accept_data_loss=True)
+    assert (await node.read_dialogue("alice/d")).payloads == [b"only copy"]

@@ -1,13 +1,13 @@
 """A shard that has lost one replica, and whose second is damaged."""
 
-from contextlib import suppress
-
 import pytest
 
+from stickymoe.errors import UsageError
+from tests.support.log_histories import recover_cluster
 from tests.support.log_stores import get_shard
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, save_on_all_replicas
-from tests.turn_log.test_rebalance import read_when_available, rebalance_until_complete
+from tests.turn_log.test_rebalance import read_when_available
 
 TIMEOUT_S = 120
 
@@ -25,13 +25,10 @@ async def test_recovery_gets_past_a_damaged_and_lagging_survivor(cluster):
     await wait_until(lambda: get_shard(KEY) in damaged.log._worker.store.damaged_shards, TIMEOUT_S)
     damaged.transport.set_blocked_sites([])
 
-    status = None
-    with suppress(TimeoutError):
-        status = await rebalance_until_complete(
-            intact, TIMEOUT_S, lost_sites=[lost.site], accept_data_loss=True
-        )
+    with pytest.raises(UsageError, match="accept-data-loss"):
+        await recover_cluster(cluster, lost_names=[lost.site])
+    await recover_cluster(cluster, lost_names=[lost.site], accept_data_loss=True)
 
-    assert status is not None, "the rebalance never finished"
     assert await read_when_available(damaged, KEY) == [b"first", b"second"]
 
 

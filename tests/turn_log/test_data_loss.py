@@ -6,8 +6,8 @@ import pytest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.replica import Replica
+from tests.support.log_histories import recover_cluster
 from tests.support.log_stores import get_shard
-from tests.turn_log.test_rebalance import rebalance_until_complete
 
 KEY = "tenant/dialogue"
 
@@ -24,8 +24,7 @@ async def loss(cluster):
         await node.stop()
     survivor.transport.set_blocked_sites([])
     lost_sites = [node.site for node in lost]
-    await rebalance_until_complete(survivor, lost_sites=lost_sites, accept_data_loss=True)
-    await cluster.wait_until_caught_up()
+    await recover_cluster(cluster, lost_names=lost_sites, accept_data_loss=True)
     return SimpleNamespace(survivor=survivor, view=view, token=token)
 
 

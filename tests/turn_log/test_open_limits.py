@@ -12,13 +12,14 @@ from msgspec.structs import replace
 from stickymoe.errors import RetryableError, UnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log import (
+    address_checker,
     moved_shards,
-    process_order,
     scrubber,
     service,
     tombstone_sweeper,
     transfer_limiter,
 )
+from stickymoe.turn_log.address_checker import AddressChecker
 from stickymoe.turn_log.core import entry_reader
 from stickymoe.turn_log.core.acceptor import merge_suffix
 from stickymoe.turn_log.core.messages import Accept, LogSuffix, Purge, Read, ReadEntries
@@ -27,7 +28,6 @@ from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import PURGED_HEAD, TOMBSTONE
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.data_directory import LOG_FILE_NAME
-from stickymoe.turn_log.process_order import ProcessOrder
 from stickymoe.turn_log.replica_worker import MAX_BATCH_JOBS, MAX_QUEUED_JOBS
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
@@ -220,29 +220,34 @@ async def test_old_process_does_not_fence_a_successor_that_answers_late(
     cluster, tmp_path, monkeypatch
 ):
     old, start_transport, response_delay_s = cluster.nodes[0], Transport.start, 0
+    late_count = 0
 
     async def start_isolated(transport):
         await start_transport(transport)
         cluster.isolate_node(old)
 
-    async def report_uptime(order, _peer, _request):
+    async def serve_incarnation(checker, _peer, _request):
+        nonlocal late_count
+        late_count += response_delay_s > 0
         await asyncio.sleep(response_delay_s)
-        return order.get_uptime_s()
+        return checker._worker.status.incarnation
 
     await old.stop()
     with monkeypatch.context() as patch:
         patch.setattr(Transport, "start", start_isolated)
         await old.start()
     old.release_address()
-    monkeypatch.setattr(ProcessOrder, "_report_uptime", report_uptime)
+    monkeypatch.setattr(AddressChecker, "_serve_incarnation", serve_incarnation)
     successor = LogNode(replace(old.config, data_dir=tmp_path / "successor"))
     cluster.nodes.append(successor)
     await successor.start()
     await wait_until(lambda: not successor.log.catching_up_shards)
-    monkeypatch.setattr(process_order, "UPTIME_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(address_checker, "ADDRESS_TIMEOUT_S", 0.05)
     response_delay_s = math.inf
 
     old.transport.set_blocked_sites([])
+    await wait_until(lambda: late_count > 2 * len(cluster.nodes))
+    response_delay_s = 0
 
     await wait_until(lambda: old.log.is_fenced or successor.log.is_fenced)
     assert (old.log.is_fenced, successor.log.is_fenced) == (True, False)

@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log import synchronizer
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY
+from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from tests.support.log_cluster import WAIT_TIMEOUT_S
+from tests.support.log_histories import recover_cluster
 from tests.support.waiting import wait_until
 
 
@@ -146,9 +148,11 @@ async def test_two_lost_replicas_need_the_data_loss_option(cluster, lost_map_rep
 
     for _ in range(4):
         assert not (await survivor.log.rebalance_shards(lost_sites=lost_sites[:1])).is_complete
-    with pytest.raises(UsageError, match="accept-data-loss"):
+    with pytest.raises(UsageError, match="stickymoe recover"):
         await survivor.log.rebalance_shards(lost_sites=lost_sites)
-    await rebalance_until_complete(survivor, lost_sites=lost_sites, accept_data_loss=True)
+    with pytest.raises(UsageError, match="accept-data-loss"):
+        await recover_cluster(cluster, lost_names=lost_sites)
+    await recover_cluster(cluster, lost_names=lost_sites, accept_data_loss=True)
 
     expected = (await survivor.append_payloads(key, [b"later"])).payloads
     assert expected == [b"on three sites", b"later"]
@@ -156,7 +160,8 @@ async def test_two_lost_replicas_need_the_data_loss_option(cluster, lost_map_rep
     await rebalance_until_complete(survivor)
     for node in lost:
         assert await read_when_available(node, key) == expected
-    await wait_until(lambda: not any(b"on two sites" in node.read_disk_bytes() for node in lost))
+        assert b"on two sites" not in (node.config.data_dir / LOG_FILE_NAME).read_bytes()
+        assert b"on two sites" in node.read_disk_bytes()  # In quarantine.
 
 
 async def test_joining_node_catches_up_once_a_peer_supplies_the_map(cluster):

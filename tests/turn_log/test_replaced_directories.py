@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.directory_id import read_directory_id
 from tests.support.log_cluster import LogNode
+from tests.support.log_histories import recover_cluster, start_joining_nodes
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, save_on_all_replicas
-from tests.turn_log.test_rebalance import rebalance_until_complete
 
 TIMEOUT_S = 120
 
@@ -32,12 +32,16 @@ async def move_directories(nodes):
     await asyncio.gather(*(node.start() for node in nodes))
 
 
-async def assert_needs_confirmation(node):
+async def assert_needs_recovery(node):
     def is_settled():
-        return node.log.get_statistics().needs_confirmation or not node.log.catching_up_shards
+        return node.log.get_statistics().needs_recovery or not node.log.catching_up_shards
 
     await wait_until(is_settled, TIMEOUT_S)
     assert node.log.catching_up_shards, "two successors caught up from each other"
+
+
+def list_kept_files(node):
+    return node.log.get_statistics().kept_files
 
 
 def test_directory_keeps_its_id_through_writes_and_a_rename(tmp_path):
@@ -72,17 +76,18 @@ async def test_two_successors_wait_and_an_original_directory_restores_every_turn
     survivor.transport.set_blocked_sites([])
     cluster.nodes += successors
 
-    await asyncio.gather(*(node.start() for node in successors))
+    await start_joining_nodes(successors)
 
-    await assert_needs_confirmation(successors[1])
+    await assert_needs_recovery(successors[1])
     with pytest.raises(UnavailableError):
         await survivor.append_payloads(KEY, [b"via the successors"])
     for node in (*old_nodes, successors[0]):
         await node.stop()
     await old_nodes[0].start()
-    await cluster.wait_until_caught_up()
+    # Its successor has voted on other shards, so the original directory is stale too.
+    await recover_cluster(cluster, accept_data_loss=True)
     assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"only on the old disks"]
-    await wait_until(lambda: not successors[1].log.get_statistics().needs_confirmation)
+    await wait_until(lambda: not successors[1].log.get_statistics().needs_recovery)
 
 
 async def test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other(cluster, tmp_path):
@@ -96,35 +101,47 @@ async def test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other
     await moved.stop()
     await wiped.wipe_disk()
 
-    await asyncio.gather(*(node.start() for node in (former, wiped, survivor)))
+    await start_joining_nodes([former, wiped, survivor])
 
-    await assert_needs_confirmation(wiped)
+    await assert_needs_recovery(wiped)
     await former.stop()
     await moved.start()
     await cluster.wait_until_caught_up()
     assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"second"]
 
 
-async def test_confirmation_keeps_the_turns_that_only_the_moved_directories_have(cluster):
+async def test_recovery_keeps_the_turns_that_only_the_moved_directories_have(cluster):
     *moved, survivor = await save_on_all_replicas(cluster, KEY, [b"first"])
     await survivor.stop()
     await moved[0].append_payloads(KEY, [b"second"])
     await move_directories(moved)
     await survivor.start()
-    await assert_needs_confirmation(moved[0])
+    await assert_needs_recovery(moved[0])
 
-    await rebalance_until_complete(survivor, timeout_s=TIMEOUT_S, accept_data_loss=True)
+    await recover_cluster(cluster)
 
-    await cluster.wait_until_caught_up()
     assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"second"]
 
 
 @pytest.mark.parametrize("is_together", [False, True])
-async def test_moved_cluster_needs_no_confirmation(cluster, is_together):
+async def test_moved_cluster_needs_no_flag_and_keeps_no_second_file(cluster, is_together):
     replicas = await save_on_all_replicas(cluster, KEY, [b"first"])
 
     for nodes in [cluster.nodes] if is_together else [[node] for node in replicas]:
         await move_directories(nodes)
-        await cluster.wait_until_caught_up()
+        await (recover_cluster(cluster) if is_together else cluster.wait_until_caught_up())
 
     assert (await replicas[0].read_dialogue(KEY)).payloads == [b"first"]
+    await wait_until(lambda: not any(map(list_kept_files, cluster.nodes)), TIMEOUT_S)
+
+
+async def test_deletion_reaches_a_quarantined_file_while_its_shard_waits(cluster):
+    moved, stopped, survivor = await save_on_all_replicas(cluster, KEY, [b"secret text"])
+    await moved.stop()
+    await survivor.log.open_dialogue(KEY).delete()
+    await stopped.stop()
+
+    await move_directories([moved])
+
+    await wait_until(lambda: b"secret text" not in moved.read_disk_bytes(), TIMEOUT_S)
+    assert moved.log.catching_up_shards and list_kept_files(moved)

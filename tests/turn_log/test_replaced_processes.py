@@ -7,9 +7,8 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.core.messages import ProcessAge
 from tests.support.configs import create_node_configs, create_topology
-from tests.support.log_cluster import LogCluster, LogNode
+from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster, LogNode
 from tests.support.waiting import wait_until
 from tests.turn_log.test_rebalance import bootstrap_cluster, rebalance_until_complete
 
@@ -41,18 +40,19 @@ async def test_old_process_that_never_caught_up_does_not_fence_its_successor(
     assert (old.log.is_fenced, successor.log.is_fenced) == (True, False)
 
 
-async def test_peers_whose_clocks_were_paused_do_not_fence_a_restarted_node(cluster):
-    node, *peers = cluster.nodes
-    await node.stop()
-    for peer in peers:  # As if its clock had lost an hour since it recorded the start.
-        starts = peer.log._environment.process_order.starts._earliest_starts
-        process, start_s = starts[node.name]
-        starts[node.name] = process, start_s + 3600
+async def test_fenced_process_rejoins_when_its_peers_reach_it_again(cluster, tmp_path):
+    old, peer, *_ = cluster.nodes
+    successor = await cluster.replace_process(old, tmp_path / "successor")
+    await peer.append_payloads("tenant/dialogue", [b"saved"])
+    old.transport.set_blocked_sites([])
+    await wait_until(lambda: old.log.is_fenced)
 
-    await node.start()
+    await successor.stop()
+    await old.transport.start()
 
-    await wait_until(lambda: node.log.is_fenced or not node.log.catching_up_shards)
-    assert not node.log.is_fenced
+    await wait_until(lambda: not old.log.is_fenced, WAIT_TIMEOUT_S)
+    await cluster.wait_until_caught_up()
+    assert (await old.read_dialogue("tenant/dialogue")).payloads == [b"saved"]
 
 
 async def test_restarted_peer_raises_no_fence_while_the_address_is_silent(cluster):
@@ -62,7 +62,7 @@ async def test_restarted_peer_raises_no_fence_while_the_address_is_silent(cluste
     await peer.start()
 
     with pytest.raises(UnavailableError, match="needs an answer"):
-        await peer.log._environment.process_order.has_later_process(node.name, ProcessAge(1, 1e6))
+        await peer.log._addresses.is_at_address(node.name, 1, may_reuse_connection=True)
 
 
 async def test_restored_node_gets_the_map_although_its_old_peers_are_gone(tmp_path):

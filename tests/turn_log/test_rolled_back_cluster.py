@@ -4,40 +4,34 @@ import shutil
 
 import pytest
 
-from tests.support.configs import create_node_configs, create_topology
+from stickymoe.errors import UnavailableError, UsageError
+from tests.support.configs import create_node_configs
 from tests.support.log_cluster import WAIT_TIMEOUT_S, LogCluster
 from tests.support.log_histories import (
     append_to_all_replicas,
+    create_first_timeline,
     delete_at_all_replicas,
-    restore_node,
-    start_cluster,
-    start_nodes,
+    recover_cluster,
+    start_joining_nodes,
 )
-from tests.support.log_stores import get_shard
 from tests.support.waiting import wait_until
-from tests.turn_log.test_rebalance import rebalance_until_complete
+from tests.turn_log.test_replaced_directories import list_kept_files
 
 KEY = "tenant/dialogue"
-REFUSAL = "different saved turns at one index"
-
-
-def expect_failure(topic):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{topic}.md")
 
 
 @pytest.fixture
 async def three_sites(tmp_path):
-    """Its `cluster_id` is a hash of the nodes, as in the releases up to 29e2305."""
-    cluster = LogCluster(
-        create_node_configs(tmp_path / "cluster", create_topology(log_shards=1024))
-    )
+    cluster = LogCluster(create_node_configs(tmp_path / "cluster"))
+    await create_first_timeline(cluster)
     yield cluster
     await cluster.stop()
 
 
 async def record_history(cluster, output_directory, turn_count, is_deleted=False):
     """Append turns whose payload is the name of `output_directory`, and copy every log there."""
-    await start_cluster(cluster)
+    await start_joining_nodes(cluster.nodes)
+    await cluster.wait_until_caught_up()
     await append_to_all_replicas(cluster, output_directory.name.encode(), [KEY] * turn_count)
     await delete_at_all_replicas(cluster, [KEY] * is_deleted)
     await cluster.stop()
@@ -45,100 +39,100 @@ async def record_history(cluster, output_directory, turn_count, is_deleted=False
         shutil.copytree(node.config.data_dir, output_directory / node.name)
 
 
-async def restore_cluster(cluster, directory):
-    for node in cluster.nodes:
-        await restore_node(node, directory / node.name)
-
-
-async def start_with_one_copy(cluster, directory, caplog):
-    """Restore the first node, and return whether its copy is refused."""
-    restored = cluster.nodes[0]
-    await restore_node(restored, directory / restored.name)
-    await start_nodes(cluster.nodes)
-
-    def is_refused():
-        return any(REFUSAL in getattr(record, "reason", "") for record in caplog.records)
-
-    def is_settled():
-        is_caught_up = not any(node.log.catching_up_shards for node in cluster.nodes)
-        return is_refused() or is_caught_up or is_blocked()
-
-    def is_blocked():
-        """The copy of KEY's shard was merged, and its claims outdate a peer's directory."""
-        return restored.log._worker._replica.shards[get_shard(KEY)].trust.needs_confirmation
-
-    await wait_until(is_settled, WAIT_TIMEOUT_S)
-    return is_refused()
-
-
-async def read_after_restore(cluster, *arguments, **options):
-    """Follow the advice of any refusal or request for a confirmation."""
-    if await start_with_one_copy(cluster, *arguments, **options):
-        await cluster.nodes[0].wipe_disk()
-        await cluster.nodes[0].start()
-    await rebalance_until_complete(cluster.nodes[1], accept_data_loss=True)
-    return (await cluster.nodes[1].read_dialogue(KEY)).payloads
+def restore_in_place(nodes, directory):
+    """The directories keep their birth times, as with a snapshot."""
+    for node in nodes:
+        for path in node.config.data_dir.iterdir():
+            path.unlink()
+        shutil.copytree(directory / node.name, node.config.data_dir, dirs_exist_ok=True)
 
 
 async def fork_history(cluster, directory, **turn_counts):
     await record_history(cluster, directory / "common", 1)
-    for index, (label, turn_count) in enumerate(turn_counts.items()):
-        if index:
-            await restore_cluster(cluster, directory / "common")
+    for label, turn_count in turn_counts.items():
+        restore_in_place(cluster.nodes, directory / "common")
         await record_history(cluster, directory / label, turn_count, is_deleted=label == "deleted")
 
 
-async def test_copy_of_the_common_history_is_merged(three_sites, tmp_path, caplog):
+async def read_after_restore(cluster, directory):
+    restore_in_place(cluster.nodes[:1], directory)
+    await start_joining_nodes(cluster.nodes)
+    await cluster.wait_until_caught_up()
+    return (await cluster.nodes[1].read_dialogue(KEY)).payloads
+
+
+async def test_copy_of_the_common_history_is_erased(three_sites, tmp_path):
     await fork_history(three_sites, tmp_path, abandoned=2, saved=1)
 
-    assert not await start_with_one_copy(three_sites, tmp_path / "common", caplog)
+    assert await read_after_restore(three_sites, tmp_path / "common") == [b"common", b"saved"]
 
-    assert (await three_sites.nodes[1].read_dialogue(KEY)).payloads == [b"common", b"saved"]
+    await wait_until(lambda: not list_kept_files(three_sites.nodes[0]), WAIT_TIMEOUT_S)
 
 
-@pytest.mark.parametrize("saved_count", [1, 3])
-async def test_one_copy_replaces_no_turn_saved_after_a_rollback(
-    three_sites, tmp_path, caplog, saved_count
+@pytest.mark.parametrize("saved_count", [0, 1, 3])
+async def test_abandoned_turns_replace_none_and_stay_until_their_deletion(
+    three_sites, tmp_path, saved_count
 ):
-    cluster, restored = three_sites, three_sites.nodes[0]
-    await fork_history(cluster, tmp_path, abandoned=2, saved=saved_count)
+    restored = three_sites.nodes[0]
+    await fork_history(three_sites, tmp_path, abandoned=2, saved=saved_count)
 
-    assert await start_with_one_copy(cluster, tmp_path / "abandoned", caplog)
+    payloads = await read_after_restore(three_sites, tmp_path / "abandoned")
 
-    assert await restored.get_stored_payloads(KEY) == [b"common", b"abandoned", b"abandoned"]
-    await restored.wipe_disk()
-    await start_cluster(cluster)
-    assert (await restored.read_dialogue(KEY)).payloads == [b"common", *[b"saved"] * saved_count]
+    assert payloads == [b"common", *[b"saved"] * saved_count]
+    [name] = list_kept_files(restored)
+    await restored.log._quarantine_eraser._erase_redundant_keys(name)
+    assert b"abandoned" in restored.read_disk_bytes()
+    await restored.log.open_dialogue(KEY).delete()
+    await wait_until(lambda: not list_kept_files(restored), WAIT_TIMEOUT_S)
+    assert b"abandoned" not in restored.read_disk_bytes()
 
 
-async def test_newer_copy_undoes_a_rollback_without_later_turns(three_sites, tmp_path, caplog):
+async def test_recovery_returns_the_turns_of_a_newer_copy(three_sites, tmp_path):
     await fork_history(three_sites, tmp_path, newer=2, unused=0)
+    await read_after_restore(three_sites, tmp_path / "newer")
 
-    payloads = await read_after_restore(three_sites, tmp_path / "newer", caplog)
+    await recover_cluster(three_sites, accept_data_loss=True)
 
+    payloads = (await three_sites.nodes[1].read_dialogue(KEY)).payloads
     assert payloads == [b"common", b"newer", b"newer"]
 
 
-@expect_failure("copy-from-abandoned-history")
-async def test_abandoned_deletion_erases_no_turn_saved_after_a_rollback(
-    three_sites, tmp_path, caplog
-):
+async def test_abandoned_deletion_erases_no_turn_saved_after_a_rollback(three_sites, tmp_path):
     await fork_history(three_sites, tmp_path, deleted=0, saved=1)
 
-    payloads = await read_after_restore(three_sites, tmp_path / "deleted", caplog)
-
-    assert payloads == [b"common", b"saved"]
+    assert await read_after_restore(three_sites, tmp_path / "deleted") == [b"common", b"saved"]
 
 
-@pytest.mark.parametrize(
-    "is_deleted", [False, pytest.param(True, marks=expect_failure("copy-from-before-reset"))]
-)
-async def test_copy_from_before_a_reset_by_an_earlier_release_replaces_no_turn(
-    three_sites, tmp_path, caplog, is_deleted
-):
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_copy_from_before_a_reset_replaces_no_turn(three_sites, tmp_path, is_deleted):
+    restored, *others = three_sites.nodes
     await record_history(three_sites, tmp_path / "abandoned", 3, is_deleted)
     for node in three_sites.nodes:
         await node.wipe_disk()
-    await record_history(three_sites, tmp_path / "saved", 1)
+    await create_first_timeline(three_sites)
+    await append_to_all_replicas(three_sites, b"saved", [KEY])
+    await restored.stop()
+    restore_in_place([restored], tmp_path / "abandoned")
 
-    assert await read_after_restore(three_sites, tmp_path / "abandoned", caplog) == [b"saved"]
+    await start_joining_nodes([restored])
+
+    await three_sites.wait_until_caught_up()
+    await others[0].stop()
+    assert (await restored.read_dialogue(KEY)).payloads == [b"saved"]
+
+
+async def test_two_nodes_that_are_restored_into_their_directories_wait(three_sites, tmp_path):
+    *restored, survivor = three_sites.nodes
+    await record_history(three_sites, tmp_path / "first", 1)
+    await record_history(three_sites, tmp_path / "second", 1)
+    restore_in_place(restored, tmp_path / "first")
+
+    await start_joining_nodes(three_sites.nodes)
+
+    await wait_until(lambda: survivor.log.get_statistics().needs_recovery, WAIT_TIMEOUT_S)
+    with pytest.raises(UnavailableError):
+        await survivor.read_dialogue(KEY)
+    with pytest.raises(UsageError, match="accept-data-loss"):
+        await recover_cluster(three_sites)
+    await recover_cluster(three_sites, accept_data_loss=True)
+    assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"second"]

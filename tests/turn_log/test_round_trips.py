@@ -46,10 +46,10 @@ def test_read_during_an_append_finishes_it_without_a_prepare():
     ScriptedCluster().run_script(read_during_append)
 
 
-def test_equal_replicas_compare_with_one_request():
+def test_equal_replicas_compare_with_two_requests():
     async def compare_replicas(cluster):
         await cluster.checker.run_append(await cluster.create_home("d"))
         sync = sync_from_peer(cluster.processes["a"], "b")
-        assert await record_traffic(cluster, sync) == ({"Register": 1}, 0)
+        assert await record_traffic(cluster, sync) == ({"ExchangeMarks": 1, "Register": 1}, 0)
 
     ScriptedCluster().run_script(compare_replicas)

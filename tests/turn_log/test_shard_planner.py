@@ -10,8 +10,8 @@ from xxhash import xxh3_64_hexdigest
 
 from stickymoe.config.topology import load_topology
 from stickymoe.errors import UsageError
-from stickymoe.turn_log.core.data_loss import check_lost_nodes, plan_recovery_map
 from stickymoe.turn_log.core.fences import NO_GENERATION
+from stickymoe.turn_log.core.lost_nodes import check_lost_nodes
 from stickymoe.turn_log.core.messages import ReplicaReport
 from stickymoe.turn_log.core.shard_map import (
     DEFAULT_SHARD_COUNT,
@@ -167,24 +167,3 @@ def test_impossible_targets_are_refused():
         plan_next_map(shard_map, {name: nodes[name] for name in "ab"}, (), {})
     with pytest.raises(UsageError, match="only copies"):
         check_lost_nodes(shard_map, {"d", "e"})
-
-
-@pytest.mark.parametrize("seed", range(8))
-def test_recovery_during_a_move_keeps_every_surviving_source(seed):
-    rng = random.Random(seed)
-    sites = [Location(f"site-{index}", "zone") for index in range(6)]
-    nodes = {f"{site.site}-{index}": site for site in sites for index in range(2)}
-    shard_map = create_shard_map({node: nodes[node] for node in nodes if node.endswith("-0")})
-    for _ in range(rng.randrange(3)):
-        shard_map = plan_next_map(shard_map, nodes, (), create_ready_reports(shard_map))
-    lost_sites = rng.sample(sites, rng.randint(2, 3))
-    targets = {node: site for node, site in nodes.items() if site not in lost_sites}
-    lost = nodes.keys() - targets
-
-    recovered = plan_recovery_map(shard_map, targets, lost, create_ready_reports(shard_map, lost))
-
-    check_lost_nodes(recovered, lost)
-    assert count_distinct(recovered, "site") == {3}
-    for shard, replicas in shard_map.shards.items():
-        assert set(replicas.sources) - lost <= set(recovered.shards[shard].sources)
-    assert apply_all_steps(recovered, targets, lost)[0].locations == targets

@@ -2,7 +2,7 @@
 
 import pytest
 
-import tests.turn_log.simulation.quorum_races  # noqa: F401
+from tests.turn_log.simulation import history_races, quorum_races, recovery_races  # noqa: F401
 from tests.turn_log.simulation.membership_races import MEMBERSHIP_RACES, SteppedCluster
 from tests.turn_log.simulation.mutations import MUTATIONS
 from tests.turn_log.simulation.races import RACES, ScriptedCluster
@@ -11,11 +11,11 @@ from tests.turn_log.simulation.search import find_violation
 
 SCRIPTED_MUTATIONS = {mutation: race for race in RACES for mutation in RACES[race]}
 MEMBERSHIP_MUTATIONS = [
-    (mutation, race)
-    for race, (_, mutations, _) in MEMBERSHIP_RACES.items()
-    for mutation in mutations
+    (mutation, *race) for race, (_, mutations) in MEMBERSHIP_RACES.items() for mutation in mutations
 ]
-RANDOM_MUTATIONS = sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS - dict(MEMBERSHIP_MUTATIONS).keys())
+RANDOM_MUTATIONS = sorted(
+    MUTATIONS.keys() - SCRIPTED_MUTATIONS - {mutation for mutation, *_ in MEMBERSHIP_MUTATIONS}
+)
 
 
 @pytest.mark.parametrize("first_seed", range(0, 300, 50))
@@ -23,12 +23,7 @@ def test_random_schedules_have_no_violation(first_seed):
     for seed in range(first_seed, first_seed + 50):
         violation, counts = find_violation(seed)
         assert violation is None, f"seed={seed}"
-        assert not counts["confirmations"], f"seed={seed}"
-
-
-def test_schedule_with_two_replaced_directories_loses_nothing_after_a_confirmation():
-    violation, counts = find_violation(1151)
-    assert (violation, counts["confirmations"]) == (None, 1)
+        assert not counts["recoveries"], f"seed={seed}"
 
 
 @pytest.mark.parametrize("first_seed", range(300, 400, 50))
@@ -36,7 +31,7 @@ def test_schedules_with_damaged_entries_have_no_violation(first_seed):
     for seed in range(first_seed, first_seed + 50):
         violation, counts = find_violation(seed, has_damage=True)
         assert violation is None, f"seed={seed}"
-        assert not counts["confirmations"], f"seed={seed}"
+        assert not counts["recoveries"], f"seed={seed}"
 
 
 @pytest.mark.parametrize("first_seed", range(400, 500, 50))
@@ -44,7 +39,7 @@ def test_schedules_with_paged_reads_have_no_violation(first_seed):
     for seed in range(first_seed, first_seed + 50):
         violation, counts = find_violation(seed, has_small_pages=True)
         assert violation is None, f"seed={seed}"
-        assert not counts["confirmations"], f"seed={seed}"
+        assert not counts["recoveries"], f"seed={seed}"
 
 
 @pytest.mark.parametrize("first_seed", range(500, 600, 25))
@@ -71,16 +66,15 @@ def test_scripted_race_fails_without_its_rule(mutation):
         ScriptedCluster().run_script(SCRIPTED_MUTATIONS[mutation])
 
 
-@pytest.mark.parametrize("race", MEMBERSHIP_RACES)
-def test_membership_race_has_no_violation(race):
-    _, _, replica_count = MEMBERSHIP_RACES[race]
-    for seed in range(20):
+@pytest.mark.parametrize(("race", "replica_count"), MEMBERSHIP_RACES)
+def test_membership_race_has_no_violation(race, replica_count):
+    for seed in range(20 if replica_count == 3 else 8):
         SteppedCluster(seed, replica_count).run_script(race)
 
 
-@pytest.mark.parametrize(("mutation", "race"), MEMBERSHIP_MUTATIONS)
-def test_membership_race_fails_without_its_rule(mutation, race):
-    violation, _, replica_count = MEMBERSHIP_RACES[race]
+@pytest.mark.parametrize(("mutation", "race", "replica_count"), MEMBERSHIP_MUTATIONS)
+def test_membership_race_fails_without_its_rule(mutation, race, replica_count):
+    violation, _ = MEMBERSHIP_RACES[race, replica_count]
     with MUTATIONS[mutation], pytest.raises(AssertionError, match=violation):
         SteppedCluster(0, replica_count).run_script(race)
 

@@ -19,10 +19,10 @@ from stickymoe.turn_log.core.records import (
     PURGED_HEAD,
     TOMBSTONE,
 )
-from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, ReplicaSet, ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.log_identity import LogIdentity
+from stickymoe.turn_log.reopening import create_replica
 from stickymoe.turn_log.scrubber import BUCKETS_PER_COMMIT, copy_store, verify_store
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from tests.support.disks import limit_file_size, read_file_bytes
@@ -133,7 +133,7 @@ def test_rejoining_node_erases_its_old_copy_in_bounded_transactions(log_file):
         )
         shard_map = replace(store.shard_map, version=store.shard_map.version + 1, shards=shards)
 
-        Replica("new", 1, store).install_shard_map(shard_map)
+        create_replica("new", "site", 1, store).install_shard_map(shard_map)
 
         assert list(store.iterate_keys()) == []
         assert statements.count("COMMIT") >= 10

@@ -20,13 +20,6 @@ def run_rebalance(
         list[str] | None,
         typer.Option("--lost", metavar="SITE", help="Replace a site without waiting for it."),
     ] = None,
-    accept_data_loss: Annotated[
-        bool,
-        typer.Option(
-            "--accept-data-loss",
-            help="Give up the turns and deletions that only --lost sites or replaced disks hold.",
-        ),
-    ] = False,
 ) -> None:
     """Spread the log shards evenly over the sites. Safe to interrupt and to run again."""
     from stickymoe.cluster.drain_requests import request_drain
@@ -36,12 +29,7 @@ def run_rebalance(
         rebalance_shards,
     )
 
-    request = RebalanceRequest(
-        tuple(retiring_sites or ()),
-        tuple(lost_sites or ()),
-        accept_data_loss,
-        recover_all_shards=accept_data_loss and not lost_sites,
-    )
+    request = RebalanceRequest(tuple(retiring_sites or ()), tuple(lost_sites or ()))
     cluster = load_cluster_file(cluster_file)
     if not lost_sites:  # A lost site must be replaced before any node restarts.
         asyncio.run(check_rebalance_targets(cluster, request.retiring_sites))

@@ -47,7 +47,7 @@ def _is_healthy(status: NodeStatus, required_names: set[str]) -> bool:
         and status["forecast"] is not None
         and not status.get("unconnected_expert_nodes")
         and not status.get("key_reload_error")
-        and not status.get("unmerged_shards")
+        and not status["turn_log"].get("needs_recovery")
         and not _find_unknown_holders(status)
     )
 
@@ -99,20 +99,15 @@ def _list_problems(status: NodeStatus) -> list[str]:
     if log.get("is_frozen"):
         problems.append("the turn log is frozen: once every node runs, run `stickymoe recover`")
     problems += (_describe_kept_file(name, status) for name in log.get("kept_files", ()))
-    if log.get("needs_confirmation"):
-        from stickymoe.turn_log.core.directory_trust import CONFIRMATION_HINT
+    if log.get("needs_recovery"):
+        from stickymoe.turn_log.synchronizer import RECOVERY_HINT
 
-        problems.append(CONFIRMATION_HINT)
-    if shard_count := status.get("unmerged_shards"):
-        problems.append(
-            f"{shard_count} log shards have an unfinished recovery; before you restore a backup, "
-            "run `stickymoe rebalance`, with --lost or --retire for each excluded site"
-        )
+        problems.append(RECOVERY_HINT)
     if unknown_names := _find_unknown_holders(status):
         problems.append(
             f"its shard map names {', '.join(sorted(unknown_names))}, which its configuration "
             "lacks. Update its files or, if all nodes were restored from before that site's "
-            "removal, run `stickymoe rebalance --lost SITE --accept-data-loss`"
+            "removal, run `stickymoe recover`"
         )
     if status["unreachable_nodes"]:
         problems.append(f"cannot reach {', '.join(status['unreachable_nodes'])}")

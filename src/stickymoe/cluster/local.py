@@ -38,6 +38,7 @@ from stickymoe.turn_log.recovery_schema import RecoveryOptions
 
 READY_TIMEOUT_S = 600.0
 CATCH_UP_TIMEOUT_S = 30.0
+RECOVERY_DELAY_S = 2.0
 STOP_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.05
 LOG_TAIL_BYTES = 4096
@@ -80,19 +81,23 @@ class LocalCluster:
                 on_progress(f"Upgraded the turn log of {name}")
         self.start_nodes(self.nodes)
         self.wait_until_ready(self.nodes)
-        try:
-            if not self._wait_for_catch_up(0) and self._recover_log(on_progress):
-                if self._wait_for_catch_up(CATCH_UP_TIMEOUT_S):
-                    _run_coroutine(finish_upgrade(self.description))
-            else:
-                self._wait_for_catch_up(CATCH_UP_TIMEOUT_S)
-        except UsageError as error:
-            on_progress(f"warning: see `stickymoe recover` and `stickymoe status`: {error}")
+        deadline, refusal = time.monotonic() + CATCH_UP_TIMEOUT_S, None
+        while not self._wait_for_catch_up(RECOVERY_DELAY_S) and time.monotonic() < deadline:
+            try:
+                self._recover_log(on_progress)
+                refusal = None
+            except UsageError as error:  # A node may also have yet to connect to its peers.
+                refusal = f"warning: run `stickymoe recover`, which reports: {error}"
+        if refusal is not None and not self._wait_for_catch_up(0):
+            on_progress(refusal)
         self.write_cluster_file()
 
-    def _recover_log(self, on_progress: Callable[[str], object]) -> bool:
+    def _recover_log(self, on_progress: Callable[[str], object]) -> None:
         options = RecoveryOptions(secrets.token_hex(8), only_if_blocked=True)
-        return _run_coroutine(recover_cluster(self.description, options, on_progress)).timeline > 0
+        if _run_coroutine(recover_cluster(self.description, options, on_progress)).timeline:
+            on_progress("Recovered the turn log")
+            if self._wait_for_catch_up(CATCH_UP_TIMEOUT_S):
+                _run_coroutine(finish_upgrade(self.description))
 
     def _wait_for_catch_up(self, timeout_s: float) -> bool:
         deadline = time.monotonic() + timeout_s

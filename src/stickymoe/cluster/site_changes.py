@@ -155,8 +155,6 @@ async def rebalance_shards(
                 unsettled_sites = {}  # A node may be restarting with new files.
             elif status.is_complete:
                 return status
-            elif status.recovered_shards == status.shard_count:
-                request = replace(request, recover_all_shards=False)
             if status is not None and status != previous_status:
                 on_progress(_describe_status(status, lost_nodes))
                 previous_status = status
@@ -190,19 +188,13 @@ async def erase_caches(
 
 
 def _describe_status(status: RebalanceStatus, lost_nodes: set[str]) -> str:
-    text = f"shard map {status.map_version}: "
-    if status.recovered_shards:
-        return (
-            f"{text}{status.recovered_shards} of {status.shard_count} shards continue from their "
-            "surviving replicas; turns and deletions that only lost disks held are gone"
-        )
-    text += f"{status.moving_shards} shards moving"
+    text = f"shard map {status.map_version}: {status.moving_shards} shards moving"
     if status.waiting_for:
         text += f"; waiting for {', '.join(status.waiting_for)}"
     if needed_nodes := sorted(lost_nodes.intersection(status.waiting_for)):
         text += (
             ". A node that restarted or is damaged must catch up from the lost "
             f"{', '.join(needed_nodes)}: "
-            "start that node, with an empty disk if need be, or use --accept-data-loss"
+            "start that node, with an empty disk if need be, or run `stickymoe recover --lost`"
         )
     return text

@@ -128,6 +128,22 @@ class Transport:
             message = f"node {node} did not answer {method.name} within {timeout_s:.1f} s"
             raise PeerUnavailableError(message) from None
 
+    async def call_on_new_connection(
+        self, node: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float
+    ) -> ResponseT:
+        """Like `call`, at the address to which the host of `node` resolves now."""
+        peer = self._get_active_peer(node)
+        connection = OutgoingConnection(
+            self._context, peer, self._client_tls_context, self.resolver
+        )
+        try:
+            return await asyncio.wait_for(connection.call(method, request, None), timeout_s)
+        except TimeoutError:
+            message = f"node {node} did not answer {method.name} within {timeout_s:g} s"
+            raise PeerUnavailableError(message) from None
+        finally:
+            connection.close("its only call has ended")
+
     async def call_stream(
         self,
         node: str,

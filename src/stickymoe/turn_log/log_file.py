@@ -8,6 +8,8 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.marks import create_recovered_marks
+from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.data_directory import (
     COPY_FILE_NAME,
@@ -212,7 +214,11 @@ class LogFile:
         """Close both stores, replace the file atomically with `copy`, and open it."""
         copy.commit_shard_map(store.shard_map)
         copy.commit_fences(store.fences)
-        copy.commit_metadata(store.metadata)
+        has_lost_keys = copy.digests.shards != store.digests.shards
+        is_frozen = store.metadata.is_frozen(store.shard_map)  # Otherwise the replica records it.
+        copy.commit_metadata(
+            store.metadata.mark_salvaged() if has_lost_keys and is_frozen else store.metadata
+        )
         store.reset_wal()  # The old file's WAL must never apply to the new file.
         store.close()
         self.rename_copy(copy)
@@ -255,6 +261,9 @@ class LogFile:
                 load_start_cache(store, start_cache)
             is_new = store.shard_map == UNKNOWN_SHARD_MAP and not self.list_quarantined()
             if is_new and (shard_map := self._create_initial_map()) != UNKNOWN_SHARD_MAP:
+                if not self._corrupt_path.exists():
+                    marks = create_recovered_marks(store.directory_id, shard_map.shards)
+                    store.commit_metadata(ReplicaMetadata(marks=marks))
                 store.commit_shard_map(shard_map)
             if self._corrupt_path.exists():
                 self._salvage_file(store)
@@ -285,6 +294,7 @@ class LogFile:
             with translate_errors(), open_pages(path) as pages:
                 for _ in copy_intact_records(pages, store):
                     pass
+                store.commit_metadata(store.metadata.mark_salvaged())
         except UnavailableError as error:
             raise UnavailableError(
                 f"cannot salvage {path}: {error}; repair the disk or free space on it, "

@@ -121,7 +121,7 @@ class MovedShardEraser:
         while True:
             pause_s, start_s = POLL_INTERVAL_S, time.monotonic()
             with suppress(RetryableError):
-                shards = await self._environment.run_on_replica(_list_moved_shards)
+                shards = await self._environment.run_on_replica(Replica.list_moved_shards)
                 query = StoredPurgeQuery(shards, before_id)
                 page = await self._transport.call(node, LIST_STORED_PURGES, query, CALL_TIMEOUT_S)
                 pause_s = min(pause_s, time.monotonic() - start_s)  # Leaves time for votes.
@@ -135,7 +135,7 @@ class MovedShardEraser:
 
     async def _erase_keys(self, keys: list[str]) -> None:
         run_on_replica = self._environment.run_on_replica
-        moved_shards = await run_on_replica(_list_moved_shards) if keys else set()
+        moved_shards = await run_on_replica(Replica.list_moved_shards) if keys else set()
         keys = [key for key in keys if self._environment.shard_map.get_shard(key) in moved_shards]
         for offset in range(0, len(keys), PAGE_ERASE_COUNT):
             await run_on_replica(_erase_moved_keys, keys[offset : offset + PAGE_ERASE_COUNT])
@@ -148,23 +148,17 @@ def _list_stored_purges(replica: Replica, query: StoredPurgeQuery) -> StoredPurg
     return StoredPurgePage([key for key in keys if get_shard(key) in query.shards], before_id)
 
 
-def _list_moved_shards(replica: Replica) -> set[int]:
-    return (
-        set() if replica.is_frozen else replica.store.digests.shards.keys() - replica.shards.keys()
-    )
-
-
 def _list_members_of_moved_shards(replica: Replica) -> set[str]:
     shards = replica.store.shard_map.shards
     return {
         node
-        for shard in shards.keys() & _list_moved_shards(replica)
+        for shard in shards.keys() & replica.list_moved_shards()
         for node in shards[shard].members
     }
 
 
 def _erase_moved_keys(replica: Replica, keys: Iterable[str]) -> None:
-    get_shard, moved_shards = replica.store.shard_map.get_shard, _list_moved_shards(replica)
+    get_shard, moved_shards = replica.store.shard_map.get_shard, replica.list_moved_shards()
     for key in keys:
         if get_shard(key) in moved_shards and replica.store.get_head(key) != EMPTY_HEAD:
             replica.store.put_head(key, EMPTY_HEAD)

@@ -7,8 +7,6 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, TypeGuard, cast
 
-from msgspec.structs import replace
-
 from stickymoe.errors import BusyError, ServiceError, UnavailableError
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc.methods import Method
@@ -27,7 +25,6 @@ from stickymoe.turn_log.core.messages import (
     Read,
     ReadEntries,
     Register,
-    Registration,
     ReplicaReport,
     Request,
     ResponseT,
@@ -37,7 +34,6 @@ from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.process_order import ProcessOrder, read_boot_clock
 from stickymoe.turn_log.read_queue import ReadQueue
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
@@ -47,7 +43,7 @@ CALL_TIMEOUT_S = 3.0
 SMALL_ACCEPT_BYTES = 16 << 10
 BACKOFF_UNIT_S = 0.002
 CONGESTED_CALL_DELAY_S = 0.5
-_LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport)
+_LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport, Register)
 
 METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
     request_type: Method(
@@ -69,28 +65,25 @@ class NodeEnvironment:
         self._worker = worker
         self._ballots = BallotFactory(create_incarnation())
         self._remembered_map = UNKNOWN_SHARD_MAP
-        self._recovery_version = UNKNOWN_SHARD_MAP, 0
+        self._remembering_incarnation = 0
         self.tasks = TaskSet()
         self.reads = ReadQueue()
         self.full_queue_times_s: dict[str, float] = {}
         """When each replica last refused a request because of its load, by `time.monotonic`."""
         self.transfers = TransferLimiter()
-        self.process_order = ProcessOrder(transport)
 
     @property
     def shard_map(self) -> ShardMap:
-        stored_map, remembered_map = self._worker.status.shard_map, self._remembered_map
-        return remembered_map if remembered_map.version > stored_map.version else stored_map
+        status, remembered_map = self._worker.status, self._remembered_map
+        is_newer = remembered_map.version > status.shard_map.version
+        # A quarantine or a recovery ends the history to which the remembered map belongs.
+        is_valid = status.incarnation == self._remembering_incarnation
+        return remembered_map if is_newer and is_valid else status.shard_map
 
     def remember_shard_map(self, shard_map: ShardMap) -> None:
         if shard_map.version > self.shard_map.version:
             self._remembered_map = shard_map
-
-    def get_recovery_version(self) -> int:
-        """Cache `ShardMap.get_recovery_version`, which visits every shard."""
-        if (shard_map := self.shard_map) is not self._recovery_version[0]:
-            self._recovery_version = shard_map, shard_map.get_recovery_version()
-        return self._recovery_version[1]
+            self._remembering_incarnation = self._worker.status.incarnation
 
     def limit_large_reads(self, key: str) -> AbstractAsyncContextManager[None]:
         return self.transfers.limit_large_reads(key)
@@ -101,9 +94,12 @@ class NodeEnvironment:
         link = self._transport.get_link_state(self._transport.config.get_node(node).site)
         return (link.rtt_ns + READ_PAGE_BYTES * link.ns_per_byte) / 1e9
 
+    def read_clock_us(self) -> int:
+        return time.time_ns() // 1000
+
     def create_ballot(self, minimum_round: int) -> Ballot:
         # The clock lets a first prepare outbid an unknown earlier ballot. Skew costs one retry.
-        return self._ballots.create_ballot(max(minimum_round, time.time_ns() // 1000))
+        return self._ballots.create_ballot(max(minimum_round, self.read_clock_us()))
 
     async def back_off(self, attempt: int) -> None:
         await asyncio.sleep(random.uniform(0, BACKOFF_UNIT_S * 2**attempt))
@@ -114,19 +110,10 @@ class NodeEnvironment:
         return await self._worker.run_job(lambda replica: function(replica, *arguments))
 
     async def call(self, node: str, request: Request[ResponseT]) -> ResponseT:
-        if isinstance(request, Register):
-            return cast(ResponseT, await self._send_registration(node, request))
         if _is_transfer(request):
             async with self.transfers.limit_calls(node, request.key, isinstance(request, Accept)):
                 return cast(ResponseT, await self._send_request(node, request, is_large=True))
         return await self._send_request(node, request, isinstance(request, _LARGE_REQUEST_TYPES))
-
-    async def _send_registration(self, node: str, request: Register) -> Registration:
-        request_time_s, order = read_boot_clock(), self.process_order
-        request = replace(request, process=order.get_age())
-        response = await self._send_request(node, request, is_large=True)
-        order.starts.check_response(node, response, request_time_s, read_boot_clock())
-        return response
 
     async def _send_request(
         self, node: str, request: Request[ResponseT], is_large: bool

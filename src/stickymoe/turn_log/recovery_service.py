@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.25
 COMMIT_POLL_INTERVAL_S = 2.0
+SALVAGE_TIMEOUT_S = 600.0
 POLLED_NODE_COUNT = 4
 
 _METHODS: dict[type[Any], Method[Any, Any]] = {
@@ -139,7 +140,7 @@ class RecoveryService:
                     metadata = await self._worker.run_job(lambda replica: replica.store.metadata)
                     peers = random.sample(names, min(len(names), POLLED_NODE_COUNT))
                     timelines = await self.gather(map(self._fetch_timeline, peers))
-                    if metadata.next_map is not None and metadata.attempt in timelines:
+                    if metadata.is_verified() and metadata.attempt in timelines:
                         await self.call(self._name, messages.Commit(metadata.attempt))
 
     async def finish_upgrade(self) -> None:
@@ -161,7 +162,16 @@ class RecoveryService:
         run_request = partial(handle_request, self._name, self._disk, request)
         if isinstance(request, messages.WriteLogs):  # These share their commits.
             return await self._worker.run_job(lambda _replica: run_request())
+        if isinstance(request, messages.ListFiles):
+            await self._wait_for_salvage()
         return await self._worker.run_between_batches(run_request)
+
+    async def _wait_for_salvage(self) -> None:
+        """A damaged head would fail the comparison. A frozen file is salvaged without delay."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(SALVAGE_TIMEOUT_S):
+                while self._worker.status.is_frozen and self._worker.status.is_damaged:
+                    await asyncio.sleep(POLL_INTERVAL_S)
 
     async def call(self, node: str, request: messages.RecoveryRequest[ResponseT]) -> ResponseT:
         try:

@@ -18,7 +18,7 @@ from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.disk_thread import DiskThread
 from stickymoe.turn_log.log_file import LogFile
-from stickymoe.turn_log.reopening import resume_replica
+from stickymoe.turn_log.reopening import create_replica, resume_replica
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from stickymoe.turn_log.statistics import LogStatistics
@@ -52,6 +52,7 @@ class ReplicaStatus(NamedTuple):
     write_error: str | None = None
     has_residue: bool = False
     is_frozen: bool = False
+    needs_recovery: bool = False
 
 
 class _QueuedJob(NamedTuple):
@@ -71,7 +72,7 @@ class ReplicaWorker:
     No result is released before the batch is durable, so no response shows an unsynced write.
     """
 
-    def __init__(self, name: str, log_file: LogFile) -> None:
+    def __init__(self, name: str, log_file: LogFile, site: str = "") -> None:
         self.status = ReplicaStatus()
         self.on_status_change: Callable[[ReplicaStatus], None] = lambda previous: None
         self.on_purge: Callable[[set[str]], None] = lambda keys: None
@@ -79,6 +80,7 @@ class ReplicaWorker:
         self.batch_count = 0
         self.batch_time_s = 0.0
         self._name = name
+        self._site = site
         self._log_file = log_file
         self._thread = DiskThread("turn-log")
         self._queue: list[_QueuedJob] = []
@@ -180,7 +182,7 @@ class ReplicaWorker:
 
     def restart_replica(self) -> None:
         """Forget all state in memory, as a new process would. Needs `run_between_batches`."""
-        self._replica = self._latest_replica = Replica(self._name, create_incarnation(), self.store)
+        self._replica = self._latest_replica = self._create_replica()
 
     def quarantine_store(self) -> None:
         """Continue on an empty file. Needs `run_between_batches`."""
@@ -307,6 +309,7 @@ class ReplicaWorker:
             self.store.write_error,
             self.store.has_residue or is_damaged,
             replica.is_frozen,
+            replica.needs_recovery or replica.monitor.has_earlier_timeline(),
         )
 
     def _run_batches(self, jobs: list[Job], time_limit_s: float) -> list[Any]:
@@ -338,7 +341,7 @@ class ReplicaWorker:
         """Damage fails only the transactions that read it. `Scrubber` repairs the file."""
         try:
             with translate_errors():
-                replica = self._replica or self._open_replica()
+                replica = self._get_current_replica()
                 self.store.on_purge = self._purged_keys.append
                 try:
                     if self.store.write_error:
@@ -359,10 +362,27 @@ class ReplicaWorker:
             raise UnavailableError(f"the turn log of {self._name} is corrupt: {error}") from error
         return results
 
+    def _create_replica(self) -> Replica:
+        return create_replica(self._name, self._site, create_incarnation(), self.store)
+
+    def _get_current_replica(self) -> Replica:
+        """Open the file, and replace a replica whose file is stale or that may rejoin."""
+        replica = self._replica or self._open_replica()
+        if (reason := replica.monitor.stale_reason) is not None:
+            fields = {"path": str(self._log_file.path), "reason": reason}
+            logger.warning("turn log is stale, and is quarantined", extra=fields)
+            self.quarantine_store()
+        elif replica.needs_restart:
+            logger.warning("turn log rejoins: its peers reach this process at the node's address")
+            self.restart_replica()
+        assert self._replica is not None
+        self._replica.is_fenced |= replica.is_fenced and not replica.needs_restart
+        return self._replica
+
     def _open_replica(self) -> Replica:
         if self._latest_replica is None:
             self.store = self._log_file.open_store()
-            replica = Replica(self._name, create_incarnation(), self.store)
+            replica = self._create_replica()
         else:
             self.store = self._reopen_store()
             replica = resume_replica(self._latest_replica, self.store, create_incarnation())

@@ -160,6 +160,8 @@ class Scrubber:
     async def _check_peers_can_write(self) -> set[str]:
         """Return the peers from which the damaged shards would have to catch up."""
         worker = self._worker
+        if worker.status.is_frozen:  # A recovery waits for the salvage, and then repairs the file.
+            return set()
         shards = await worker.run_between_batches(worker.find_damaged_shards)
         name, all_shards = self._environment.name, worker.status.shard_map.shards
         held = {shard: all_shards.get(shard, NO_REPLICAS) for shard in shards}

@@ -14,11 +14,14 @@ from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
+from stickymoe.turn_log.address_checker import AddressChecker
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
 from stickymoe.turn_log.core.messages import (
     ExchangeMaps,
+    ExchangeMarks,
     Fetch,
+    FindProcess,
     ListHeads,
     Read,
     Register,
@@ -41,6 +44,7 @@ from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import LogIdentity, read_authority_id
 from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
 from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, METHODS, NodeEnvironment
+from stickymoe.turn_log.quarantine_eraser import QuarantineEraser
 from stickymoe.turn_log.recovery_service import RecoveryService, get_locations
 from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.scrubber import Scrubber
@@ -59,7 +63,7 @@ from stickymoe.turn_log.watch_server import WatchServer
 
 MAX_DIALOGUE_BYTES = 16 << 20
 OPERATION_TIMEOUT_S = 5.0
-# Longer than a read of the map whose every attempt times out, which a recovery must outlast.
+# Longer than a read of the map whose every attempt times out.
 REBALANCE_STEP_TIMEOUT_S = 45.0
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
@@ -68,7 +72,7 @@ PEER_MAP_INTERVAL_S = 5.0
 
 
 class HistoryToken(NamedTuple):
-    """Identifies the first `length` payloads of a log, and the last accepted data loss."""
+    """Identifies the first `length` payloads of a log, and the last recovery."""
 
     length: int
     digest: bytes
@@ -92,7 +96,7 @@ class DialogueLog:
     def payloads(self) -> list[bytes]:
         """The decided payloads seen by this view's calls.
 
-        The list only grows, until a deletion or an accepted data loss empties it.
+        The list only grows, until a deletion or a recovery empties it.
         """
         return [entry.payload for entry in self._get_snapshot().entries]
 
@@ -186,7 +190,7 @@ class DialogueLog:
         return self._snapshot if self._shared.is_valid(self._snapshot) else EMPTY_SNAPSHOT
 
     def _create_history_token(self, entries: list[Entry]) -> HistoryToken:
-        recovery_version = self._environment.get_recovery_version()
+        recovery_version = self._environment.shard_map.get_recovery_version()
         return HistoryToken(len(entries), get_last_digest(entries), recovery_version)
 
 
@@ -218,7 +222,8 @@ class TurnLog:
         self._peer_shard_map = UNKNOWN_SHARD_MAP
         identity = LogIdentity(read_authority_id(config.ca_file), config.name)
         self._log_file = LogFile(config.data_dir, identity, create_initial_map)
-        self._worker = ReplicaWorker(config.name, self._log_file)
+        self._worker = ReplicaWorker(config.name, self._log_file, config.address.site)
+        self._addresses = AddressChecker(transport, self._worker)
         self._environment = NodeEnvironment(config.name, transport, self._worker)
         self.recovery = RecoveryService(transport, self._worker, self._log_file)
         self.abstentions = Abstentions(membership, self._worker)
@@ -230,8 +235,10 @@ class TurnLog:
         )
         recent_purges = RecentPurges(transport)
         self._eraser = MovedShardEraser(self._environment, transport)
+        self._quarantine_eraser = QuarantineEraser(self._environment, self._worker, self._log_file)
 
         def publish_purges(keys: set[str]) -> None:
+            self._quarantine_eraser.add_purged_keys(keys)
             recent_purges.add_keys(keys)
             self._watch_server.notify_watchers(keys)
 
@@ -272,6 +279,7 @@ class TurnLog:
         self._membership.subscribe_liveness(self._handle_liveness_change)
         tasks.spawn_essential_task(self.recovery.commit_periodically())
         tasks.spawn_essential_task(self._eraser.erase_periodically())
+        tasks.spawn_essential_task(self._quarantine_eraser.erase_periodically())
         tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
         await asyncio.gather(self._synchronizer.start(), self._scrubber.start())
 
@@ -289,12 +297,12 @@ class TurnLog:
         return replace(
             statistics,
             has_residue=statistics.has_residue or self._eraser.has_moved_shards,
-            needs_confirmation=self._synchronizer.needs_confirmation,
+            needs_recovery=self._synchronizer.needs_recovery,
         )
 
     def get_recovery_version(self) -> int:
-        """Return the version of the last shard map that accepted a data loss, or 0."""
-        return self._environment.get_recovery_version()
+        """Return the timeline if it began with a recovery, or 0."""
+        return self._environment.shard_map.get_recovery_version()
 
     async def list_keys(self, shard: int) -> set[str]:
         """Return at least the keys of `shard` that have payloads. Raises UnavailableError."""
@@ -342,8 +350,6 @@ class TurnLog:
         self,
         retiring_sites: Collection[str] = (),
         lost_sites: Collection[str] = (),
-        accept_data_loss: bool = False,
-        recover_all_shards: bool = False,
     ) -> RebalanceStatus:
         """Take one step toward an even spread of the shards over the other configured sites.
 
@@ -355,7 +361,7 @@ class TurnLog:
         retiring = {node for node in known if known[node].site in retiring_sites}
         lost = {node for node in known if known[node].site in lost_sites}
         targets = {node: known[node] for node in configured.keys() - retiring - lost}
-        goal = RebalanceGoal(targets, retiring, lost, accept_data_loss, recover_all_shards)
+        goal = RebalanceGoal(targets, retiring, lost)
         try:
             async with asyncio.timeout(REBALANCE_STEP_TIMEOUT_S):
                 return await advance_shard_map(self._environment, goal)
@@ -381,8 +387,9 @@ class TurnLog:
         def find_vote(votes: list[Vote]) -> Vote | None:
             return next((vote for vote in votes if vote.generation is not None), None)
 
-        recovery_epoch = self.shard_map.get_recovery_epoch(key)
-        requests = dict.fromkeys(nodes, Read(key, start_index=None, recovery_epoch=recovery_epoch))
+        requests = dict.fromkeys(
+            nodes, Read(key, start_index=None, timeline=self.shard_map.timeline)
+        )
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 return find_vote(
@@ -414,30 +421,27 @@ class TurnLog:
         raise UnavailableError(f"node {self._environment.name} is still opening its turn log")
 
     async def _call_local_replica(self, peer: str, request: Request[Any]) -> Any:
-        environment = self._environment
+        if isinstance(request, FindProcess):
+            return await self._addresses.is_at_address(request.node, request.incarnation, False)
         if not isinstance(request, Register):
             return await self._run_peer_request(peer, request)
         self._synchronizer.handle_registration(peer, request.incarnation)
-        if is_replaced := await self._is_replaced(request):
-            request = replace(request, generations={})
-        response = await self._run_peer_request(peer, request)
-        process = environment.process_order.get_age()
-        return replace(response, is_replaced=is_replaced, process=process)
+        # Only a request with a token can raise a fence.
+        if request.fence_token is None or await self._addresses.is_at_address(
+            request.node, request.incarnation, may_reuse_connection=True
+        ):
+            return await self._run_peer_request(peer, request)
+        response = await self._run_peer_request(peer, replace(request, generations={}))
+        return replace(response, is_replaced=True)
 
     async def _run_peer_request(self, peer: str, request: Request[Any]) -> Any:
         """A peer's catch-up precedes the votes, which are late anyway if they have a backlog."""
-        is_sync_step = isinstance(request, Register | ListHeads | Fetch)
+        is_sync_step = isinstance(request, ExchangeMarks | Register | ListHeads | Fetch)
         if is_sync_step and self.abstentions.get_shard_mask(peer):
             return await self._worker.run_request(
                 lambda replica: replica.handle_request(request), is_urgent=True
             )
         return await self._environment.call(self._environment.name, request)
-
-    async def _is_replaced(self, request: Register) -> bool:
-        """Only a request with a token can raise a fence."""
-        order = self._environment.process_order
-        has_token = request.fence_token is not None
-        return has_token and await order.has_later_process(request.node, request.process)
 
     def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
         if is_alive:

@@ -63,12 +63,12 @@ class SharedProposer:
 
     def is_valid(self, snapshot: LogSnapshot) -> bool:
         """Return False if a data loss may have removed entries of `snapshot` from the log."""
-        return snapshot.reset_count == self.proposer.reset_count and self._has_current_epoch()
+        return snapshot.reset_count == self.proposer.reset_count and self._has_current_timeline()
 
     def select_append_operation(self, parents: list[Entry], payload: bytes) -> Operation:
         """Return an operation that decides the slot after `parents`, and gives a fresh snapshot."""
         is_decided = self.proposer.is_deleted or len(self.proposer.entries) > len(parents)
-        if is_decided and self._has_current_epoch():
+        if is_decided and self._has_current_timeline():
             return self.proposer.read
         return partial(self._append_after, parents, payload)
 
@@ -101,8 +101,8 @@ class SharedProposer:
             if self._environment.full_queue_times_s.get(node, -math.inf) >= since_s:
                 raise LogQueueError(f"the turn log replica {node} is overloaded") from None
 
-    def _has_current_epoch(self) -> bool:
-        return self.proposer.recovery_epoch == self.proposer.get_current_recovery_epoch()
+    def _has_current_timeline(self) -> bool:
+        return self.proposer.timeline == self.proposer.get_current_timeline()
 
     async def _append_after(self, parents: list[Entry], payload: bytes) -> None:
         digest = get_last_digest(self.proposer.entries[: len(parents)])
@@ -150,7 +150,7 @@ class SharedProposer:
         proposer = self.proposer
         async with self._lock:
             del self._queued[operation]
-            if not self._has_current_epoch():
+            if not self._has_current_timeline():
                 proposer.reset_history()
             try:
                 await (self._read_in_order() if operation == proposer.read else operation())

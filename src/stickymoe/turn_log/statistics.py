@@ -21,8 +21,8 @@ class LogStatistics(msgspec.Struct, frozen=True, kw_only=True):
     """The file waits for `stickymoe recover`, after an upgrade or an interrupted recovery."""
     kept_files: list[str] = []
     """The quarantined, original and unreadable logs in the data directory."""
-    needs_confirmation: bool = False
-    """Some shards wait for `rebalance --accept-data-loss`: see core/directory_trust.py."""
+    needs_recovery: bool = False
+    """Some shards may lack saved turns, and wait for `stickymoe recover`."""
 
     @property
     def disk_state(self) -> str | None:

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.catch_up import sync_from_peer
-from stickymoe.turn_log.core.directory_trust import CONFIRMATION_HINT
+from stickymoe.turn_log.core.mark_exchange import survey_nodes
 from stickymoe.turn_log.core.messages import GetProgress
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -26,6 +26,12 @@ FIRST_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 2.0
 START_TIMEOUT_S = 10.0
 SEED_NODE_COUNT = 4
+# A starting node asks its peers for their marks, and this many others: its map may be stale.
+SURVEYED_NODE_COUNT = 16
+RECOVERY_HINT = (
+    "some log shards may lack saved turns, because a quorum of their disks is empty, copied or "
+    "old; return the disks on which they last voted if you can, and run `stickymoe recover`"
+)
 
 
 @dataclass
@@ -43,7 +49,8 @@ class Synchronizer:
         worker: ReplicaWorker,
         list_other_nodes: Callable[[], Sequence[str]],
     ) -> None:
-        self.needs_confirmation = False
+        self._survey_lock = asyncio.Lock()
+        self._surveyed_incarnation = 0
         self._environment = environment
         self._worker = worker
         self._list_other_nodes = list_other_nodes
@@ -52,6 +59,10 @@ class Synchronizer:
         self._has_synced = False
         self._has_started_without_map = False
 
+    @property
+    def needs_recovery(self) -> bool:
+        return self._worker.status.needs_recovery
+
     async def start(self) -> None:
         """Return once this node and each reachable peer have caught up from each other.
 
@@ -59,6 +70,8 @@ class Synchronizer:
         Catch-up that takes longer than START_TIMEOUT_S continues in the background.
         """
         deadline_s = asyncio.get_running_loop().time() + START_TIMEOUT_S
+        with suppress(UnavailableError):
+            await self._survey_nodes()
         if not self._worker.status.peers:
             with suppress(TimeoutError):  # These passes also copy the shards of the fetched map.
                 await asyncio.wait_for(self._fetch_shard_map(), START_TIMEOUT_S)
@@ -97,10 +110,22 @@ class Synchronizer:
             self._environment.tasks.spawn_task(self._run_passes(peer))
 
     def handle_registration(self, peer: str, incarnation: int) -> None:
-        """End the retry delay of a failed pass if `peer` has just started."""
-        if peer in self._pending and self._seen_incarnations.get(peer) != incarnation:
-            self._pending[peer].retry_now.set()
+        """End all retry delays if `peer` has just started: other sources may have awaited it."""
+        if self._seen_incarnations.get(peer) != incarnation:
+            for sync in self._pending.values():
+                sync.retry_now.set()
         self._seen_incarnations[peer] = incarnation
+
+    def _sample_other_nodes(self, count: int) -> list[str]:
+        nodes = [node for node in self._list_other_nodes() if node not in self._worker.status.peers]
+        return random.sample(nodes, min(len(nodes), count))
+
+    async def _survey_nodes(self) -> None:
+        async with self._survey_lock:
+            if (status := self._worker.status).incarnation != self._surveyed_incarnation:
+                nodes = [*status.peers, *self._sample_other_nodes(SURVEYED_NODE_COUNT)]
+                await survey_nodes(self._environment, nodes)
+                self._surveyed_incarnation = status.incarnation
 
     def _request_all_syncs(self) -> None:
         for peer in self._worker.status.peers:
@@ -115,6 +140,10 @@ class Synchronizer:
         is_reopened = status.incarnation != previous.incarnation
         if has_new_map or has_caught_up or has_new_damage or is_reopened:
             self._request_all_syncs()
+        if is_reopened and not (status.peers or status.is_frozen):
+            self._environment.tasks.spawn_task(self._fetch_shard_map())
+        if status.needs_recovery and not previous.needs_recovery:
+            logger.error("turn log needs a recovery", extra={"reason": RECOVERY_HINT})
         if has_caught_up:
             logger.info("turn log caught up", extra={"map_version": status.shard_map.version})
 
@@ -129,7 +158,7 @@ class Synchronizer:
         return False
 
     async def _wait_for_blocked_syncs(self, nodes: set[str]) -> None:
-        """Two peers in new directories catch up from each other only after this node's start."""
+        """Two starting peers catch up from each other only after this node's start."""
 
         async def wait_for_node(node: str) -> None:
             with suppress(UnavailableError):
@@ -151,7 +180,6 @@ class Synchronizer:
                 sync.retry_now.clear()
                 error = await self._try_pass(peer)
                 self._has_synced |= error is None
-                await self._update_needs_confirmation()
                 is_awaited = await self._request_awaited_syncs(peer)
                 if error is None and not is_awaited:
                     continue
@@ -164,13 +192,6 @@ class Synchronizer:
                 delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
         finally:
             del self._pending[peer]
-
-    async def _update_needs_confirmation(self) -> None:
-        with suppress(UnavailableError):
-            is_needed = await self._worker.run_job(lambda replica: replica.needs_confirmation)
-            if is_needed and not self.needs_confirmation:
-                logger.error("turn log needs a confirmation", extra={"reason": CONFIRMATION_HINT})
-            self.needs_confirmation = is_needed
 
     async def _request_awaited_syncs(self, peer: str) -> bool:
         """Return whether `peer` is still awaited. A pass can void earlier ones with other peers."""
@@ -185,6 +206,7 @@ class Synchronizer:
         """Return the error message of a failed pass."""
         async with contain_failure("sync turn log", backoff_s=0):
             try:
+                await self._survey_nodes()
                 await sync_from_peer(self._environment, peer)
             except UnavailableError as error:
                 return error.message
@@ -198,9 +220,7 @@ class Synchronizer:
 
     async def _fetch_shard_map(self) -> None:
         """Follow the map of random nodes. Each peer has its own passes."""
-        nodes = [node for node in self._list_other_nodes() if node not in self._worker.status.peers]
-        seeds = random.sample(nodes, min(len(nodes), SEED_NODE_COUNT))
-        await asyncio.gather(*map(self._try_pass, seeds))
+        await asyncio.gather(*map(self._try_pass, self._sample_other_nodes(SEED_NODE_COUNT)))
 
     async def _repair_periodically(self) -> None:
         """Compare digests with one peer at a time."""

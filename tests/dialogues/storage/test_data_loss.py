@@ -15,7 +15,6 @@ from tests.support.configs import create_nearest_home_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, verify_history
 from tests.support.disks import read_file_bytes
 from tests.support.waiting import wait_until
-from tests.turn_log.test_rebalance import rebalance_until_complete
 
 
 class DataLoss:
@@ -41,7 +40,8 @@ class DataLoss:
             await node.stop()
         await self.lagging.start()
         lost_sites = [node.site for node in self.lost]
-        await rebalance_until_complete(self.other, lost_sites=lost_sites, accept_data_loss=True)
+        recovery = self.other.log.recovery.create_recovery(lost_sites, accept_data_loss=True)
+        await recovery.run_phases()
         survivors = self.home, self.other, self.lagging
         await wait_until(lambda: not any(node.log.catching_up_shards for node in survivors))
 

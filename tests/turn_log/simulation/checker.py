@@ -29,7 +29,6 @@ class KeyChecker:
         self.decided = []
         self.is_deleted = False
         self._network = network
-        self._quorum_size = network.replica_count // 2 + 1
         self._histories = {}
         self._homes = {None}
         self._is_delete_requested = False
@@ -37,6 +36,10 @@ class KeyChecker:
         self._proposals = {}
         self._highest_ballot = NO_BALLOT
         network.response_callbacks.append(self._check_request)
+
+    @property
+    def _quorum_size(self):
+        return self._network.replica_count // 2 + 1
 
     async def run_read(self, proposer):
         await self._run_linearizable(proposer, proposer.read)
@@ -85,7 +88,7 @@ class KeyChecker:
             slot = request.start_index + len(request.entries) - 1
             entry = self._proposals.setdefault((request.ballot, slot), request.entries[-1])
             assert entry == request.entries[-1], "two values under one ballot"
-            if request.recovery_epoch or not self._has_lost_data:
+            if request.timeline or not self._has_lost_data:
                 self._highest_ballot = max(self._highest_ballot, request.ballot)
         elif isinstance(request, ExchangeMaps):
             self.check_voters()
@@ -96,6 +99,7 @@ class KeyChecker:
             (process, state)
             for process in self._network.list_processes()
             if process.name in process.store.shard_map.get_members(self.key)
+            and not process.replica.monitor.describe_refusal()
             and (state := process.replica.shards[get_shard(self.key)]).is_caught_up(
                 self.key, process.store.durable_image.get_head
             )

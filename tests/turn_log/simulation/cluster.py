@@ -9,23 +9,36 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.catch_up import sync_from_peer
+from stickymoe.turn_log.core.disk_monitor import DiskMonitor
 from stickymoe.turn_log.core.divergence import DivergedLogError
+from stickymoe.turn_log.core.marks import create_recovered_marks
+from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, advance_shard_map
+from stickymoe.turn_log.core.recovery import coordinator
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import (
-    UNKNOWN_SHARD_MAP,
     Location,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from tests.support.log_stores import get_shard
 from tests.turn_log.simulation.checker import KeyChecker
-from tests.turn_log.simulation.memory_store import DiskImage
+from tests.turn_log.simulation.memory_store import EMPTY_IMAGE, DiskImage
 from tests.turn_log.simulation.process import Network, Process
 from tests.turn_log.simulation.scheduler import Scheduler
 
 LIVENESS_TIMEOUT_MS = 10_000
 MAX_SCRUB_DELAY_MS = 200
 MAX_REBALANCE_STEPS = 200
+
+
+def ignore_marks():
+    """As if they all lagged, or the clocks were set back. A minority's faults must lose nothing."""
+
+    def record_acknowledgement(monitor, report, _is_starting):
+        if monitor.start_number is not None:
+            monitor.marked_peers.add(report.node)
+
+    return patch.object(DiskMonitor, "_check_own_mark", record_acknowledgement)
 
 
 def create_locations(nodes):
@@ -46,15 +59,18 @@ class SimulatedCluster:
         self.scheduler = Scheduler()
         self.network = Network(self.scheduler, self.rng, replica_count)
         self.processes = self.network.processes
-        self.nodes = [*initial_nodes, *later_nodes]
+        self.nodes = self.network.nodes = [*initial_nodes, *later_nodes]
+        self.keys = keys
         self.checkers = [KeyChecker(key, self.network) for key in keys]
         self.repair_interval_ms = 1000
         self.syncs_in_background = True
         self.salvage_count = 0
         first_map = create_sparse_map(initial_nodes, keys, replica_count)
+        metadata = ReplicaMetadata(marks=create_recovered_marks(0, first_map.shards))
+        first_image = DiskImage(first_map, {}, metadata=metadata)
         # Per node: the empty disk first, and the image for the next start last.
         self.disk_images = {
-            node: [DiskImage(first_map if node in initial_nodes else UNKNOWN_SHARD_MAP, {})]
+            node: [EMPTY_IMAGE, first_image if node in initial_nodes else EMPTY_IMAGE]
             for node in self.nodes
         }
 
@@ -124,9 +140,26 @@ class SimulatedCluster:
         if node in self.network.old_processes:
             self.network.old_processes.pop(node).crash()
 
-    def create_goal(self, retiring="", lost="", accept_data_loss=False):
+    def create_goal(self, retiring="", lost=""):
         targets = create_locations(node for node in self.nodes if node not in {*retiring, *lost})
-        return RebalanceGoal(targets, set(retiring), set(lost), accept_data_loss)
+        return RebalanceGoal(targets, set(retiring), set(lost))
+
+    async def run_recovery(self, lost="", **options):
+        """Raises UsageError if the recovery needs a flag."""
+        process = self.processes[max(node for node in self.processes if node not in lost)]
+        targets = self.create_goal(lost=lost).targets
+        goal = coordinator.RecoveryGoal(
+            targets, process.read_clock_us(), self.rng.getrandbits(62) + 1, **options
+        )
+
+        def create_map(nodes, replica_count, shard_count):
+            """Keep the first nodes as the members of every shard."""
+            return create_sparse_map(tuple(nodes)[:replica_count], self.keys, replica_count)
+
+        with patch.object(coordinator, "create_shard_map", create_map):
+            await coordinator.Recovery(process, goal).run_phases()
+        replica_count = process.shard_map.replica_count  # 0 if the process has since crashed.
+        self.network.replica_count = replica_count or self.network.replica_count
 
     async def rebalance_shards(self, goal):
         for _ in range(MAX_REBALANCE_STEPS):
@@ -143,8 +176,10 @@ class SimulatedCluster:
             return False
         if process.store.unreadable_slots or process.store.damaged_keys:
             return False
+        if process.replica.monitor.describe_refusal():
+            return False
         stores = self.network.list_processes() + [
-            images[-1] for images in self.disk_images.values()
+            images[-1] for name, images in self.disk_images.items() if name not in self.processes
         ]
         return all(store.shard_map.version <= process.store.shard_map.version for store in stores)
 
@@ -153,6 +188,10 @@ class SimulatedCluster:
         while not all(map(self.is_caught_up, self.processes)):
             assert self.scheduler.now_ms < deadline_ms, "catch-up never finished"
             await self.scheduler.sleep(5)
+
+    async def wait_for_surveys(self):
+        while not all(item.replica.monitor.is_surveyed for item in self.network.list_processes()):
+            await self.scheduler.sleep(1)
 
     async def _sync_repeatedly(self, process, peer):
         while True:

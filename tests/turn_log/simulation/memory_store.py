@@ -16,7 +16,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.key_ranges import KeyRange, is_range_start
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
-from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap, get_bucket
+from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, UNKNOWN_SHARD_MAP, ShardMap, get_bucket
 from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError, RangeDigests
 
 
@@ -34,6 +34,8 @@ class DiskImage(NamedTuple):
     unreadable_slots: frozenset = frozenset()
     directory_id: int = 0
     metadata: ReplicaMetadata = ReplicaMetadata()
+    quarantined: Mapping = MappingProxyType({})
+    """The images of the directory's quarantined files, by name."""
 
     def get_log(self, key):
         """Return (head, entries)."""
@@ -41,6 +43,9 @@ class DiskImage(NamedTuple):
 
     def get_head(self, key):
         return self.get_log(key)[0]
+
+
+EMPTY_IMAGE = DiskImage(UNKNOWN_SHARD_MAP, {})
 
 
 class MemoryStore:
@@ -52,6 +57,7 @@ class MemoryStore:
         self.directory_id = image.directory_id
         self.fences = image.fences
         self.metadata = image.metadata
+        self.quarantined = image.quarantined
         self.shard_map = image.shard_map
         self.digests = RangeDigests()
         self.damaged_keys = set()
@@ -163,6 +169,7 @@ class MemoryStore:
             self.unreadable_slots,
             self.directory_id,
             self.metadata,
+            self.quarantined,
         )
 
     def has_uncommitted_writes(self):

@@ -9,8 +9,7 @@ from stickymoe.turn_log import reopening
 from stickymoe.turn_log.core import (
     acceptor,
     catch_up,
-    data_loss,
-    directory_trust,
+    disk_monitor,
     divergence,
     proposer,
     quorum,
@@ -18,11 +17,10 @@ from stickymoe.turn_log.core import (
     shard_planner,
 )
 from stickymoe.turn_log.core.accept_order import AcceptOrder
-from stickymoe.turn_log.core.directory_claims import get_claim
-from stickymoe.turn_log.core.directory_trust import DirectoryTrust, Trust
+from stickymoe.turn_log.core.disk_monitor import DiskMonitor
+from stickymoe.turn_log.core.marks import NO_MARK
 from stickymoe.turn_log.core.messages import Purge
 from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
-from stickymoe.turn_log.core.process_starts import ProcessStarts
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
 from stickymoe.turn_log.core.replica import Replica
@@ -35,7 +33,16 @@ from tests.turn_log.simulation.process import Process
 MUTATIONS = {
     "vote_on_salvaged_shard": patch.object(reopening, "find_changed_shards", lambda *_: set()),
     "erase_tombstone": patch.object(acceptor, "PURGED_HEAD", EMPTY_HEAD),
-    "recover_without_partial_voters": patch.object(data_loss, "CATCH_UP_ROLES", [Role.CATCHING_UP]),
+    "follow_later_timeline_of_one_site": patch.object(disk_monitor, "STALE_TIMELINE_SITE_COUNT", 1),
+    "ignore_later_timelines": patch.object(DiskMonitor, "_find_later_sites", lambda _: set()),
+    "trust_copied_directory": patch.object(
+        disk_monitor, "_find_local_stale_reason", lambda _: None
+    ),
+    "omit_sequence": patch.object(DiskMonitor, "advance_sequence", lambda _: None),
+    "never_rejoin": patch.object(Replica, "record_route", lambda *_: None),
+    "merge_unverified_source": patch.object(
+        Replica, "_find_unverified_shards", lambda _: frozenset()
+    ),
     "merge_diverged_log": patch.object(divergence, "check_suffix", lambda *_: None),
     "vote_with_diverged_log": patch.object(divergence, "check_shorter_log", lambda *_: None),
 }
@@ -100,16 +107,8 @@ def move_home_on_read(original, self, home, needs_space):
     return original(self, self._environment.name, needs_space)
 
 
-@register_mutation(Replica, "__init__")
-def trust_nonempty_disk(original, self, name, incarnation, store):
-    original(self, name, incarnation, store)
-    for state in self.shards.values():
-        if store.digests.shards and state.role is Role.CATCHING_UP:
-            state.role = Role.VOTER
-
-
 @register_mutation(ReplicaSet, "can_catch_up")
-def catch_up_from_one_peer(original, self, voters, copies):
+def catch_up_from_one_peer(original, self, voters, copies, incomplete):
     return len(copies) > 1
 
 
@@ -165,230 +164,10 @@ def compare_third_fence(original, vote, witness):
     return vote.fences != witness.fences
 
 
-@register_mutation(memory_store.MemoryStore, "commit_fences")
-def keep_fences_in_memory(original, self, fences):
-    def select_trust(items):
-        return {key: value for key, value in items.items() if key.startswith("#")}
-
-    original(self, {shard: select_trust(items) for shard, items in fences.items()})
-
-
-@register_mutation(DirectoryTrust, "may_count_source")
-def count_source_in_new_directory(original, self, level):
-    return True
-
-
-@register_mutation(ProcessStarts, "is_replaced")
-def forget_process_starts(original, *_):
-    return False
-
-
-@register_mutation(ProcessStarts, "is_replaced")
-def order_processes_by_local_clock(original, self, node, process, now_s):
-    return original(self, node, replace(process, start_time_s=0), now_s)
-
-
-@register_mutation(ProcessStarts, "check_response")
-def merge_response_of_replaced_process(original, self, node, response, *times):
-    original(self, node, replace(response, reports={}), *times)
-
-
-@register_mutation(DirectoryTrust, "__init__")
-def trust_copied_directory(original, self, directory_id, name, replicas, stored):
-    original(self, 0, name, replicas, stored)
-
-
-@register_mutation(DirectoryTrust, "record_own_fence")
-def trust_former_directory(original, self, previous, fence):
-    pass
-
-
-@register_mutation(ShardState, "create_report")
-def ignore_claim_of_newcomer(original, self):
-    claim_count, tag = get_claim(self.generation)
-    report = original(self)
-    return replace(report, trust=Trust.ESTABLISHED) if tag and not claim_count else report
-
-
-@register_mutation(DirectoryTrust, "has_claim")
-def vote_without_claim(original, self, generation):
-    return True
-
-
-@register_mutation(ShardState, "_claim_directory")
-def vote_before_sources_store_claim(original, self):
-    original(self)
-    self.role, self.trust.level = Role.VOTER, Trust.ESTABLISHED
-
-
-@register_mutation(DirectoryTrust, "encode_level")
-def store_only_established_trust(original, self):
-    return original(self) if self.level is Trust.ESTABLISHED else {}
-
-
-@register_mutation(DirectoryTrust, "may_count_source")
-def wait_for_new_directory_after_restart(original, self, level):
-    return level is not Trust.NEW
-
-
-@register_mutation(ShardState, "adopt_replicas")
-def distrust_directory_of_learner(original, self, replicas):
-    original(self, replicas)
-    if self.role in (Role.LEARNER, Role.NEWCOMER):
-        self.trust.level = Trust.NEW
-
-
-@register_mutation(_StepPlanner, "plan_shard")
-def keep_copy_from_before_recovery(original, self, shard, replicas):
-    return replace(original(self, shard, replicas), merged_recovery_epoch=0)
-
-
-@register_mutation(data_loss, "_remove_lost_nodes")
-def erase_copy_before_recovery_has_voter(original, replicas, lost, allocator, version):
-    return replace(original(replicas, lost, allocator, version), merged_recovery_epoch=version)
-
-
-@register_mutation(Replica, "_get_shared_digests")
-def serve_withheld_copy(original, self, peer):
-    for state in self.shards.values():
-        state.trust.is_withheld = False
-    return original(self, peer)
-
-
-@register_mutation(Replica, "_resolve_withheld_shards")
-def keep_withheld_backup(original, self, peer, reports):
-    with patch.object(self, "_erase_other_shards"):
-        original(self, peer, reports)
-
-
-@register_mutation(Replica, "_resolve_withheld_shards")
-def erase_withheld_survivor(original, self, peer, reports):
-    self._erase_other_shards(self.shards.keys() - self._find_withheld_shards(reports))
-    original(self, peer, reports)
-
-
-@register_mutation(DirectoryTrust, "__init__")
-def withhold_copy_only_in_memory(original, self, *arguments):
-    original(self, *arguments)
-    self.is_withheld = False
-
-
-@register_mutation(DirectoryTrust, "encode_level")
-def omit_caught_up_epoch(original, self):
-    with patch.object(self, "caught_up_epoch", 0):
-        return original(self)
-
-
-@register_mutation(directory_trust, "_decode_caught_up_epoch")
-def read_caught_up_epoch_only_from_item(original, name, replicas, stored):
-    items = {key: item for key, item in stored.items() if not key.startswith("#directory")}
-    return original(name, replicas, items)
-
-
-@register_mutation(ShardState, "adopt_replicas")
-def forget_caught_up_epoch_in_recovery(original, self, replicas):
-    if replicas.recovery_epoch != self.replicas.recovery_epoch:
-        self.trust.caught_up_epoch = 0
-    original(self, replicas)
-
-
-@register_mutation(ShardState, "get_copy_epoch")
-def date_withheld_copy_by_map(original, self):
-    return self.replicas.recovery_epoch
-
-
-@register_mutation(ShardState, "is_copy_obsolete")
-def erase_copy_without_later_source(original, self, node, source):
-    return original(
-        self, node, replace(source, caught_up_epoch=self.replicas.merged_recovery_epoch)
-    )
-
-
-@register_mutation(ShardState, "is_copy_obsolete")
-def trust_unconfirmed_caught_up_epoch(original, self, node, source):
-    return original(self, node, source) or source.caught_up_epoch > self.trust.copy_epoch
-
-
-@register_mutation(Replica, "erase_backups")
-def keep_backup_beside_later_copy(original, self, session, shards):
-    pass
-
-
-@register_mutation(Replica, "_find_unrecovered_shards")
-def take_any_key_for_later_copy(original, self, peer):
-    return frozenset()
-
-
-@register_mutation(Replica, "begin_sync")
-def erase_backups_when_fenced(original, self, *arguments):
-    session = original(self, *arguments)
-    if self.is_fenced:
-        self.erase_backups(session, session.backup_shards)
-    return session
-
-
-@register_mutation(DirectoryTrust, "record_source")
-def merge_backups_without_confirmation(original, self, node, level, other_sources, _):
-    original(self, node, level, other_sources, is_recovery_merged=False)
-
-
-@register_mutation(reconfiguration, "_collect_reports")
-async def claim_default_directory_for_learner(original, *arguments):
-    reports = await original(*arguments)
-    return [replace(report, directory_id=report.directory_id or 0) for report in reports]
-
-
-@register_mutation(ShardState, "_join_sources")
-def require_claim_in_promotion(original, self):
-    original(self)
-    if self.role is Role.NEWCOMER and not self.trust.has_claim(self.generation):
-        self.role = Role.CATCHING_UP
-        self._raise_generation()
-
-
-@register_mutation(ShardState, "adopt_replicas")
-def trust_learner_of_earlier_release(original, self, replicas):
-    was_learner = self.replicas.learner == self._name
-    original(self, replicas)
-    if was_learner:
-        self.trust.level = Trust.ESTABLISHED
-
-
-@register_mutation(reconfiguration, "plan_recovery_map")
-def recover_only_blocked_shards(original, current, targets, lost, reports, *_):
-    return original(current, targets, lost, reports)
-
-
-@register_mutation(reconfiguration, "plan_recovery_map")
-def recover_without_clock(original, *arguments):
-    return original(*arguments[:-1], time_us=0)
-
-
-@register_mutation(reconfiguration, "_recover_shards")
-def read_clock_after_reports(original, environment, *arguments):
-    return original(environment, *arguments[:-1], environment.create_ballot(0).round)
-
-
 @register_mutation(reconfiguration, "_read_shard_map")
 async def ignore_log_behind_map(original, environment):
     current, log = await original(environment)
     return current, log if log and len(log.entries) >= current.log_index else None
-
-
-@register_mutation(ShardState, "__init__")
-def keep_fences_of_former_replica(original, self, *arguments):
-    with patch.object(ShardState, "_discard_peer_fences"):
-        original(self, *arguments)
-
-
-@register_mutation(ShardState, "_discard_peer_fences")
-def keep_fences_from_before_recovery(original, self):
-    pass
-
-
-@register_mutation(data_loss, "_needs_confirmation")
-def never_confirm_new_directories(original, shard, replicas, reports):
-    return False
 
 
 @register_mutation(Replica, "merge_fences")
@@ -482,12 +261,6 @@ def newcomer_votes_before_its_copy(original, self, replicas):
         self.role = Role.VOTER
 
 
-@register_mutation(ShardState, "_advance_role")
-def seal_from_all_old_members(original, self):
-    if not (self._is_sealing() and self.get_awaited_sources()):
-        original(self)
-
-
 @register_mutation(ShardState, "_join_sources")
 def newcomer_votes_before_seal(original, self):
     original(self)
@@ -515,28 +288,28 @@ def finish_with_one_seal_less(original, self, replicas, reports):
 
 
 @register_mutation(ReplicaSet, "can_catch_up")
-def count_abstaining_sources(original, self, voters, copies):
-    return original(self, voters, copies) or len(copies) > self.quorum_size
+def count_abstaining_sources(original, self, voters, copies, incomplete):
+    return original(self, voters, copies, incomplete) or len(copies) > self.quorum_size
 
 
 @register_mutation(ReplicaSet, "can_catch_up")
-def catch_up_from_too_few_voters(original, self, voters, copies):
-    return original(self, voters, copies) or len(voters) >= self.quorum_size - 1
+def catch_up_from_too_few_voters(original, self, voters, copies, incomplete):
+    return original(self, voters, copies, incomplete) or len(voters) >= self.quorum_size - 1
 
 
 @register_mutation(ReplicaSet, "can_catch_up")
-def catch_up_from_all_sources(original, self, voters, copies):
-    return original(self, set(), copies)
+def catch_up_from_all_sources(original, self, voters, copies, incomplete):
+    return original(self, set(), copies, incomplete)
 
 
 @register_mutation(ReplicaSet, "can_catch_up")
-def skip_outgoing_source(original, self, voters, copies):
-    return original(replace(self, outgoing=None), voters, copies)
+def skip_outgoing_source(original, self, voters, copies, incomplete):
+    return original(replace(self, outgoing=None), voters, copies, incomplete)
 
 
 @register_mutation(ReplicaSet, "can_catch_up")
-def skip_newcomer_source(original, self, voters, copies):
-    return original(replace(self, members=self.old_members), voters, copies)
+def skip_newcomer_source(original, self, voters, copies, incomplete):
+    return original(replace(self, members=self.old_members), voters, copies, incomplete)
 
 
 @register_mutation(ShardState, "get_useful_sources")
@@ -614,25 +387,9 @@ def keep_old_copy_on_rejoining(original, self, shard_map):
         original(self, shard_map)
 
 
-@register_mutation(data_loss, "_remove_lost_nodes")
-def recover_without_catch_up(original, replicas, lost, allocator, version):
-    recovered = original(replicas, lost, allocator, version)
-    return replace(recovered, recovery_epoch=replicas.recovery_epoch)
-
-
-@register_mutation(data_loss, "_remove_lost_nodes")
-def recover_without_learner(original, replicas, lost, allocator, version):
-    return original(replace(replicas, learner=None, outgoing=None), lost, allocator, version)
-
-
-@register_mutation(Replica, "_can_vote")
-def vote_across_recovery_epochs(original, self, state, request):
-    return original(self, state, replace(request, recovery_epoch=state.replicas.recovery_epoch))
-
-
 @register_mutation(Proposer, "reset_history")
 def keep_history_after_recovery(original, self):
-    self.recovery_epoch = self.get_current_recovery_epoch()
+    self.timeline = self.get_current_timeline()
 
 
 @register_mutation(AcceptOrder, "record_head")
@@ -659,7 +416,7 @@ def merge_response_without_token(original, self, session, reports):
 @register_mutation(ShardState, "record_sync")
 def trust_disk_that_one_voter_confirms(original, self, node, source, missing):
     original(self, node, source, missing)
-    if self.role is Role.CATCHING_UP and source.role is Role.VOTER and node in self._merged_sources:
+    if self.role is Role.CATCHING_UP and source.role is Role.VOTER and node in self.merged_sources:
         self.role = Role.VOTER
 
 
@@ -705,3 +462,84 @@ def purge_only_at_voters(original, self, request):
     if isinstance(request, Purge) and self.catching_up:
         raise UnavailableError("catching up")
     return original(self, request)
+
+
+@register_mutation(ShardState, "__init__")
+def trust_complete_disk(original, self, *arguments):
+    original(self, *arguments)
+    if self.is_complete and self.role is Role.CATCHING_UP:
+        self.role = Role.VOTER
+
+
+@register_mutation(memory_store.MemoryStore, "commit_fences")
+def keep_fences_in_memory(original, self, fences):
+    pass
+
+
+@register_mutation(ShardState, "_has_copy")
+def seal_from_all_old_members(original, self, sources):
+    return original(self, sources) and not (self._is_sealing() and self.get_awaited_sources())
+
+
+@register_mutation(Replica, "_cast_vote")
+def vote_across_timelines(original, self, request):
+    return original(self, replace(request, timeline=self.store.shard_map.timeline))
+
+
+@register_mutation(ReplicaSet, "can_catch_up")
+def count_incomplete_disks(original, self, voters, copies, incomplete):
+    return original(self, voters, copies)
+
+
+@register_mutation(ReplicaSet, "can_catch_up")
+def wait_for_any_incomplete_disk(original, self, voters, copies, incomplete):
+    return original(self, voters, copies, copies if incomplete else incomplete)
+
+
+@register_mutation(DiskMonitor, "_check_own_mark")
+def ignore_later_marks(original, self, report, is_starting):
+    original(self, report, is_starting and self._was_empty)
+
+
+@register_mutation(DiskMonitor, "_check_own_mark")
+def merge_stale_disk(original, self, report, is_starting):
+    with patch.object(self, "_was_empty", True):
+        original(self, report, is_starting)
+
+
+@register_mutation(DiskMonitor, "take_start_number")
+def omit_clock(original, self, time_us):
+    original(self, 0)
+
+
+@register_mutation(DiskMonitor, "take_start_number")
+def use_only_clock(original, self, time_us):
+    self.commit_marks(own_mark=NO_MARK)
+    original(self, time_us)
+
+
+@register_mutation(ShardState, "advance_role")
+def vote_before_sources_store_mark(original, self, marked_peers):
+    original(self, self.merged_sources.keys())
+
+
+@register_mutation(DiskMonitor, "__init__")
+def skip_survey(original, self, *arguments):
+    original(self, *arguments)
+    self.is_surveyed = True
+
+
+@register_mutation(ShardState, "_join_sources")
+def distrust_file_of_learner(original, self):
+    original(self)
+    self.is_complete &= self._name not in self.replicas.joining
+
+
+@register_mutation(Process, "is_at_address")
+def accept_process_at_any_address(original, self, request):
+    return True
+
+
+@register_mutation(Replica, "record_route")
+def rejoin_after_one_route(original, self, peer, is_at_address):
+    self.needs_restart = is_at_address

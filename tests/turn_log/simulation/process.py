@@ -1,19 +1,21 @@
 """A simulated network, and node processes that implement the core's Environment on it."""
 
 from collections import Counter, defaultdict
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core.messages import ProcessAge, Register
-from stickymoe.turn_log.core.process_starts import ProcessStarts
+from stickymoe.turn_log.core.mark_exchange import survey_nodes
+from stickymoe.turn_log.core.messages import FindProcess, Register
 from stickymoe.turn_log.core.records import BallotFactory
+from stickymoe.turn_log.core.recovery import participant
+from stickymoe.turn_log.core.recovery.messages import RecoveryRequest
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.reopening import resume_replica
-from tests.turn_log.simulation.memory_store import MemoryStore
+from stickymoe.turn_log.reopening import create_replica, resume_replica
+from tests.turn_log.simulation.memory_store import EMPTY_IMAGE, MemoryStore
 from tests.turn_log.simulation.scheduler import Future
 
 CALL_TIMEOUT_MS = 100
@@ -32,19 +34,20 @@ class Network:
     They also apply within a node, where they stand for a slow or failed write.
 
     `old_processes` still run under a name that `processes` has too. `old_routes` has the (caller,
-    node) pairs whose requests reach them. `checks_process_order` adds the comparison of uptimes, on
-    which safety must not depend.
+    node) pairs whose requests reach them. `checks_addresses` adds the check of a registration's
+    address, on which safety must not depend.
     """
 
     def __init__(self, scheduler, rng, replica_count=3):
         self.scheduler = scheduler
         self.rng = rng
         self.replica_count = replica_count
+        self.nodes = []
         self.processes = {}
         self.old_processes = {}
         self.request_counts = Counter()
         self.response_callbacks = []
-        self.checks_process_order = False
+        self.checks_addresses = False
         self.heal_links()
 
     def heal_links(self):
@@ -92,7 +95,13 @@ class Network:
 
         if (process := self.find_process(caller, node)) is None:
             self._send_message(node, caller, UnavailableError("connection refused"), future.resolve)
-        elif self.checks_process_order and isinstance(request, Register):
+        elif isinstance(request, FindProcess):
+            process.submit_job(send_response, lambda _: process.is_at_address(request))
+        elif isinstance(request, RecoveryRequest):
+            process.submit_job(
+                send_response, lambda _: participant.handle_request(node, process, request)
+            )
+        elif self.checks_addresses and isinstance(request, Register):
             process.submit_job(send_response, process.handle_registration, request)
         else:
             process.submit_job(send_response, Replica.handle_request, request)
@@ -103,20 +112,71 @@ class Network:
 
 
 class Process:
-    """One incarnation of a node. Its ballots use no clock, so rounds repeat after a restart."""
+    """One incarnation of a node. Its ballots use no clock, so rounds repeat after a restart.
+
+    It is also the `Disk` of a recovery.
+    """
 
     def __init__(self, name, network, image):
         self.name = name
         self.store = MemoryStore(image)
-        self.replica = Replica(name, network.rng.getrandbits(63), self.store)
-        self.ballots = BallotFactory(self.replica.incarnation)
-        self._network = network
-        self._process_id, self._start_ms = self.replica.incarnation, network.scheduler.now_ms
-        self._starts = ProcessStarts()
         self.clock_lag_ms = 0
-        self._remembered_map = image.shard_map
+        self._network = network
         self._tasks = []
         self._unreleased_outcomes = []
+        self.restart_replica()
+        self.ballots = BallotFactory(self.replica.incarnation)
+
+    def restart_replica(self):
+        incarnation = self._network.rng.getrandbits(63)
+        self.replica = create_replica(self.name, f"site-{self.name}", incarnation, self.store)
+        self._remembered_map = self.store.shard_map
+        self.spawn_task(self._survey_nodes())
+
+    async def _survey_nodes(self):
+        while not self.replica.monitor.is_surveyed:
+            with suppress(UnavailableError):
+                await survey_nodes(
+                    self, [node for node in self._network.nodes if node != self.name]
+                )
+                continue
+            await self._network.scheduler.sleep(CALL_TIMEOUT_MS)
+
+    def quarantine_store(self):
+        self.store.commit()
+        image, disk_state = self.store.durable_image, self.store.disk_state
+        files = {**image.quarantined, f"q{self._network.rng.getrandbits(32)}": image}
+        self.store = MemoryStore(
+            EMPTY_IMAGE._replace(directory_id=image.directory_id, quarantined=files)
+        )
+        self.store.disk_state = disk_state
+        self.restart_replica()
+
+    def list_quarantined(self):
+        return list(self.store.quarantined)
+
+    def list_unread_files(self):
+        return []
+
+    def open_quarantined(self, name):
+        if name not in self.store.quarantined:
+            raise UnavailableError(f"file {name} does not exist")
+        return MemoryStore(self.store.quarantined[name])
+
+    def delete_quarantined(self, name):
+        files = self.store.quarantined
+        self.store.quarantined = {other: files[other] for other in files if other != name}
+        self.store.commit()
+
+    def _update_replica(self):
+        replica = self.replica
+        if replica.monitor.stale_reason and not self.store.write_error:
+            self._network.request_counts["quarantines"] += 1
+            self.quarantine_store()
+        elif replica.needs_restart:
+            self._network.request_counts["rejoins"] += 1
+            self.restart_replica()
+        self.replica.is_fenced |= replica.is_fenced and not replica.needs_restart
 
     @property
     def shard_map(self):
@@ -152,8 +212,10 @@ class Process:
         self.store = MemoryStore(previous.create_salvaged_image())
         self.store.disk_state = previous.disk_state
         self.replica = resume_replica(self.replica, self.store, self._network.rng.getrandbits(63))
+        self.spawn_task(self._survey_nodes())
 
     def submit_job(self, on_outcome, function, *arguments):
+        self._update_replica()
         try:
             outcome = function(self.replica, *arguments)
         except UnavailableError as error:
@@ -183,36 +245,26 @@ class Process:
         self.submit_job(future.resolve, function, *arguments)
         return await future
 
-    def get_age(self):
-        return ProcessAge(self._process_id, self._read_clock() - self._start_ms, self._start_ms)
-
-    def _read_clock(self):
-        return self._network.scheduler.now_ms - self.clock_lag_ms
+    def read_clock_us(self):
+        return max(int(1000 * (self._network.scheduler.now_ms - self.clock_lag_ms)), 0)
 
     def handle_registration(self, replica, request):
-        is_replaced = request.fence_token is not None and self._has_later_process(request)
-        response = replica.handle_request(
-            replace(request, generations={}) if is_replaced else request
-        )
-        return replace(response, is_replaced=is_replaced, process=self.get_age())
+        if request.fence_token is None or self.is_at_address(request):
+            return replica.handle_request(request)
+        return replace(replica.handle_request(replace(request, generations={})), is_replaced=True)
 
-    def _has_later_process(self, request):
-        network, node = self._network, request.node
-        if self._starts.is_replaced(node, request.process, self._read_clock()):
-            return True
-        process = network.find_process(self.name, node)
-        if process is None or (self.name, node) in network.blocked_links:
+    def is_at_address(self, request):
+        process = self._network.find_process(self.name, request.node)
+        if process is None or (self.name, request.node) in self._network.blocked_links:
             raise UnavailableError("the address does not answer")
-        return process.get_age().uptime_s < request.process.uptime_s
+        return process.replica.incarnation == request.incarnation
 
     async def call(self, node, request):
-        network, request_time_ms = self._network, self._read_clock()
-        if not (network.checks_process_order and isinstance(request, Register)):
-            return await network.send_request(self.name, node, request)
-        request = replace(request, process=self.get_age())
-        response = await network.send_request(self.name, node, request)
-        self._starts.check_response(node, response, request_time_ms, self._read_clock())
-        return response
+        return await self._network.send_request(self.name, node, request)
+
+    async def gather(self, awaitables):
+        """A recovery's steps run in sequence."""
+        return [await awaitable for awaitable in awaitables]
 
     async def broadcast(self, requests, is_sufficient):
         calls = [self._network.send_request(self.name, *item) for item in requests.items()]

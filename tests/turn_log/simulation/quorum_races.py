@@ -12,18 +12,7 @@ from tests.turn_log.simulation.memory_store import DiskState
 
 REPLACE_C = RebalanceGoal(create_locations("abdfg"), retiring={"c"})
 
-register_race = partial(membership_races.register_race, replica_count=5)
-
-
-def restore_images(cluster, images):
-    for node, image in images.items():
-        cluster.crash_node(node)
-        cluster.disk_images[node].append(image)
-        cluster.start_node(node)
-
-
-def take_snapshots(cluster, nodes):
-    return {node: cluster.processes[node].store.durable_image for node in nodes}
+register_race = partial(membership_races.register_race, replica_counts=[5])
 
 
 def order_votes(process, nodes):
@@ -49,9 +38,9 @@ async def restart_each_node_during_outage(cluster):
 
 @register_race("count_abstaining_sources", "catch_up_from_too_few_voters")
 async def restore_two_nodes_in_place(cluster):
-    snapshots = take_snapshots(cluster, "ab")
+    snapshots = cluster.take_snapshots("ab")
     await cluster.save_turn_on("abc")
-    restore_images(cluster, snapshots)
+    cluster.restore_images(snapshots)
     await cluster.sync_node("a", "bfgbfg")
 
 

@@ -9,7 +9,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.messages import Accept, Prepare, Read, Register
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import advance_shard_map
-from tests.turn_log.simulation.cluster import SimulatedCluster
+from tests.turn_log.simulation.cluster import SimulatedCluster, ignore_marks
 
 KEY = "key"
 DELIVERY_TIME_MS = 20
@@ -104,8 +104,9 @@ async def restore_disk_with_superseded_entry(cluster):
     await cluster.wait_until_caught_up()
     with cluster.hold_messages(Prepare, "a"), cluster.hold_messages(Accept, "c"):
         await cluster.checker.run_append(home)
-    cluster.restart_node("a", image_index=1)
-    await cluster.wait_until_caught_up()
+    with ignore_marks():
+        cluster.restart_node("a", image_index=2)
+        await cluster.wait_until_caught_up()
 
 
 async def copy_accept_after_higher_promise(cluster):

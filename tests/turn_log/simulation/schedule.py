@@ -1,8 +1,9 @@
 """One seeded schedule: clients, faults and operators, and then checks of liveness and repair.
 
 Each seed enables its own subset of the faults, at its own rates. At most a minority at a time has
-lost writes, which is the protocol's only assumption. Odd seeds compare no uptimes, as if all clocks
-were wrong. An old process that is catching up can then take over, which counts as lost writes.
+lost writes, which is the protocol's only assumption. Odd seeds check no addresses, and have wrong
+clocks. An old process that is catching up can then take over, which counts as lost writes. So can
+a fenced one that its peers reach.
 """
 
 import itertools
@@ -24,7 +25,7 @@ from stickymoe.turn_log.core.messages import (
 )
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import advance_shard_map
-from tests.turn_log.simulation.cluster import LIVENESS_TIMEOUT_MS, SimulatedCluster
+from tests.turn_log.simulation.cluster import LIVENESS_TIMEOUT_MS, SimulatedCluster, ignore_marks
 from tests.turn_log.simulation.memory_store import DiskState
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
 
@@ -39,6 +40,7 @@ def run_schedule(seed, has_damage=False, has_small_pages=False, replica_count=3)
     with (
         page_limits if has_small_pages else nullcontext(),
         head_limit if seed % 3 == 0 else nullcontext(),
+        ignore_marks() if seed // 2 % 2 else nullcontext(),
     ):
         schedule.cluster.run_scenario(schedule.run_phases())
     return schedule.counts + schedule.cluster.network.request_counts
@@ -55,7 +57,7 @@ class Schedule:
         later_nodes = ("e",) * self.has_operators
         self.cluster = SimulatedCluster(seed, keys, initial_nodes, later_nodes, replica_count)
         self.scheduler = self.cluster.scheduler
-        self.cluster.network.checks_process_order = self.has_clocks = seed % 2 == 0
+        self.cluster.network.checks_addresses = self.checks_addresses = seed % 2 == 0
         self.counts = Counter()
         self.homes = rng.sample(self.cluster.nodes, rng.randint(1, 3))
         self.think_time_ms = rng.choice([20, 60, 200])
@@ -111,31 +113,28 @@ class Schedule:
         self.is_fault_phase = False
 
     async def _stop_duplicate(self):
-        """Without clocks, either disk of a duplicated node may have the later writes."""
+        """Without address checks, either disk of a duplicated node may have the later writes."""
         cluster = self.cluster
         for node in list(cluster.network.old_processes):
-            deadline_ms = self.scheduler.now_ms + (0 if self.has_clocks else LIVENESS_TIMEOUT_MS)
+            deadline_ms = self.scheduler.now_ms + (
+                0 if self.checks_addresses else LIVENESS_TIMEOUT_MS
+            )
             while not self._may_lose_writes(node) and self.scheduler.now_ms < deadline_ms:
                 await self.scheduler.sleep(CALL_TIMEOUT_MS)
                 if cluster.processes[node].replica.is_fenced:
                     cluster.network.old_routes = {(caller, node) for caller in cluster.nodes}
             cluster.stop_old_process(node)
 
-    async def _confirm_replaced_directories(self):
+    async def _recover_blocked_shards(self):
         """Act as the operator if a shard waits for that. The checkers still expect every turn."""
-        processes = self.cluster.processes
-        blocked = [
-            (node, state)
-            for node, process in processes.items()
-            for state in process.replica.shards.values()
-            if state.trust.needs_confirmation
-        ]
-        for node, state in blocked:
-            has_claim = state.trust.has_claim(state.generation)
-            assert node in self.nodes_with_lost_writes or not has_claim, "a last directory waits"
-        if blocked:
-            self.counts["confirmations"] += 1
-            await self.cluster.rebalance_shards(self.cluster.create_goal(accept_data_loss=True))
+        cluster = self.cluster
+        deadline_ms = self.scheduler.now_ms + LIVENESS_TIMEOUT_MS
+        while not all(map(cluster.is_caught_up, cluster.nodes)):
+            assert self.scheduler.now_ms < deadline_ms, "catch-up never finished"
+            if any(process.replica.needs_recovery for process in cluster.processes.values()):
+                self.counts["recoveries"] += 1
+                await cluster.run_recovery(accept_data_loss=True)
+            await self.scheduler.sleep(CALL_TIMEOUT_MS)
 
     async def _recover_cluster(self):
         cluster = self.cluster
@@ -147,8 +146,8 @@ class Schedule:
         for node in cluster.nodes:
             cluster.crash_node(node)
         self._restart_cluster(None)
-        await self.scheduler.sleep(CALL_TIMEOUT_MS * (self.replica_count - 2))
-        await self._confirm_replaced_directories()
+        await self.scheduler.sleep(CALL_TIMEOUT_MS)
+        await self._recover_blocked_shards()
         if self.has_operators:
             goal = cluster.create_goal(**{self.rng.choice(["retiring", "lost"]): self.homes[0]})
             await cluster.rebalance_shards(goal)
@@ -201,6 +200,8 @@ class Schedule:
             return
         process = self.cluster.start_node(node)
         process.store.disk_state = self.disk_states[node]
+        if not self.checks_addresses:
+            process.clock_lag_ms = self.rng.uniform(-FAULT_PHASE_MS, FAULT_PHASE_MS)
         if self.is_fault_phase:
             for _ in range(self.clients_per_node):
                 process.spawn_task(self._run_client(process))
@@ -265,8 +266,11 @@ class Schedule:
             self._replace_disk(node)
             self.counts["duplicates"] += 1
             self.counts["duplicates beside another"] += len(network.old_processes) > 1
-        routes = itertools.product(self.cluster.nodes, network.old_processes)
-        network.old_routes = {route for route in routes if self.rng.random() < 0.3}
+        network.old_routes = set()
+        for old_node in filter(self._may_lose_writes, network.old_processes):
+            self._record_lost_writes(old_node)
+            routes = itertools.product(self.cluster.nodes, [old_node])
+            network.old_routes |= {route for route in routes if self.rng.random() < 0.3}
 
     def _restart_node(self, node):
         if node in self.cluster.network.old_processes:  # The other disk may have later writes.
@@ -292,8 +296,10 @@ class Schedule:
 
     def _has_recovered(self, node):
         old = self.cluster.network.old_processes.get(node)
-        is_old_catching_up = old and old.replica.catching_up and not old.replica.is_fenced
-        return self.cluster.is_caught_up(node) and (self.has_clocks or not is_old_catching_up)
+        is_routed = any(route[1] == node for route in self.cluster.network.old_routes)
+        is_old_starting = old and not (old.replica.is_fenced or self.checks_addresses)
+        may_take_over = old and (is_routed or is_old_starting)
+        return self.cluster.is_caught_up(node) and not may_take_over
 
     def _damage_entries(self, node):
         """Make one entry of each key unreadable, without notifying the running replica."""

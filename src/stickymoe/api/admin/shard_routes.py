@@ -44,9 +44,7 @@ class ShardRoutes:
             raise InvalidRequestError(f"unknown site {reprlib.repr(min(unknown_sites))}")
         self._check_remaining_slots(body)
         try:
-            status = await self._turn_log.rebalance_shards(
-                body.retiring_sites, body.lost_sites, body.accept_data_loss, body.recover_all_shards
-            )
+            status = await self._turn_log.rebalance_shards(body.retiring_sites, body.lost_sites)
         except UsageError as error:
             raise InvalidRequestError(str(error)) from None
         return create_json_response(status)

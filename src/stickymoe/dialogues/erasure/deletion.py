@@ -54,15 +54,16 @@ class CachePurger:
 
     async def purge_deleted_caches(self) -> None:
         """A fenced process keeps no cache, because its successor gets the notifications."""
-        async with asyncio.TaskGroup() as tasks:
-            updates = tasks.create_task(self._watches.update_replicas_periodically())
-            while not self._turn_log.is_fenced:
-                await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
-            updates.cancel()
         while True:
-            for key in (*self._caches.list_primary_keys(), *self._caches.list_standby_keys()):
-                self._home.release(key)
-            await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
+            async with asyncio.TaskGroup() as tasks:
+                updates = tasks.create_task(self._watches.update_replicas_periodically())
+                while not self._turn_log.is_fenced:
+                    await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
+                updates.cancel()
+            while self._turn_log.is_fenced:
+                for key in (*self._caches.list_primary_keys(), *self._caches.list_standby_keys()):
+                    self._home.release(key)
+                await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
 
     def _remove_cache(self, key: str) -> None:
         self._watches.remove_watch(key)

@@ -9,9 +9,10 @@ from xxhash import xxh3_64_intdigest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import divergence
 from stickymoe.turn_log.core.environment import Environment
+from stickymoe.turn_log.core.mark_exchange import exchange_maps, exchange_marks, exchange_marks_with
 from stickymoe.turn_log.core.messages import (
-    ExchangeMaps,
     Fetch,
+    FindProcess,
     HeadPage,
     ListHeads,
     LogSuffix,
@@ -30,20 +31,21 @@ MAX_REGISTER_ATTEMPTS = 5
 MAX_MISSING_HEADS_PER_SHARD = 512
 
 
-async def exchange_maps(environment: Environment, node: str) -> None:
-    """Leave this node and `node` with the newer of their shard maps."""
-    shard_map = await environment.call(node, ExchangeMaps(environment.shard_map))
-    environment.remember_shard_map(shard_map)
-    await environment.run_on_replica(Replica.install_shard_map, shard_map)
-
-
 async def sync_from_peer(environment: Environment, peer: str) -> None:
-    """Merge every shard shared with `peer`. Equal replicas need one round trip.
+    """Merge every shard shared with `peer`. Equal replicas need two round trips.
 
     Raises UnavailableError if interrupted; what was merged is not transferred again.
     """
+    if incarnation := await environment.run_on_replica(_get_fenced_incarnation):
+        is_at_address = await environment.call(peer, FindProcess(environment.name, incarnation))
+        await environment.run_on_replica(Replica.record_route, peer, is_at_address)
+    await exchange_marks_with(environment, peer)
     session, registration = await _register_at_peer(environment, peer)
     await _SyncPass(environment, session, registration).merge_shards()
+
+
+def _get_fenced_incarnation(replica: Replica) -> int | None:
+    return replica.incarnation if replica.is_fenced else None
 
 
 async def _register_at_peer(
@@ -58,7 +60,7 @@ async def _register_at_peer(
             request = replace(session.request, fence_token=response.required_token)
             response = await environment.call(peer, request)
         if response.is_replaced:
-            await environment.run_on_replica(Replica.mark_fenced)
+            await environment.run_on_replica(Replica.mark_fenced, session)
         elif response.required_token is not None:
             continue
         elif response.map_version != session.shard_map.version:
@@ -88,14 +90,14 @@ class _SyncPass:
 
     async def merge_shards(self) -> None:
         session, peer_digests = self._session, self._registration.shard_digests
-        backup_shards = session.backup_shards - self._registration.unrecovered_shards
-        if obsolete_shards := backup_shards.intersection(peer_digests):
-            await self._environment.run_on_replica(Replica.erase_backups, session, obsolete_shards)
+        skipped_shards = await self._environment.run_on_replica(
+            Replica.select_skipped_shards, session.peer, self._registration.unverified_shards
+        )
         with suppress(UnavailableError):  # Damage in the peer's copy must not block catch-up.
             await self._copy_suffixes([(key, 0) for key in session.damaged_keys])
         shards = [shard for shard, _ in peer_digests.items() - session.shard_digests.items()]
-        shards = [shard for shard in shards if shard not in session.withheld_shards]
-        equal_shards = self._registration.reports.keys() - shards - session.withheld_shards
+        shards = [shard for shard in shards if shard not in skipped_shards]
+        equal_shards = self._registration.reports.keys() - shards - skipped_shards
         await self._finish_shards({shard: MissingKeys() for shard in equal_shards})
         damaged_shards = self._registration.damaged_shards.intersection(shards)
         shards = [shard for shard in shards if shard not in damaged_shards]
@@ -111,9 +113,11 @@ class _SyncPass:
     async def _finish_shards(self, missing_heads: dict[int, MissingKeys]) -> None:
         reports = self._registration.reports
         if merged := {shard: reports[shard] for shard in missing_heads if shard in reports}:
-            await self._environment.run_on_replica(
+            unmarked_sources = await self._environment.run_on_replica(
                 Replica.finish_sync, self._session, merged, missing_heads
             )
+            if unmarked_sources:
+                await exchange_marks(self._environment, unmarked_sources)
 
     def _create_scope(self, shards: Iterable[int]) -> SyncScope:
         return SyncScope(self._registration.incarnation, self._session.shard_map.get_epochs(shards))

@@ -49,6 +49,5 @@ def _get_entry(store: Store, key: str, index: int) -> Entry:
 def _create_error(shard: int) -> DivergedLogError:
     return DivergedLogError(
         f"two replicas of shard={shard} have different saved turns at one index: one is a "
-        "copy from before a rollback or reset of all nodes; start the restored node with an empty "
-        "data directory, or stop all nodes and restore them from copies of one history"
+        "copy from before a rollback of all nodes; choose between them with `stickymoe recover`"
     )

@@ -21,11 +21,11 @@ class HistoryLostError(UnavailableError):
 class EntryReader:
     """`decided_entries` keeps the pages of an interrupted read, so that the next one resumes."""
 
-    def __init__(self, environment: Environment, key: str, recovery_epoch: int) -> None:
+    def __init__(self, environment: Environment, key: str, timeline: int) -> None:
         self.decided_entries: list[Entry] = []
         self._environment = environment
         self._key = key
-        self._recovery_epoch = recovery_epoch
+        self._timeline = timeline
 
     async def read_log(
         self, known: list[Entry], latest: Vote, quorum: Quorum
@@ -58,7 +58,7 @@ class EntryReader:
 
     async def _read_page(self, node: str, start_index: int, head: Head) -> list[Entry]:
         """Omit the last entry of `node`, which may be undecided, unless it is that of `head`."""
-        request = ReadEntries(self._key, start_index, recovery_epoch=self._recovery_epoch)
+        request = ReadEntries(self._key, start_index, timeline=self._timeline)
         try:
             vote = await self._environment.call(node, request)
         except BusyError:

@@ -29,6 +29,9 @@ class Environment(Protocol):
     def estimate_page_time(self, node: str) -> float:
         """Return the expected seconds for one full page of entries from `node`."""
 
+    def read_clock_us(self) -> int:
+        """Return the Unix time. No saved turn depends on it within one history."""
+
     def create_ballot(self, minimum_round: int) -> Ballot:
         """Return a ballot that no proposer has used."""
 

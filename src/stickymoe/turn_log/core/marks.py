@@ -32,6 +32,18 @@ class DiskMarks(Record, frozen=True):
     """Those on which this file holds every vote of the node."""
 
 
+class MarkReport(Record, frozen=True):
+    """What `node` tells one other node. `cluster_id` is 0 if it has no map, or is frozen."""
+
+    node: str
+    site: str
+    cluster_id: int
+    timeline: int
+    own_mark: Mark
+    known_mark: Mark
+    """The highest mark of the recipient that `node` has stored."""
+
+
 def create_recovered_marks(directory_id: int, shards: Iterable[int]) -> DiskMarks:
     """Return the marks with which a file begins a timeline."""
     return DiskMarks(directory_id, complete_shards=frozenset(shards))

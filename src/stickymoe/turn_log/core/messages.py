@@ -5,6 +5,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from stickymoe.turn_log.core.fences import Fences, Generation
+from stickymoe.turn_log.core.marks import MarkReport
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Ballot, Entry, Head, Record
 from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.shard_state import Role, ShardReport
@@ -20,7 +21,7 @@ class Vote(Record, frozen=True):
     """A replica's answer to a proposer. `head` is its state before the request.
 
     `generation` is None if the replica abstains: it is catching up, is not a member, has damaged
-    entries for the key, lacks the space that the request needs, or is in another recovery epoch.
+    entries for the key, lacks the space that the request needs, or is in another timeline.
     """
 
     node: str
@@ -38,8 +39,8 @@ class Vote(Record, frozen=True):
 class _VoteOptions(Request[Vote], frozen=True, kw_only=True):
     needs_space: bool = False
     """The request leads to a new payload, so it may not use a replica's reserved disk space."""
-    recovery_epoch: int = 0
-    """The sender's entries and ballot are valid only within this recovery epoch of the shard."""
+    timeline: int = 0
+    """The sender's entries and ballot are valid only within this timeline."""
 
 
 class VoteRequest(_VoteOptions, frozen=True):
@@ -80,12 +81,17 @@ class Purge(VoteRequest, frozen=True):
     deletion_time_s: int = 0
 
 
-class ProcessAge(Record, frozen=True):
-    """The sender of a message, and its uptime when it sent it."""
+class ExchangeMarks(Request[MarkReport], frozen=True):
+    """Store the caller's mark, and compare the replica's own with what the caller knows."""
 
-    process_id: int = 0
-    uptime_s: float = 0.0
-    start_time_s: float = 0.0  # On the sender's wall clock.
+    report: MarkReport
+
+
+class FindProcess(Request[bool], frozen=True):
+    """Return whether `incarnation` answers at the address of `node`. Needs no replica."""
+
+    node: str
+    incarnation: int
 
 
 class Registration(Record, frozen=True):
@@ -100,10 +106,9 @@ class Registration(Record, frozen=True):
     required_token: int | None = None
     """The generations were not registered. Repeat the request with this `fence_token`."""
     is_replaced: bool = False
-    """A process that started later has answered at the caller's address."""
-    process: ProcessAge = ProcessAge()
-    unrecovered_shards: frozenset[int] = frozenset()
-    """Those in whose recovery epoch this disk has not voted. Their keys may be only purges."""
+    """Another process answers at the caller's address."""
+    unverified_shards: frozenset[int] = frozenset()
+    """Some source of these has yet to compare its marks with this file, which may be stale."""
 
 
 class Register(Request[Registration], frozen=True):
@@ -115,11 +120,11 @@ class Register(Request[Registration], frozen=True):
     node: str
     incarnation: int
     cluster_id: int
+    timeline: int
     map_version: int
     fence_digest: int
     generations: dict[int, Generation]
     fence_token: int | None = None
-    process: ProcessAge = ProcessAge()
 
 
 class SyncScope(Record, frozen=True):
@@ -178,7 +183,7 @@ class ExchangeMaps(Request[ShardMap], frozen=True):
 class Progress(Record, frozen=True):
     missing_sources: list[str]
     unblocked_sources: list[str]
-    """Those of `missing_sources` whose sync does not wait for a third node's new directory."""
+    """Those of `missing_sources` whose sync does not wait for a third node's marks."""
 
 
 class GetProgress(Request[Progress], frozen=True):
@@ -194,8 +199,7 @@ class ReplicaReport(Record, frozen=True):
     is_erased: bool
     write_error: str | None
     damaged_shards: set[int] = msgspec.field(default_factory=set)
-    directory_id: int | None = None
-    """None in a report of 21ed652, whose learners claim no directory."""
+    file_id: int = 0
 
     def has_intact_voter(self, shard: int) -> bool:
         is_voter = shard in self.shards and self.shards[shard].role is Role.VOTER
@@ -212,6 +216,8 @@ RESPONSE_TYPES: dict[type[Request[Any]], Any] = {
     Prepare: Vote,
     Accept: Vote,
     Purge: Vote,
+    ExchangeMarks: MarkReport,
+    FindProcess: bool,
     Register: Registration,
     ListHeads: HeadPage,
     ListShard: HeadPage,

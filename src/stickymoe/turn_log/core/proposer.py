@@ -39,9 +39,9 @@ class Proposer:
         self.home: str | None = None
         self.saved_on: list[str] = []
         self.full_replicas: list[str] = []
-        self.recovery_epoch = environment.shard_map.get_recovery_epoch(key)
-        self.reset_count = 0  # How often a data loss has invalidated `entries`.
-        self.reader = EntryReader(environment, key, self.recovery_epoch)
+        self.timeline = environment.shard_map.timeline
+        self.reset_count = 0  # How often a recovery has invalidated `entries`.
+        self.reader = EntryReader(environment, key, self.timeline)
         self._has_quorum = False
         # The minority with an entry that fits on no other disk. The next attempt reads the others.
         self._sole_holders: frozenset[str] = frozenset()
@@ -73,15 +73,15 @@ class Proposer:
     async def delete(self) -> None:
         await self._retry_operation(self._try_delete)
 
-    def get_current_recovery_epoch(self) -> int:
-        return self._environment.shard_map.get_recovery_epoch(self._key)
+    def get_current_timeline(self) -> int:
+        return self._environment.shard_map.timeline
 
     def reset_history(self) -> None:
         """Forget the entries and the ballot: the replicas that held them may be lost."""
         self.entries, self.is_deleted, self.home, self.saved_on = [], False, None, []
         self._ballot = None
-        self.recovery_epoch = self.get_current_recovery_epoch()
-        self.reader = EntryReader(self._environment, self._key, self.recovery_epoch)
+        self.timeline = self.get_current_timeline()
+        self.reader = EntryReader(self._environment, self._key, self.timeline)
         self.reset_count += 1
 
     async def _retry_operation(
@@ -95,7 +95,7 @@ class Proposer:
                 await self._environment.back_off(min(attempt, MAX_ATTEMPTS))
             self._skipped_members, self._sole_holders = self._sole_holders, frozenset()
             try:
-                if self.recovery_epoch != self.get_current_recovery_epoch():
+                if self.timeline != self.get_current_timeline():
                     raise HistoryLostError
                 if await try_operation():
                     return
@@ -214,8 +214,8 @@ class Proposer:
 
     async def _try_adopt(self, entries: list[Entry]) -> bool:
         """Record `entries`, which the latest quorum proved to be decided."""
-        if entries[-1].payload == TOMBSTONE:  # Ballot rounds follow the clock, in microseconds.
-            return await self._try_purge(self._environment.create_ballot(0).round // 10**6)
+        if entries[-1].payload == TOMBSTONE:
+            return await self._try_purge(self._environment.read_clock_us() // 10**6)
         self.entries, self.saved_on = entries, self._quorum_sites
         return True
 
@@ -237,8 +237,7 @@ class Proposer:
         shard_map = self._environment.shard_map
         replicas = shard_map.get_replicas(self._key)
         requests = {
-            node: replace(request, recovery_epoch=self.recovery_epoch)
-            for node, request in requests.items()
+            node: replace(request, timeline=self.timeline) for node, request in requests.items()
         }
         votes, quorum = await request_votes(self._environment, replicas, requests)
         self.full_replicas = sorted(vote.node for vote in votes if vote.is_full)

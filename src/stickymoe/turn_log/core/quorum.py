@@ -5,9 +5,9 @@ from contextlib import suppress
 from itertools import combinations, starmap
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log.core.catch_up import exchange_maps
 from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.fences import NO_GENERATION
+from stickymoe.turn_log.core.mark_exchange import exchange_maps
 from stickymoe.turn_log.core.messages import Vote, VoteRequest
 from stickymoe.turn_log.core.shard_map import ReplicaSet
 

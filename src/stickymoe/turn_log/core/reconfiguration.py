@@ -12,13 +12,12 @@ from typing import NamedTuple
 import msgspec
 
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log.core.catch_up import exchange_maps
-from stickymoe.turn_log.core.data_loss import (
+from stickymoe.turn_log.core.environment import Environment
+from stickymoe.turn_log.core.lost_nodes import (
     check_lost_nodes,
     find_awaited_lost_nodes,
-    plan_recovery_map,
 )
-from stickymoe.turn_log.core.environment import Environment
+from stickymoe.turn_log.core.mark_exchange import exchange_maps, exchange_marks
 from stickymoe.turn_log.core.messages import ExchangeMaps, GetReport, ReplicaReport
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.replica import Replica
@@ -33,9 +32,6 @@ class RebalanceGoal(NamedTuple):
     targets: Mapping[str, Location]
     retiring: Collection[str] = ()
     lost: Collection[str] = ()
-    accept_data_loss: bool = False
-    recover_all_shards: bool = False
-    """Needs `accept_data_loss`. Clear it once a status has `recovered_shards`."""
 
 
 class RebalanceStatus(msgspec.Struct, frozen=True):
@@ -49,34 +45,25 @@ class RebalanceStatus(msgspec.Struct, frozen=True):
     """Whether the coordinator could read the map's log."""
     unerased_nodes: dict[str, str] = msgspec.field(default_factory=dict)
     """The write error of each retiring node that cannot erase its data."""
-    recovered_shards: int = 0
-    """The number of shards that this step continued from their surviving replicas alone."""
-    shard_count: int = -1
 
 
 async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> RebalanceStatus:
     """Decide at most one new map version. Repeat the call until the status is complete.
 
-    Raises UsageError for a goal that is impossible, or that needs `accept_data_loss`.
+    Raises UsageError for a goal that is impossible, or that needs a recovery.
     """
     current, proposer = await _read_shard_map(environment)
     if proposer is not None and len(proposer.entries) < current.log_index:
-        if not goal.accept_data_loss:
-            raise UsageError(
-                f"shard map {current.version} is missing from its log, whose replicas were all "
-                "emptied or restored; continue from the present disks with --accept-data-loss"
-            )
-        goal, proposer = goal._replace(recover_all_shards=True), None
+        raise UsageError(
+            f"shard map {current.version} is missing from its log, whose replicas were all "
+            "restored; continue from the present disks with `stickymoe recover`"
+        )
     nodes = {*current.locations, *goal.retiring}
-    # Rounds follow the clock. Read after the reports, it could let a paused coordinator's plan
-    # exceed the maps that another one has installed meanwhile.
-    time_us = environment.create_ballot(0).round if goal.accept_data_loss else 0
     responses = await _collect_reports(environment, current, nodes)
     # A lost node that turns out to work is copied before it is replaced, like any other.
     working_nodes = [report.node for report in responses if report.write_error is None]
     goal = goal._replace(lost=set(goal.lost).difference(working_nodes))
-    if not goal.accept_data_loss:
-        check_lost_nodes(current, goal.lost)
+    check_lost_nodes(current, goal.lost)
     reports = {report.node: report for report in responses if report.map_version == current.version}
     unerased_nodes = {
         report.node: report.write_error
@@ -87,29 +74,6 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     waiting_for = {node for report in reports.values() for node in _list_awaited_nodes(report)}
     for shard, replicas in current.shards.items():
         waiting_for.update(find_awaited_lost_nodes(shard, replicas, goal.lost, reports))
-
-    if goal.recover_all_shards:  # A failed disk would block the shards that are now available.
-        silent_nodes |= nodes.difference(working_nodes, goal.lost)
-    if goal.accept_data_loss and not silent_nodes:
-        recovered = await _recover_shards(environment, current, proposer, goal, reports, time_us)
-        if recovered is not None:
-            count = sum(
-                shard.recovery_epoch > current.version for shard in recovered.shards.values()
-            )
-            return RebalanceStatus(
-                False,
-                recovered.version,
-                count,
-                [],
-                recovered_shards=count,
-                shard_count=current.shard_count,
-            )
-
-    if goal.accept_data_loss and goal.recover_all_shards:
-        count = current.count_moving_shards()
-        return RebalanceStatus(
-            False, current.version, count, sorted(silent_nodes), proposer is not None
-        )
 
     planned = None
     if proposer is not None:
@@ -184,38 +148,12 @@ async def _collect_reports(
     requests = dict.fromkeys(sorted(nodes), GetReport())
     reports = await environment.broadcast(requests, lambda _: False)
     stale_nodes = [report.node for report in reports if report.map_version < current.version]
-    await _send_shard_map(environment, current, stale_nodes)
+    if stale_nodes:  # `current` may be the local map, of a file that these nodes outdate.
+        with suppress(UnavailableError):
+            stale_nodes = await exchange_marks(environment, stale_nodes)
+            await environment.run_on_replica(Replica.check_active)
+            await _send_shard_map(environment, current, stale_nodes)
     for report in reports:
         if report.map_version > environment.shard_map.version:
             await exchange_maps(environment, report.node)
     return reports
-
-
-async def _recover_shards(
-    environment: Environment,
-    current: ShardMap,
-    proposer: Proposer | None,
-    goal: RebalanceGoal,
-    reports: Mapping[str, ReplicaReport],
-    time_us: int,
-) -> ShardMap | None:
-    """Install and return a map in which no shard needs a lost node, unless `current` is one."""
-    plan = partial(
-        plan_recovery_map,
-        current,
-        goal.targets,
-        goal.lost,
-        reports,
-        goal.recover_all_shards,
-        time_us,
-    )
-    if (planned := await environment.run_on_replica(lambda _: plan())) is None:
-        return None
-    if proposer is not None:
-        return await _decide_shard_map(environment, proposer, current, planned)
-    if planned.version == current.version + 1:  # Only the log may decide that version.
-        return None
-    # The map's own shard is lost. Equal commands ask the same node, which keeps the later map.
-    decided = await environment.call(min(goal.targets), ExchangeMaps(planned))
-    await environment.run_on_replica(Replica.install_shard_map, decided)
-    return decided

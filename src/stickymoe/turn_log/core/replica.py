@@ -1,7 +1,8 @@
 """One process's replica of its node's shards: answers requests, and merges its peers' state."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
+from copy import copy
 from typing import Any, cast
 
 import msgspec
@@ -10,13 +11,20 @@ from xxhash import xxh3_64_intdigest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import acceptor, divergence, messages, ranges
 from stickymoe.turn_log.core.accept_order import AcceptOrder
-from stickymoe.turn_log.core.directory_trust import encode_withheld_copy
+from stickymoe.turn_log.core.disk_monitor import DiskMonitor
 from stickymoe.turn_log.core.fences import Generation
+from stickymoe.turn_log.core.marks import MarkReport
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.missing_keys import MissingKeys
 from stickymoe.turn_log.core.records import Record
-from stickymoe.turn_log.core.shard_map import NO_REPLICAS, UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.core.shard_state import CATCH_UP_ROLES, Role, ShardReport, ShardState
+from stickymoe.turn_log.core.shard_map import NO_EPOCH, ShardMap
+from stickymoe.turn_log.core.shard_state import (
+    CATCH_UP_ROLES,
+    VOTING_ROLES,
+    Role,
+    ShardReport,
+    ShardState,
+)
 from stickymoe.turn_log.core.store import Store
 
 
@@ -29,15 +37,14 @@ class SyncSession(Record, frozen=True):
     shard_digests: dict[int, int]
     damaged_keys: list[str]
     peer_fence_token: int
-    withheld_shards: set[int]
-    backup_shards: set[int]
 
 
 class Replica:
     """Not thread-safe, except that `peers` and `catching_up` are immutable snapshots.
 
-    `is_fenced` means that another process has taken over this node's name. It is final: the replica
-    then only follows its peers, so that deletions still reach its disk.
+    `is_fenced` means that another process has taken over this node's name. The replica then only
+    follows its peers, so that deletions still reach its disk. Its owner replaces it with a new one
+    once it `needs_restart`, and quarantines the file once `monitor` has a `stale_reason`.
     """
 
     def __init__(
@@ -45,16 +52,21 @@ class Replica:
         name: str,
         incarnation: int,
         store: Store,
+        monitor: DiskMonitor,
         intact_shards: Mapping[int, ShardState] | None = None,
     ) -> None:
         """`intact_shards` are this process's earlier states of the shards that lost no write."""
         self.name = name
         self.incarnation = incarnation
         self.store = store
+        self.monitor = monitor
         self.is_fenced = False
+        self.needs_restart = False
         self.is_frozen = store.metadata.is_frozen(store.shard_map)
         self.shards: dict[int, ShardState] = dict(intact_shards or {})
         self._accept_order = AcceptOrder()
+        self._unverified_shards: dict[str, frozenset[int]] = {}  # By source.
+        self._routed_peers: set[str] = set()  # They found this fenced process at the address.
         self._index_shard_map(store.shard_map)
 
     def _index_shard_map(self, previous: ShardMap) -> None:
@@ -66,9 +78,10 @@ class Replica:
                 shards[shard] = self.shards[shard]
                 shards[shard].adopt_replicas(replicas)
             else:
-                fences = self.store.fences.get(shard, {})
+                fences, marks = self.store.fences.get(shard, {}), self.monitor.marks
+                is_complete = shard in marks.complete_shards
                 shards[shard] = ShardState(
-                    self.name, self.incarnation, replicas, fences, self.store.directory_id
+                    self.name, self.incarnation, replicas, fences, marks.file_id, is_complete
                 )
             for node in replicas.holders:
                 shards_by_node[node].append(shard)
@@ -85,29 +98,42 @@ class Replica:
             for shard, state in self.shards.items()
             if state.role is not Role.VOTER and not state.is_ready
         )
-        self.needs_confirmation = any(
-            self.shards[shard].trust.needs_confirmation for shard in self.catching_up
-        )
+        states = [self.shards[shard] for shard in self.catching_up]
+        self.needs_recovery = any(state.needs_recovery for state in states)
         awaited = (state.get_useful_sources() for state in self.shards.values())
-        self._awaited_peers = set[str]().union(*awaited)
+        self._awaited_peers = set[str]().union(*awaited, self.list_unmarked_sources())
 
-    def _commit_fences(self) -> None:
+    def _commit_states(self) -> None:
+        """The fences come last: the stored own fence says which replica `complete_shards` mean."""
         self._summarize_shards()
-        fences = {
-            shard: state.fences | state.trust.encode_level() for shard, state in self.shards.items()
-        }
+        complete_shards = frozenset(
+            shard for shard, item in self.shards.items() if item.is_complete
+        )
+        self.monitor.commit_marks(complete_shards=complete_shards)
+        fences = {shard: state.fences for shard, state in self.shards.items()}
         if fences != self.store.fences:
             self.store.commit_fences(fences)
 
-    def install_shard_map(self, shard_map: ShardMap) -> None:
-        """Adopt `shard_map` if it is newer.
+    def check_active(self) -> None:
+        if refusal := self.monitor.describe_refusal():
+            raise UnavailableError(f"the turn log of {self.name} {refusal}")
 
-        A new replica starts empty. One whose disk has missed a recovery withholds its copy, which
-        may have another history.
-        """
-        self._check_frozen()
-        self._check_cluster_id(shard_map.cluster_id ^ shard_map.timeline)
-        previous = self.store.shard_map
+    def _check_timeline(self, cluster_id: int, timeline: int) -> None:
+        own_map = self.store.shard_map
+        self.monitor.check_cluster_id(cluster_id)
+        if cluster_id and own_map.shards and timeline != own_map.timeline:
+            raise UnavailableError(
+                f"timeline={timeline} differs from {own_map.timeline} of node {self.name}"
+            )
+
+    def export_shard_map(self) -> ShardMap:
+        self.check_active()
+        return self.store.shard_map
+
+    def install_shard_map(self, shard_map: ShardMap) -> None:
+        """Adopt `shard_map` if it is newer. A new replica of a shard starts empty."""
+        previous = self.export_shard_map()
+        self._check_timeline(shard_map.cluster_id, shard_map.timeline)
         if shard_map.version <= previous.version:
             return
         retained_shards = {
@@ -115,78 +141,69 @@ class Replica:
             for shard, replicas in shard_map.shards.items()
             if self.name not in replicas.holders
             or shard_map.has_same_replica(previous, shard, self.name)
-            # A salvage may lose the map. A holder since version 0 has one replica in all of them.
-            or (previous == UNKNOWN_SHARD_MAP and not replicas.get_join_version(self.name))
         }
         self.store.digests.set_shard_count(shard_map.shard_count)
-        self._erase_other_shards(retained_shards)
-        copy_epochs = {
-            shard: self.shards[shard].get_copy_epoch() if shard in self.shards else 0
-            for shard, replicas in shard_map.shards.items()
-            if self.name in replicas.sources
-            and (shard in self.store.digests.shards or shard in self.store.fences)
-            and replicas.recovery_epoch > previous.shards.get(shard, NO_REPLICAS).recovery_epoch
-        }
-        withheld_fences = {
-            shard: self.store.fences.get(shard, {})
-            | encode_withheld_copy(shard_map.shards[shard].recovery_epoch, copy_epoch)
-            for shard, copy_epoch in copy_epochs.items()
-        }
-        if withheld_fences:
-            self.store.commit_fences(self.store.fences | withheld_fences)
-        self.store.commit_shard_map(shard_map)
-        self._index_shard_map(previous)
-        for shard, copy_epoch in copy_epochs.items():
-            trust = self.shards[shard].trust
-            trust.is_withheld, trust.copy_epoch = True, copy_epoch
-
-    def _erase_other_shards(self, retained_shards: Container[int]) -> None:
         while ranges.erase_other_shards(self.store, retained_shards):
             self.store.commit()  # One transaction could exceed the disk's reserve.
+        self.monitor.commit_marks()  # A copy of a file with a map must be recognized.
+        self.store.commit_shard_map(shard_map)
+        self._index_shard_map(previous)
 
-    def _find_withheld_shards(self, shards: Iterable[int]) -> set[int]:
-        candidates = self.catching_up.intersection(shards)
-        return {shard for shard in candidates if self.shards[shard].trust.is_withheld}
+    def create_mark_requests(
+        self, nodes: Iterable[str], time_us: int
+    ) -> dict[str, messages.ExchangeMarks]:
+        """A node without shards takes a start number too, since its map can become stale."""
+        monitor, states = self.monitor, self.shards.values()
+        if monitor.start_number is None and not (self.is_fenced or monitor.describe_refusal()):
+            is_idle = self.store.shard_map.shards and not (states or self.store.write_error)
+            if is_idle or any(state.needs_mark for state in states):
+                monitor.take_start_number(time_us)
+        if not self.is_fenced:
+            monitor.advance_sequence()
+        return {node: messages.ExchangeMarks(monitor.create_report(node)) for node in nodes}
 
-    def _resolve_withheld_shards(self, peer: str, reports: dict[int, ShardReport]) -> None:
-        """Erase first: `record_trust` can end the withholding of a copy."""
-        shards = self._find_withheld_shards(reports)
-        self._erase_withheld_shards(
-            {shard for shard in shards if self.shards[shard].is_copy_obsolete(peer, reports[shard])}
+    def merge_mark_reports(self, reports: list[MarkReport]) -> None:
+        roles = (self.shards[shard].role for shard in self.catching_up)
+        is_starting = not self.shards or any(role not in VOTING_ROLES for role in roles)
+        self.monitor.merge_reports(reports, is_starting and not self.is_fenced)
+        if shards := [shard for shard in self.catching_up if self.shards[shard].needs_mark]:
+            self._advance_roles(shards)
+
+    def finish_survey(self, monitor: DiskMonitor) -> None:
+        self.monitor.is_surveyed |= monitor is self.monitor
+
+    def list_unmarked_sources(self) -> list[str]:
+        """Return the peers that must store this process's mark before some shard votes."""
+        states = (self.shards[shard] for shard in self.catching_up)
+        sources = {node for item in states if item.needs_mark for node in item.merged_sources}
+        return sorted(sources - self.monitor.marked_peers)
+
+    def _advance_roles(self, shards: Iterable[int]) -> None:
+        if self.is_fenced or self.monitor.describe_refusal():
+            return
+        states = [(self.shards[shard], copy(self.shards[shard])) for shard in shards]
+        for state, _ in states:
+            state.advance_role(self.monitor.marked_peers)
+        try:
+            self._commit_states()
+        except Exception:  # A voter's file must still be complete after a restart.
+            for state, previous in states:
+                vars(state).update(vars(previous))
+            self._summarize_shards()
+            raise
+
+    def mark_fenced(self, session: SyncSession) -> None:
+        self.is_fenced |= session.request.incarnation == self.incarnation
+
+    def record_route(self, peer: str, is_at_address: bool) -> None:
+        """A fenced process restarts once the peers that reach it suffice for a catch-up."""
+        (self._routed_peers.add if is_at_address else self._routed_peers.discard)(peer)
+        has_quorum = any(
+            len(self._routed_peers.intersection(state.replicas.sources))
+            >= state.replicas.quorum_size
+            for state in self.shards.values()
         )
-        for shard in shards:
-            self.shards[shard].record_trust(peer, reports[shard])
-
-    def _find_backup_shards(self, shards: Iterable[int]) -> set[int]:
-        withheld_shards = self._find_withheld_shards(shards)
-        return {shard for shard in withheld_shards if self.shards[shard].is_recovery_merged}
-
-    def erase_backups(self, session: SyncSession, shards: set[int]) -> None:
-        """The peer has keys of `shards`, and has voted on them since their merged recovery.
-
-        This needs no report, so it also covers a fenced process and a peer of 21ed652.
-        """
-        self._check_session(session, shards)
-        self._erase_withheld_shards(self._find_backup_shards(shards))
-
-    def _erase_withheld_shards(self, obsolete_shards: set[int]) -> None:
-        if obsolete_shards:
-            self._erase_other_shards(self.store.digests.shards.keys() - obsolete_shards)
-            self.store.commit()
-        for shard in obsolete_shards:
-            self.shards[shard].trust.is_withheld = False
-
-    def _check_frozen(self) -> None:
-        if self.is_frozen:
-            raise UnavailableError(f"the turn log of {self.name} waits for `stickymoe recover`")
-
-    def _check_cluster_id(self, cluster_id: int) -> None:
-        own_id = self.store.shard_map.cluster_id ^ self.store.shard_map.timeline
-        if cluster_id != own_id and UNKNOWN_SHARD_MAP.cluster_id not in (cluster_id, own_id):
-            raise UnavailableError(
-                f"cluster_id={cluster_id:x} differs from {own_id:x} of node {self.name}: "
-                "their turn logs are of different clusters or timelines"
-            )
+        self.needs_restart = self.is_fenced and (has_quorum if self.shards else is_at_address)
 
     def list_awaited_peers(self) -> list[str]:
         """Return the peers from which a catch-up, a copy or a seal still needs a sync."""
@@ -194,12 +211,13 @@ class Replica:
 
     def begin_sync(self, peer: str, has_other_fences: bool) -> SyncSession:
         """Register only where that can change something, so that a repair pass stays small."""
-        self._check_frozen()
+        self.check_active()
+        self._check_marks(peer)
         self._promote_partial_voters()
         shard_map, shared_shards = self.store.shard_map, self._shared_shards.get(peer, [])
         generations = {}
         if not self.is_fenced and (peer in self._awaited_peers or has_other_fences):
-            self._commit_fences()  # The next process on this disk then starts above this one.
+            self._commit_states()  # The next process on this disk then starts above this one.
             generations = {shard: self.shards[shard].generation for shard in shared_shards}
         return SyncSession(
             peer,
@@ -207,7 +225,8 @@ class Replica:
             messages.Register(
                 self.name,
                 self.incarnation,
-                shard_map.cluster_id ^ shard_map.timeline,
+                shard_map.cluster_id,
+                shard_map.timeline,
                 shard_map.version,
                 self._compute_fence_digest(peer),
                 generations,
@@ -217,12 +236,20 @@ class Replica:
                 key for key in self.store.damaged_keys if shard_map.get_shard(key) in shared_shards
             ),
             self._compute_fence_token(peer),
-            set() if self.is_fenced else self._find_withheld_shards(shared_shards),
-            self._find_backup_shards(shared_shards),
         )
 
-    def mark_fenced(self) -> None:
-        self.is_fenced = True
+    def _check_marks(self, peer: str) -> None:
+        if peer not in self.monitor.checked_peers:
+            raise UnavailableError(f"{self.name} has not compared its marks with those of {peer}")
+
+    def select_skipped_shards(self, peer: str, unverified_shards: frozenset[int]) -> frozenset[int]:
+        """Only a voter has the marks with which to judge a source by itself."""
+        self._unverified_shards[peer] = frozenset(
+            shard
+            for shard in unverified_shards & self.shards.keys()
+            if self.shards[shard].role not in VOTING_ROLES
+        )
+        return self._unverified_shards[peer]
 
     def merge_fences(self, session: SyncSession, reports: dict[int, ShardReport]) -> None:
         self._check_session(session, reports)
@@ -231,9 +258,7 @@ class Replica:
             raise UnavailableError(f"another process of {session.peer} registered during a sync")
         for shard, report in reports.items():
             self.shards[shard].merge_peer_fences(report.fences)
-        if not self.is_fenced:
-            self._resolve_withheld_shards(session.peer, reports)
-        self._commit_fences()
+        self._commit_states()
 
     def merge_suffixes(self, session: SyncSession, suffixes: list[messages.LogSuffix]) -> None:
         self._check_session(
@@ -248,19 +273,16 @@ class Replica:
         session: SyncSession,
         reports: dict[int, ShardReport],
         missing_heads: dict[int, MissingKeys],
-    ) -> None:
-        """Count the sync for the shards of `reports`, which are merged but for `missing_heads`."""
+    ) -> list[str]:
+        """Count the sync for the shards of `reports`, which are merged but for `missing_heads`.
+
+        Returns `list_unmarked_sources()`.
+        """
         self._check_session(session, reports)
-        recovering = [shard for shard in reports if self.shards[shard].role is Role.CATCHING_UP]
         for shard, report in reports.items():
             self.shards[shard].record_sync(session.peer, report, missing_heads[shard])
-        try:
-            self._commit_fences()
-        except Exception:  # A voter's directory must still be established after a restart.
-            for shard in recovering:
-                self.shards[shard].role = Role.CATCHING_UP
-            self._summarize_shards()
-            raise
+        self._advance_roles(reports)
+        return self.list_unmarked_sources()
 
     def _promote_partial_voters(self) -> None:
         states = [self.shards[shard] for shard in self.catching_up]
@@ -272,9 +294,15 @@ class Replica:
 
     def erase_moved_shards(self) -> bool:
         """Erase some keys of the shards that moved away. Returns whether any may remain."""
-        return not self.is_frozen and ranges.erase_other_shards(self.store, self.shards)
+        return bool(self.list_moved_shards()) and ranges.erase_other_shards(self.store, self.shards)
+
+    def list_moved_shards(self) -> set[int]:
+        if self.monitor.describe_refusal():
+            return set()
+        return self.store.digests.shards.keys() - self.shards.keys()
 
     def _check_session(self, session: SyncSession, shards: Iterable[int]) -> None:
+        self.check_active()
         shards = list(shards)
         self._check_scope(
             messages.SyncScope(session.request.incarnation, session.shard_map.get_epochs(shards))
@@ -292,9 +320,8 @@ class Replica:
 
     def _get_shared_digests(self, peer: str) -> dict[int, int]:
         digests = self.store.digests.shards
-        shards = [shard for shard in self._shared_shards.get(peer, ()) if shard in digests]
-        withheld_shards = self._find_withheld_shards(shards)
-        return {shard: digests[shard] for shard in shards if shard not in withheld_shards}
+        shards = self._shared_shards.get(peer, ())
+        return {shard: digests[shard] for shard in shards if shard in digests}
 
     def _compute_fence_digest(self, peer: str) -> int:
         fences = [self.shards[shard].fences for shard in self._shared_shards.get(peer, ())]
@@ -319,9 +346,14 @@ class Replica:
         return cast(ResponseT, self._dispatch_request(request))
 
     def _dispatch_request(self, request: Request[Any]) -> object:
-        self._check_frozen()
         if self.is_fenced:
             raise UnavailableError(f"another process has taken over the node name {self.name}")
+        if isinstance(request, messages.ExchangeMarks):
+            self.monitor.check_cluster_id(request.report.cluster_id)
+            self.merge_mark_reports([request.report])
+            self.monitor.advance_sequence()
+            return self.monitor.create_report(request.report.node)
+        self.check_active()
         match request:
             case messages.VoteRequest():
                 return self._cast_vote(request)
@@ -334,8 +366,6 @@ class Replica:
                 return self._list_shard(request)
             case messages.Fetch():
                 self._check_scope(request.scope)
-                if shards := self._find_withheld_shards(request.scope.epochs):
-                    raise UnavailableError(f"shards {shards} of {self.name} predate a recovery")
                 return ranges.fetch_suffixes(self.store, request)
             case messages.ExchangeMaps():
                 self.install_shard_map(request.shard_map)
@@ -358,15 +388,18 @@ class Replica:
 
     def _list_missing_sources(self) -> list[str]:
         states = [state for state in self.shards.values() if state.role in CATCH_UP_ROLES]
-        return sorted({node for state in states for node in state.get_awaited_sources()})
+        sources = {node for state in states for node in state.get_awaited_sources()}
+        return sorted(sources.union(self.list_unmarked_sources()))
 
     def _list_unblocked_sources(self) -> list[str]:
-        sources = (
-            state.get_awaited_sources() - state.trust.find_blocked_sources()
-            for state in self.shards.values()
+        sources = {
+            node
+            for shard, state in self.shards.items()
             if state.role in CATCH_UP_ROLES
-        )
-        return sorted(set[str]().union(*sources))
+            for node in state.get_awaited_sources()
+            if shard not in self._unverified_shards.get(node, ())
+        }
+        return sorted(sources.union(self.list_unmarked_sources()))
 
     def _create_report(self) -> messages.ReplicaReport:
         store = self.store
@@ -379,7 +412,7 @@ class Replica:
             is_erased=not (store.digests.shards or store.has_residue),
             write_error=store.write_error,
             damaged_shards=self._find_damaged_shards(),
-            directory_id=store.directory_id,
+            file_id=self.monitor.marks.file_id,
         )
 
     def _find_damaged_shards(self) -> set[int]:
@@ -388,14 +421,15 @@ class Replica:
         )
 
     def _register_peer(self, request: messages.Register) -> messages.Registration:
-        self._check_cluster_id(request.cluster_id)
+        self._check_timeline(request.cluster_id, request.timeline)
+        self._check_marks(request.node)
         map_version, reports, required_token = self.store.shard_map.version, {}, None
         if request.generations and request.map_version == map_version:
             if self._may_raise_fences(request.node, request.generations, request.fence_token):
                 for shard, generation in request.generations.items():
                     self.shards[shard].merge_peer_fences({request.node: generation})
                     reports[shard] = self.shards[shard].create_report()
-                self._commit_fences()
+                self._commit_states()
             else:
                 required_token = self._compute_fence_token(request.node)
         return messages.Registration(
@@ -406,19 +440,23 @@ class Replica:
             self._get_shared_digests(request.node),
             self._find_damaged_shards(),
             required_token,
-            unrecovered_shards=self._find_unrecovered_shards(request.node),
+            unverified_shards=self._find_unverified_shards(),
         )
 
-    def _find_unrecovered_shards(self, peer: str) -> frozenset[int]:
+    def _find_unverified_shards(self) -> frozenset[int]:
+        checked_nodes = {self.name, *self.monitor.checked_peers}
         return frozenset(
             shard
-            for shard in self._shared_shards.get(peer, ())
-            if (state := self.shards[shard]).trust.caught_up_epoch != state.replicas.recovery_epoch
+            for shard in self.catching_up
+            if (state := self.shards[shard]).role is Role.CATCHING_UP
+            and not checked_nodes.issuperset(state.replicas.sources)
         )
 
     def _cast_vote(self, request: messages.VoteRequest) -> Vote:
         store, key = self.store, request.key
         state = self.shards.get(store.shard_map.get_shard(key))
+        if request.timeline != store.shard_map.timeline:
+            return Vote(self.name, NO_EPOCH)
         if state is not None and isinstance(request, messages.Purge):
             acceptor.apply_purge(store, key, request.deletion_time_s)
         if state is None or not self._can_vote(state, request):
@@ -453,8 +491,6 @@ class Replica:
         return (
             state.is_caught_up(request.key, self.store.get_head)
             and self.name in state.replicas.members
-            and request.recovery_epoch
-            == self.store.shard_map.timeline + state.replicas.recovery_epoch
             and request.key not in self.store.damaged_keys
             and not (request.needs_space and self.store.is_full)
         )

@@ -63,11 +63,7 @@ class ReplicaSet(Record, frozen=True):
     epoch: int = NO_EPOCH
     """The map version that last changed `sources`."""
     fences: Fences = msgspec.field(default_factory=dict)
-    """Gives each node's join version, and names a new member's first process and directory."""
-    recovery_epoch: int = 0
-    """The last epoch that dropped sources without a seal."""
-    merged_recovery_epoch: int = 0
-    """The last recovery epoch that has had a voter. An earlier copy is no survivor's."""
+    """Gives each node's join version, and names a new member's first process and file."""
 
     @property
     def quorum_size(self) -> int:
@@ -101,13 +97,17 @@ class ReplicaSet(Record, frozen=True):
     def planned_members(self) -> tuple[str, ...]:
         return exclude_nodes(self.holders, [self.outgoing])
 
-    def can_catch_up(self, voters: Set[str], copies: Set[str]) -> bool:
+    def can_catch_up(
+        self, voters: Set[str], copies: Set[str], incomplete: Set[str] = frozenset()
+    ) -> bool:
         """Return whether `copies`, of which `voters` vote, have every acknowledged write.
 
-        A member that does not vote may have lost writes, so it counts only among all members.
+        A member that does not vote may have lost writes, so it counts only among all members,
+        and only if less than a quorum of them is `incomplete`.
         """
         return all(
-            len(voters & set(members)) >= self.quorum_size or copies >= set(members)
+            len(voters & set(members)) >= self.quorum_size
+            or (copies >= set(members) and len(incomplete & set(members)) < self.quorum_size)
             for members in self.memberships
         )
 
@@ -149,12 +149,8 @@ class ShardMap(Record, frozen=True):
         return len(next(iter(self.shards.values()), NO_REPLICAS).members)
 
     def get_recovery_version(self) -> int:
-        """Return the last version that accepted a data loss in any shard, or 0."""
-        epochs = (replicas.recovery_epoch for replicas in self.shards.values())
-        return max([self.timeline if self.is_recovered else 0, *epochs])
-
-    def get_recovery_epoch(self, key: str) -> int:
-        return self.timeline + self.get_replicas(key).recovery_epoch
+        """Return the timeline if it began with a recovery, or 0."""
+        return self.timeline if self.is_recovered else 0
 
     def get_shard(self, key: str) -> int:
         return get_bucket_shard(get_bucket(key), self.shard_count)

@@ -12,7 +12,6 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from stickymoe.turn_log.core.directory_claims import compute_claim_round
 from stickymoe.turn_log.core.fences import Generation, merge_fences
 from stickymoe.turn_log.core.messages import ReplicaReport
 from stickymoe.turn_log.core.shard_allocator import ShardAllocator
@@ -115,8 +114,6 @@ class _StepPlanner:
             planned = replace(replicas, learner=None, outgoing=None)
         else:
             planned = self._promote_learner(replicas, replicas.learner, reports)
-        if any(report.role is Role.VOTER for report in reports.values()):
-            planned = replace(planned, merged_recovery_epoch=planned.recovery_epoch)
         fences = {node: fence for node, fence in planned.fences.items() if node in planned.holders}
         return replace(planned, fences=fences)
 
@@ -161,9 +158,7 @@ class _StepPlanner:
             return replicas
         report = self._reports[learner]
         first_generation = Generation(
-            replicas.get_join_version(learner),
-            0 if report.directory_id is None else compute_claim_round(0, report.directory_id),
-            report.incarnation,
+            replicas.get_join_version(learner), report.file_id, report.incarnation
         )
         return replace(
             replicas,

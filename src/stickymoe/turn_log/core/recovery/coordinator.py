@@ -69,8 +69,6 @@ class Recovery:
     async def run_phases(self) -> None:
         """Raises UsageError if a flag is needed, and UnavailableError if a node fails."""
         goal, disks = self._goal, await self._list_files()
-        if await self._finish_commit(disks):
-            disks = await self._list_files()
         inventory = Inventory(await self._list_files(), disks, goal.excluded_labels)
         if not goal.is_needed(inventory):
             return
@@ -114,26 +112,6 @@ class Recovery:
                     f"or name it with --lost {node}"
                 )
         return disks
-
-    async def _finish_commit(self, disks: Mapping[str, DiskSummary]) -> bool:
-        """Otherwise the nodes that an interrupted commit reached would outdate the others."""
-        next_maps = {
-            node: main.metadata.next_map
-            for node, disk in disks.items()
-            if (main := disk.main).metadata.next_map and main.metadata.is_frozen(main.shard_map)
-        }
-        shard_map = max(next_maps.values(), key=lambda item: item.timeline, default=None)
-        if shard_map is None:
-            return False
-        nodes = {node for node, item in next_maps.items() if item.timeline == shard_map.timeline}
-        has_begun = any(
-            disk.main.shard_map.timeline == shard_map.timeline for disk in disks.values()
-        )
-        if has_begun or nodes >= shard_map.locations.keys():
-            await self._call_nodes(
-                dict.fromkeys(sorted(nodes), messages.Commit(shard_map.timeline))
-            )
-        return True
 
     def _create_attempt(self, inventory: Inventory) -> int:
         numbers = (

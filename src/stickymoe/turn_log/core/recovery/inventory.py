@@ -3,8 +3,11 @@
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.marks import is_outdated
+from stickymoe.turn_log.core.metadata import create_first_metadata
 from stickymoe.turn_log.core.recovery.messages import MAIN_FILE, DiskSummary, FileSummary
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ReplicaSet
 
@@ -76,14 +79,17 @@ class Inventory:
 
     def count_incomplete_shards(self) -> int:
         """Count the shards whose acknowledged writes may all be missing from the files."""
-        return self._count_shards_without_quorum(self.current_files)
+        files = [file for file in self.current_files if not file.summary.metadata.is_salvaged()]
+        return self._count_shards_without_quorum(files)
 
     def is_blocked(self) -> bool:
         """Return whether some shard cannot serve again without a recovery."""
+        mains = {node: disk.main for node, disk in self.disks.items()}
         active_files = [
             file
             for file in self.current_files
-            if file.name == MAIN_FILE and not file.summary.metadata.is_frozen(self.shard_map)
+            if file.name == MAIN_FILE
+            and not mains[file.node].metadata.is_frozen(mains[file.node].shard_map)
         ]
         return not self.is_empty and self._count_shards_without_quorum(active_files) > 0
 
@@ -111,11 +117,24 @@ class Inventory:
 
 
 def _list_files(disks: Mapping[str, DiskSummary]) -> list[SourceFile]:
-    return [
+    """A file that an interrupted commit did not reach counts as one of that timeline.
+
+    It has the whole merge. Otherwise the files that were reached would outdate it.
+    """
+    files = [
         SourceFile(node, summary.name, summary)
         for node, disk in disks.items()
         for summary in disk.files
     ]
+    timelines = {file.summary.shard_map.timeline for file in files}
+    for file in files:
+        summary, shard_map = file.summary, file.summary.metadata.next_map
+        if shard_map and shard_map.timeline in timelines - {summary.shard_map.timeline}:
+            metadata = create_first_metadata(file.node, shard_map, directory_id=0)
+            if summary.metadata.is_salvaged():
+                metadata = metadata.mark_salvaged()
+            file.summary = replace(summary, shard_map=shard_map, metadata=metadata)
+    return files
 
 
 def _has_same_timeline(first: SourceFile, second: SourceFile) -> bool:

@@ -8,9 +8,8 @@ from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import ranges
-from stickymoe.turn_log.core.marks import create_recovered_marks
 from stickymoe.turn_log.core.messages import HeadPage, LogSuffix
-from stickymoe.turn_log.core.metadata import ReplicaMetadata
+from stickymoe.turn_log.core.metadata import create_first_metadata
 from stickymoe.turn_log.core.records import Head, count_payload_bytes
 from stickymoe.turn_log.core.recovery import messages
 from stickymoe.turn_log.core.recovery.messages import BUCKETS_PER_SEGMENT, MAIN_FILE
@@ -126,7 +125,7 @@ def _check_attempt(store: Store, attempt: int) -> None:
 def _freeze_store(disk: Disk, attempt: int) -> None:
     store = disk.store
     if attempt > max(store.metadata.attempt, store.shard_map.timeline):
-        store.commit_metadata(replace(store.metadata, attempt=attempt, next_map=None))
+        store.commit_metadata(replace(store.metadata, attempt=attempt))
         disk.restart_replica()
     _check_attempt(store, attempt)
 
@@ -141,7 +140,7 @@ def _quarantine_store(disk: Disk, request: messages.Quarantine) -> str:
 
 def _write_logs(store: Store, request: messages.WriteLogs) -> None:
     _check_attempt(store, request.attempt)
-    if store.metadata.next_map is None:
+    if not store.metadata.is_verified():
         for log in request.logs:
             store.put_head(log.key, log.head, log.entries)
 
@@ -160,11 +159,9 @@ def _commit_timeline(name: str, disk: Disk, request: messages.Commit) -> None:
     store = disk.store
     if store.shard_map.timeline != request.attempt:
         _check_attempt(store, request.attempt)
-        if (shard_map := store.metadata.next_map) is None:
+        if (shard_map := store.metadata.next_map) is None or not store.metadata.is_verified():
             raise UnavailableError(f"the log was not verified for attempt={request.attempt}")
-        shards = [shard for shard, replicas in shard_map.shards.items() if name in replicas.members]
-        marks = create_recovered_marks(store.directory_id, shards)
-        metadata = ReplicaMetadata(marks=marks, attempt=request.attempt)
+        metadata = create_first_metadata(name, shard_map, store.directory_id)
         store.commit_fences({})
         store.commit_metadata(replace(metadata, next_map=shard_map))
         store.commit_shard_map(shard_map)
