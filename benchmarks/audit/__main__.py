@@ -27,7 +27,7 @@ from benchmarks.audit.partial_partitions import plan_partial_partition_rounds
 from benchmarks.audit.rebalances import plan_lost_site_rounds, plan_rebalance_rounds
 from benchmarks.audit.replacements import plan_replacement_rounds
 from benchmarks.audit.restarts import plan_restart_rounds
-from benchmarks.audit.rounds import plan_rounds
+from benchmarks.audit.rounds import plan_rounds, plan_two_site_rounds
 from benchmarks.audit.runner import AuditOptions, Report, audit_local_cluster, audit_running_cluster
 from benchmarks.audit.shared_histories import plan_shared_history_rounds
 from benchmarks.audit.shedding import plan_shedding_rounds
@@ -40,6 +40,7 @@ from stickymoe.errors import UsageError
 
 MAX_PRINTED_FINDINGS_PER_KIND = 5
 PLANNERS = {
+    "two-sites": plan_two_site_rounds,
     "slow-sites": plan_slow_site_rounds,
     "shedding": plan_shedding_rounds,
     "restarts": plan_restart_rounds,

@@ -37,6 +37,7 @@ STANDBY_ACTIONS = ("kill", "pause", "partition", "wipe")
 STANDBY_PROBE_MESSAGE_CHARACTERS = 8200
 STANDBY_MIN_CONTEXT_LIMIT = 16_384
 MAX_STANDBY_DELAY_S = 2.0
+TWO_SITE_ACTIONS = (*DATA_LOSS_ACTIONS, "kill", "partition")
 ROUND_SIZES = (1, 2, 3)
 PROBE_MESSAGE_CHARACTERS = 500
 PROBE_REPLY_TOKENS = 12
@@ -54,7 +55,7 @@ PAUSED_ENTRY_TIMEOUT_S = 2.0
 def plan_rounds(rng: random.Random, max_context_tokens: int = 0) -> list[list[Fault]]:
     """Return every combination of action, role and phase once, and a cluster restart per phase.
 
-    A round has at most one fault that loses writes, which is the limit of the log's guarantee.
+    A round has at most one fault that loses writes, which is the limit with three replicas.
     A `max_context_tokens` of at least `STANDBY_MIN_CONTEXT_LIMIT` adds rounds for standby copies.
     """
     faults = list(itertools.starmap(Fault, itertools.product(SITE_ACTIONS, ROLES, PHASES)))
@@ -73,6 +74,16 @@ def plan_rounds(rng: random.Random, max_context_tokens: int = 0) -> list[list[Fa
             [Fault(action, "home", phase, has_standby_history=True)]
             for action, phase in itertools.product(STANDBY_ACTIONS, PHASES)
         ]
+    rng.shuffle(rounds)
+    return rounds
+
+
+def plan_two_site_rounds(rng: random.Random) -> list[list[Fault]]:
+    """Fail two sites that have saved a turn, in every pair of ways. Needs five replicas."""
+    rounds = [
+        [Fault(action, "replica", rng.choice(PHASES)) for action in actions]
+        for actions in itertools.combinations_with_replacement(TWO_SITE_ACTIONS, 2)
+    ]
     rng.shuffle(rounds)
     return rounds
 

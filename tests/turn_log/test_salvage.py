@@ -246,3 +246,12 @@ def test_unrecognized_file_is_kept(log_file, expected, caplog):
     kept_paths = log_file.path.parent.glob(f"{UNREADABLE_FILE_PREFIX}*")
     assert contents in [path.read_bytes() for path in kept_paths]
     assert "turn log is unreadable" in caplog.text
+
+
+def test_file_whose_keys_mostly_fail_their_checksums_is_kept(log_file, expected):
+    with closing(sqlite3.connect(log_file.path)) as connection, connection:
+        connection.execute("UPDATE heads SET checksum = CAST(checksum AS REAL) / 2")
+
+    log_file.open_store().close()
+
+    assert log_file.list_kept_files() == [f"{UNREADABLE_FILE_PREFIX}1"]

@@ -94,9 +94,10 @@ class LocalCluster:
 
     def _recover_log(self, on_progress: Callable[[str], object]) -> None:
         options = RecoveryOptions(secrets.token_hex(8), only_if_blocked=True)
-        if _run_coroutine(recover_cluster(self.description, options, on_progress)).timeline:
+        progress = _run_coroutine(recover_cluster(self.description, options, on_progress))
+        if progress.timeline:
             on_progress("Recovered the turn log")
-            if self._wait_for_catch_up(CATCH_UP_TIMEOUT_S):
+            if progress.is_upgrade and self._wait_for_catch_up(CATCH_UP_TIMEOUT_S):
                 _run_coroutine(finish_upgrade(self.description))
 
     def _wait_for_catch_up(self, timeout_s: float) -> bool:

@@ -3,6 +3,7 @@
 import logging
 import math
 import shutil
+from collections import Counter
 from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -292,8 +293,7 @@ class LogFile:
         path = self._corrupt_path
         try:
             with translate_errors(), open_pages(path) as pages:
-                for _ in copy_intact_records(pages, store):
-                    pass
+                head_counts = Counter(copy_intact_records(pages, store))
                 store.commit_metadata(store.metadata.mark_salvaged())
         except UnavailableError as error:
             raise UnavailableError(
@@ -301,5 +301,8 @@ class LogFile:
                 "or move that file away to copy its dialogues from the other replicas"
             ) from error
         sync_directory(self._directory)
-        delete_database(path)
+        if head_counts[False] > max(head_counts[True], 1):  # Media damage is local.
+            self._keep_unreadable_file(path, f"{head_counts[False]} of its keys do not verify")
+        else:
+            delete_database(path)
         sync_directory(self._directory)

@@ -36,17 +36,20 @@ def read_identity(path: Path) -> LogIdentity | None:
     return None
 
 
-def copy_intact_records(pages: PageReader, destination: SqliteStore) -> Iterator[None]:
-    """Yield after each page and each key of `pages`. Raises OSError for any failed read."""
+def copy_intact_records(pages: PageReader, destination: SqliteStore) -> Iterator[bool | None]:
+    """Yield None after each page, and whether it verifies after each head.
+
+    Raises OSError for any failed read.
+    """
     index = RowIndex(pages)
     yield from index.scan_pages()
     for row in map(pages.read_row, index.metadata_positions):
         _copy_metadata(row, destination)
-        yield
+        yield None
     for row in map(pages.read_row, index.head_positions):
         if decoded := _decode_intact_head(row):
             copy_dialogue(*decoded, index, destination)
-        yield
+        yield decoded is not None
     destination.commit()
 
 

@@ -28,9 +28,17 @@ async def _do_nothing(*_arguments):
     pass
 
 
+def _freeze_and_verify(store, request, verify_store=participant._verify_store):
+    store.commit_metadata(replace(store.metadata, attempt=request.attempt))
+    verify_store(store, request)
+
+
 MUTATIONS |= {
-    "omit_freeze": patch.multiple(
-        participant, _freeze_store=lambda *_: None, _check_attempt=lambda *_: None
+    "freeze_only_at_verification": patch.multiple(
+        participant,
+        _freeze_store=lambda *_: None,
+        _check_attempt=lambda *_: None,
+        _verify_store=_freeze_and_verify,
     ),
     "accept_any_attempt": patch.object(participant, "_check_attempt", lambda *_: None),
     "overwrite_unmerged_file": patch.object(Recovery, "_quarantine_files", _do_nothing),
@@ -95,10 +103,10 @@ async def _move_members_to_last_nodes(cluster):
     return "".join(sorted(members, key=lambda node: node not in "de"))[: len(members) // 2 + 1]
 
 
-@register_race("omit_freeze", violation=LOSS)
+@register_race("freeze_only_at_verification", violation=LOSS)
 async def append_between_copy_and_commit(cluster):
     quorum = await _move_members_to_last_nodes(cluster)
-    with cluster.hold_messages(messages.Commit, "a") as deliveries:
+    with cluster.hold_messages(messages.Verify, "a") as deliveries:
         recovery = start_recovery(cluster)
         await wait_for_message(cluster, deliveries)
         append = cluster.scheduler.spawn_task(_try_append(cluster, quorum))

@@ -44,6 +44,7 @@ class RecoveryProgress(msgspec.Struct):
     phase: str = "listing files"
     finished_segments: int = 0
     is_frozen: bool = False
+    is_upgrade: bool = False
     timeline: int = 0
     """Set once every node has committed."""
     findings: list[str] = []
@@ -90,6 +91,7 @@ class Recovery:
         comparison = await self._compare_files(inventory)
         self._check_flags(inventory, comparison)
 
+        self.progress.is_upgrade = inventory.is_upgrade
         kept_files = {*inventory.excluded_files, *comparison.unmerged, *comparison.damaged}
         await self._quarantine_files(attempt, inventory, kept_files)
         await self._copy_merge(inventory, self._create_map(inventory, attempt))
