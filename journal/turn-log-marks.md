@@ -45,6 +45,7 @@ would be quarantined, and the merge of old disks would go untested. Three script
 
 - A copied or moved directory is no longer reused: it needs room for a second log, and a full copy. A moved cluster needs `recover`.
 - Marks are per node, not per shard. If a successor on an empty disk has voted on any shard, the original directory is stale for all.
-  `recover` then merges it, but asks for `--accept-data-loss`.
+  `recover` then merges it, but asks for `--accept-data-loss`. Two moved directories first needed that flag too, since each new file's
+  marks outdated its own quarantined predecessor. A file now stores the highest mark that it found, and `recover` counts a predecessor with that mark.
 - A sync pass has two round trips instead of one, and under load a small write on each side.
 - With 172 nodes, groups of four shards give a node 27.5 peers on average, against 32.1 with three replicas, and 28 to 32 shards.

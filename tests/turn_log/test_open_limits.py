@@ -35,6 +35,7 @@ from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.log_cluster import LogNode
 from tests.support.log_stores import get_shard
 from tests.support.waiting import wait_until
+from tests.turn_log.simulation.cluster import ignore_marks
 from tests.turn_log.test_deleted_text import erase_nothing
 from tests.turn_log.test_rebalance import rebalance_until_complete
 
@@ -275,13 +276,15 @@ async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(clus
     await view.delete()
     await node.wait_until_stored(KEY, [])
     after_deletion = await worker.run_between_batches(read_after_checkpoint)
-    await node.wipe_disk()
-    log_path.parent.mkdir()
+    await node.stop()
+    for path in list(log_path.parent.iterdir()):  # A new directory would be quarantined.
+        path.unlink()
     log_path.write_bytes(before_deletion[:copy_offset] + after_deletion[copy_offset:])
 
-    await node.start()
-    await node.log._scrubber.first_scan_ended.wait()
-    await cluster.wait_until_caught_up()
+    with ignore_marks():
+        await node.start()
+        await node.log._scrubber.first_scan_ended.wait()
+        await cluster.wait_until_caught_up()
 
     await assert_text_is_erased([node])
 

@@ -106,7 +106,7 @@ async def test_former_directory_and_an_empty_one_do_not_catch_up_from_each_other
     await assert_needs_recovery(wiped)
     await former.stop()
     await moved.start()
-    await cluster.wait_until_caught_up()
+    await recover_cluster(cluster, accept_data_loss=True)
     assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"second"]
 
 

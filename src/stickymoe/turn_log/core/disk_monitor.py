@@ -144,6 +144,7 @@ class DiskMonitor:
         elif not is_starting:
             return
         elif self._was_empty:  # It has nothing to quarantine, and continues above the lost file.
+            self.commit_marks(predecessor_mark=max(mark, self.marks.predecessor_mark or NO_MARK))
             if mark > self.marks.own_mark:
                 self.commit_marks(own_mark=mark)
                 self.start_number, self.marked_peers = None, set()

@@ -30,6 +30,8 @@ class DiskMarks(Record, frozen=True):
     peer_marks: dict[str, Mark] = msgspec.field(default_factory=dict)
     complete_shards: frozenset[int] = frozenset()
     """Those on which this file holds every vote of the node."""
+    predecessor_mark: Mark | None = None
+    """The highest mark that peers had of the node's earlier files, if this one began empty."""
 
 
 class MarkReport(Record, frozen=True):

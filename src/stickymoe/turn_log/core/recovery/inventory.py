@@ -47,6 +47,14 @@ class Inventory:
         excluded = {file.label for file in self.excluded_files}
         witnesses = [file for file in _list_files(earlier_disks) if file.label not in excluded]
         outdated_files = {file for file in self.files if _is_outdated(file, witnesses)}
+        # A predecessor lacks only the votes on those shards for which its successor is complete.
+        outdated_files -= {
+            file
+            for main in self.files
+            if main.name == MAIN_FILE and main not in outdated_files
+            for file in outdated_files
+            if _is_predecessor(file, main)
+        }
 
         def rank_file(file: SourceFile) -> tuple[int, bool, int]:
             shard_map = file.summary.shard_map
@@ -148,6 +156,13 @@ def _is_outdated(file: SourceFile, witnesses: Iterable[SourceFile]) -> bool:
         for witness in witnesses
         if _has_same_timeline(file, witness)
     )
+
+
+def _is_predecessor(file: SourceFile, main: SourceFile) -> bool:
+    """Return whether `main` replaced `file` when that was current, as after a directory's move."""
+    mark = main.summary.metadata.marks.predecessor_mark
+    is_same_node = file.node == main.node and _has_same_timeline(file, main)
+    return is_same_node and mark is not None and file.summary.metadata.marks.own_mark >= mark
 
 
 def _assign_origins(files: list[SourceFile]) -> None:
