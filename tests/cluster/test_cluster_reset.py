@@ -1,8 +1,8 @@
 """A node's shard map comes from its cluster's present history, whatever its configuration."""
 
 import contextlib
-import shutil
 import tarfile
+from pathlib import Path
 
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.local import LocalCluster
@@ -26,14 +26,15 @@ async def test_copy_from_before_a_start_on_empty_disks_is_refused(tmp_path):
         await cluster.restart(restored_site)
         await cluster.wait_until_caught_up()
         cluster.kill(*cluster.sites)
-        shutil.copytree(node.data_dir, tmp_path / "backup")
+        Path(node.data_dir).rename(tmp_path / "backup")  # A copy would be quarantined.
+        Path(node.data_dir).mkdir()
         cluster.wipe(*cluster.sites)
         await cluster.restart(*cluster.sites)
         await cluster.wait_until_caught_up()
         async with cluster.connect(*other_sites) as client:
             await client.put_turn("reused", 0, create_request("new"))
             cluster.wipe(restored_site)
-            shutil.copytree(tmp_path / "backup", node.data_dir)
+            (tmp_path / "backup").rename(node.data_dir)
 
             cluster.local.start_nodes([node.name])
 

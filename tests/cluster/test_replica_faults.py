@@ -1,6 +1,7 @@
 """What clients and operators see of nodes whose replicas are full, failing or fenced."""
 
 import asyncio
+import itertools
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -14,16 +15,13 @@ from stickymoe.config.files import write_json_file
 from stickymoe.config.node_config import load_node_config
 from stickymoe.errors import NotFoundError, UnavailableError
 from stickymoe.schema import TurnRequest
-from stickymoe.turn_log.disk_reserve import MIN_RESERVE_BYTES
+from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from tests.support.cluster import TIMEOUT_S, run_cluster
 from tests.support.commands import run_command, write_topology_file
 from tests.support.configs import count_ports, create_topology
 from tests.support.disks import limit_file_size, read_file_bytes
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
-
-# A new log file is smaller than this, but cannot be extended within it.
-FULL_FILE_BYTES = MIN_RESERVE_BYTES + (72 << 10)
 
 
 @pytest.fixture
@@ -56,7 +54,8 @@ async def assert_fault_is_reported(cluster, site, state, cause, metric):
 def fill_disks(cluster):
     limits = ExitStack()
     for node in cluster.nodes:
-        limits.enter_context(limit_file_size(FULL_FILE_BYTES, node.pid))
+        file_bytes = Path(node.data_dir, LOG_FILE_NAME).stat().st_size
+        limits.enter_context(limit_file_size(file_bytes, node.pid))
     return limits
 
 
@@ -76,6 +75,9 @@ async def test_full_disks_refuse_only_new_turns_also_after_a_restart(cluster):
             assert len((await client.get_dialogue("c")).turns) == 1
 
         with fill_disks(cluster):
+            with pytest.raises(UnavailableError):  # These use the pages that are allocated.
+                for key in map(str, itertools.count()):
+                    await single_attempt.put_turn(key, 0, create_request(key))
             await check_full_cluster("a")
         cluster.kill(*cluster.sites)
         cluster.local.start_nodes(cluster.local.nodes)
@@ -106,35 +108,36 @@ async def test_failing_disk_is_reported_and_erases_deleted_text_once_it_works(cl
     assert cluster.read_log("edge-1").count("turn log is writable again") == 1
 
 
-async def test_superseded_process_stays_up_and_reports_that_it_is_fenced(cluster, tmp_path):
+async def test_process_at_another_address_stays_up_and_reports_that_it_is_fenced(cluster, tmp_path):
     node = cluster.get_node("edge-1")
     config = load_node_config(cluster.local.directory.get_config_file(node.name))
     port = reserve_ports(3)
     address = replace(config.address, http_port=port, peer_port=port + 1, expert_port=port + 2)
     nodes = tuple(address if other.name == node.name else other for other in config.nodes)
-    config_file = tmp_path / "successor.json"
-    write_json_file(config_file, replace(config, data_dir=tmp_path / "successor", nodes=nodes))
-    request = TurnRequest(message="hello", max_tokens=4)
-    async with create_session() as session:
-        for index in range(8):
-            await NodeClient(session, node.url, cluster.local.description.api_key).put_turn(
-                f"d{index}", 0, request
-            )
-    await wait_until(lambda: any((config.data_dir / "kv-cache").iterdir()))
+    config_file, data_directory = tmp_path / "second.json", tmp_path / "second"
+    write_json_file(config_file, replace(config, data_dir=data_directory, nodes=nodes))
+    description, request = cluster.local.description, TurnRequest(message="hello", max_tokens=4)
+    second_node = replace(node, url=f"http://127.0.0.1:{port}")
+    cluster_file = tmp_path / "second-cluster.json"
+    write_json_file(cluster_file, replace(description, nodes=(second_node,)))
 
-    with start_child(build_command("serve", str(config_file)), None, None) as successor:
+    def is_reported():
+        result = run_command("status", "--cluster", cluster_file)
+        return result.returncode == 1 and "another process runs under this name" in result.stdout
+
+    with start_child(build_command("serve", str(config_file)), None, None) as second_process:
         try:
-            cause, metric = "another process runs under this name", "stickymoe_log_fenced"
-            await assert_fault_is_reported(cluster, "edge-1", "fenced", cause, metric)
+            await wait_until(is_reported, TIMEOUT_S)
+            async with create_session() as session:
+                async with session.get(f"{second_node.url}/metrics") as response:
+                    assert "\nstickymoe_log_fenced 1.0\n" in await response.text()
+                client = NodeClient(session, second_node.url, description.api_key)
+                assert not await client.is_ready()
+                with pytest.raises(UnavailableError, match="another process"):
+                    await client.put_turn("d", 0, request)
         finally:
-            successor.kill()
-    async with create_session() as session:
-        client = NodeClient(session, node.url, cluster.local.description.api_key)
-        assert not await client.is_ready()
-        with pytest.raises(UnavailableError, match="another process"):
-            await client.put_turn("d0", 1, request)
-    await wait_until(lambda: not any((config.data_dir / "kv-cache").iterdir()))
-    assert cluster.read_log("edge-1").count("turn log is fenced") == 1
+            second_process.kill()
+    assert "turn log is fenced" not in cluster.read_log("edge-1")
 
 
 RUN_TWICE_ON_A_SMALL_DISK = """

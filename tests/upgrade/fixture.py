@@ -21,7 +21,6 @@ from tests.support.configs import create_topology
 
 RELEASES = ("4ef07f7", "5d0fafb", "8a7cc97")
 RELEASES_WITH_END_USERS = RELEASES[1:]
-RELEASES_WITH_FORMAT_2 = RELEASES[2:]
 END_USERS = ("ann", "bob", "cyd", "dee")
 ERASED_END_USER = "eve"
 RECORDING_NAME = "recording.json"

@@ -1,12 +1,11 @@
-"""Records an archive of fixture.py. Run it from this checkout with the release's interpreter:
+"""Records an archive of fixture.py. Run it in the release's checkout:
 
-RELEASE_CHECKOUT/.venv/bin/python -m tests.upgrade.record_fixture RELEASE
+.venv/bin/python -m tests.upgrade.record_fixture RELEASE
 """
 
 import asyncio
 import contextlib
 import shutil
-import sqlite3
 import sys
 import tarfile
 import tempfile
@@ -18,6 +17,7 @@ from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.keys import KeyEditor
 from stickymoe.cluster.local import LocalCluster
 from stickymoe.config.cluster_file import load_cluster_file
+from stickymoe.turn_log.log_identity import read_authority_id
 from tests.support.cluster import RunningCluster
 from tests.support.commands import run_command, write_topology_file
 from tests.support.ports import reserve_ports
@@ -34,7 +34,6 @@ class FixtureRecorder:
     def __init__(self, root, cleanup, release):
         self.recording = fixture.Recording()
         self._has_end_users = release in fixture.RELEASES_WITH_END_USERS
-        self._has_format_2 = release in fixture.RELEASES_WITH_FORMAT_2
         self._root = root
         self._cleanup = cleanup
         self._base_port = reserve_ports(15)
@@ -50,11 +49,7 @@ class FixtureRecorder:
 
         self._configure_sites([1, 2, 3, 4, 5], "--change-sites")
         await self._restart_cluster()
-        if self._has_format_2:
-            await self._accept_data_loss("edge-1", "edge-2")
-        else:
-            self._rebalance_shards("--retire=edge-1")
-            self._cluster.wipe("edge-1")
+        await self._accept_data_loss("edge-1", "edge-2")
         self._configure_sites(fixture.SITE_NUMBERS, "--change-sites")
         await self._restart_cluster()
         self._rebalance_shards()
@@ -69,11 +64,7 @@ class FixtureRecorder:
             await self._advance_retirement()
             await self._save_state(output_directory / state)
 
-        if self._has_format_2:
-            log_path = Path(self._cluster.nodes[0].data_dir, "turn-log.sqlite")
-            with contextlib.closing(sqlite3.connect(log_path)) as database:
-                row = database.execute("SELECT * FROM cluster").fetchone()
-            self.recording.authority_id = row[0]
+        self.recording.authority_id = read_authority_id(ClusterDirectory(self._root).ca_file)
 
     def _rebalance_shards(self, *options):
         run_command("rebalance", f"--cluster={self._root}", *options).check_returncode()
@@ -82,7 +73,8 @@ class FixtureRecorder:
         """Record a recovery, and the rebuild of the indexes. The third replica has every turn."""
         await asyncio.sleep(SPILL_DELAY_S)
         self._cluster.wipe(*sites)
-        self._rebalance_shards(*(f"--lost={site}" for site in sites), "--accept-data-loss")
+        options = [f"--cluster={self._root}", *(f"--lost={site}" for site in sites)]
+        run_command("recover", *options, "--accept-data-loss").check_returncode()
 
     def _configure_sites(self, site_numbers, *options):
         topology = fixture.create_site_topology(site_numbers)
