@@ -134,7 +134,7 @@ class Transport:
         """Like `call`, at the address to which the host of `node` resolves now."""
         peer = self._get_active_peer(node)
         connection = OutgoingConnection(
-            self._context, peer, self._client_tls_context, self.resolver
+            self._context, peer, self._client_tls_context, self.resolver, has_priority=True
         )
         try:
             return await asyncio.wait_for(connection.call(method, request, None), timeout_s)

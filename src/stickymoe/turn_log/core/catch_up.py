@@ -37,7 +37,9 @@ async def sync_from_peer(environment: Environment, peer: str) -> None:
     Raises UnavailableError if interrupted; what was merged is not transferred again.
     """
     if incarnation := await environment.run_on_replica(_get_fenced_incarnation):
-        is_at_address = await environment.call(peer, FindProcess(environment.name, incarnation))
+        is_at_address = False
+        with suppress(UnavailableError):  # The pass must still apply deletions.
+            is_at_address = await environment.call(peer, FindProcess(environment.name, incarnation))
         await environment.run_on_replica(Replica.record_route, peer, is_at_address)
     await exchange_marks_with(environment, peer)
     session, registration = await _register_at_peer(environment, peer)
