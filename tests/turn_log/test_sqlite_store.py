@@ -123,6 +123,7 @@ def test_copy_of_an_erased_log_needs_little_space(log_file, monkeypatch):
 
 def test_rejoining_node_erases_its_old_copy_in_bounded_transactions(log_file):
     with closing(log_file.open_store()) as store:
+        store.commit_shard_map(replace(store.shard_map, shards={0: ReplicaSet(tuple("abc"))}))
         for index in range(10 * PAGE_ERASE_COUNT):
             write_payload(store, f"key-{index}", b"payload")
         store.commit()
@@ -220,7 +221,7 @@ def test_metadata_survives_reopening_a_copy_and_a_salvage(log_file):
     log_file.rename_corrupt_file()
 
     with closing(log_file.open_store()) as store:
-        assert store.metadata == metadata
+        assert store.metadata == replace(metadata, salvaged_start_number=0)
 
 
 @pytest.mark.parametrize("seed", range(3))
