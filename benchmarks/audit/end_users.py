@@ -76,10 +76,7 @@ class Conversation:
 
     async def send_post(self, post: Operation, on_token: TokenCallback | None = None) -> Operation:
         send = partial(self._recorder.post_turn, post, on_token=on_token)
-        operation = await self._send_with_retries(send)
-        if operation.outcome == "turn_conflict":  # Only once: the retry starts a branch.
-            return await self._send_with_retries(send)
-        return operation
+        return await self._send_with_retries(send)
 
     async def run_turn(self, post: Operation, attempt_count: int = 1) -> None:
         """Send concurrent attempts, and continue from any of them."""

@@ -46,7 +46,7 @@ class OpenAiClient(Client):
         return await self._recorder.post_turn(self._create_post(request), self.entry_node, on_token)
 
     async def run_turn(self, *requests: TurnRequest) -> None:
-        """Send `requests` at once to any nodes, and continue one of the resulting branches."""
+        """Send `requests` at once to any nodes, and continue one of the replies."""
         requests = requests or (replace(self.create_request(), stream=self._rng.random() < 0.8),)
         operations = await asyncio.gather(*map(self._post_with_retries, requests))
         operation = self._rng.choice([item for item in operations if item.event] or operations)
@@ -114,7 +114,7 @@ class OpenAiClient(Client):
     async def _post_with_retries(self, request: TurnRequest) -> Operation:
         send = partial(self._recorder.post_turn, self._create_post(request))
         operation = await self._send_with_retries(send)
-        if operation.outcome == "turn_conflict":  # Only once: the retry starts a branch.
+        if operation.outcome == "turn_conflict":  # A rival that is not saved frees the key.
             return await self._send_with_retries(send)
         return operation
 

@@ -172,7 +172,7 @@ async def audit_running_cluster(
             async with _generate_load(recorder, rng, options):
                 await asyncio.sleep(duration_s)
             await read_all_dialogues(recorder, rng)
-    return _create_report(recorder, [], [], Counter(), options, {})
+    return _create_report(recorder, [], [], Counter(), options)
 
 
 @contextlib.contextmanager

@@ -18,9 +18,9 @@ from stickymoe.schema import TokenEvent, TurnRequest
 STREAM_ACTIONS = ("late_disconnect", "regenerated_reply")
 SHARED_HISTORY_ACTIONS = (*STREAM_ACTIONS, "shared_response_id")
 PAIR_COUNT = 20
-# The pairs' delays span the commit and the index writes that follow a reply's last token.
+# The pairs' delays span the commit that follows a reply's last token.
 DISCONNECT_DELAY_STEP_S = 0.05
-# Lets the home cancel the stopped turn, so that the regeneration is saved in the same dialogue.
+# Lets the home cancel the stopped turn, so that the regeneration takes its cache over.
 REGENERATION_DELAY_S = 1.0
 
 
