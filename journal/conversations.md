@@ -1,5 +1,7 @@
 # Conversations with identical text, and end users
 
+Superseded by [conversation-identity.md](conversation-identity.md), apart from the lists of end users.
+
 ## Problem
 
 A dialogue's id was the hash of its first request ([openai-histories.md](openai-histories.md)). Two

@@ -1,0 +1,63 @@
+# One dialogue per OpenAI request
+
+Replaces the inference of [conversations.md](conversations.md).
+
+## Problem
+
+A request's text decided which dialogue it extended. A client that rewrote its history to equal another's continued, read or
+deleted that conversation, and erasure missed the copy in another end user's branch. Each fix had added an index: histories,
+prompts, suffixes, streamed suffixes, tenants and claims, 1,991 lines in ten files. A chat turn took 11 log operations on five to
+eight shards, and with 14.5% of the shards blocked, 58-73% of continuing chat turns failed.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Shared history by block hashes | Deletion becomes reference counting across shards, and `cached_tokens` confirms any prefix piecewise |
+| Append by handle or by `user` | One `user` has parallel conversations, so the inference stays |
+| **Each request is its own record** | Chosen. Storage grows with the square of a conversation's length |
+
+Only the third was built.
+
+## Measured
+
+`python -m benchmarks.conversation_cost`: 12 streamed turns of 650 + 256 bytes, at three entry nodes in rotation. The control is
+8a7cc97. Bytes are payloads per replica, without SQLite's cost per log. "After" includes the compressed turn of
+[stored-turn.md](stored-turn.md), which by itself takes the dialogue API's turns from 24.7 KB to 12.6 or 8.8.
+
+| API | Operations per turn | Logs | KB, random text | KB, English | KB left by deleting every id |
+| --- | --- | --- | --- | --- | --- |
+| Dialogue | 3.2 → 2.1 | 13 → 1 | 25.7 → 12.6 | 25.7 → 8.8 | 1.0 → 0 |
+| Chat | 11.0 → 2.0 | 38 → 12 | 29.1 → 63.2 | 29.1 → 34.0 | 4.1 → 0 |
+| Chat with `user` | 10.8 → 3.0 | 38 → 13 | 29.8 → 64.3 | 29.8 → 35.0 | 4.2 → 0.4 |
+| With `user` and a key | 14.7 → 4.0 | 50 → 13 | 34.4 → 64.5 | 34.4 → 35.2 | 7.7 → 0.4 |
+| `previous_response_id` | 7.8 → 3.8 | 37 → 12 | 29.3 → 64.7 | 29.2 → 35.5 | 4.1 → 0 |
+
+The last column leaves out tombstones, of which a chat conversation now has 12 instead of one. So the cost is real: twice the
+payload bytes for the benchmark's incompressible text, and 17% more for English, at this length. At 32,000 tokens it is about three
+times that.
+
+RIG_RESULTS
+
+## Decisions on the way
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where checkpoints live | In memory, derived from the record that names the cache | In the spill manifest: a restart and a move read the log anyway, so that would be a second source of truth |
+| How much of a match is reused | The request's own token count through the matching reply | A count stored with the checkpoint: a reply that is tokenized shorter than it was sampled would let the limit reach into the next message |
+| Which replies are checkpoints | Only saved ones | Every imported reply: an invented history would confirm a prefix of another's request |
+| A stable cache key beside the log key | Rename the cache | Every watch, move and recovery would need a second key |
+| A stopped turn's cache | Keeps the unsaved id for 60 s, and is then cut and renamed back | Renaming back at once: a client that keeps timing out would never finish its prefill |
+| Copies | Placed by the digest of the first reply, and renamed by a list of former keys | Renamed by digest: a regeneration, or an equal greeting, would take another cache's mirror |
+| Hints | At three replicas of the digest's shard, and at the entry node | Only at the replicas: a round trip in every first token. A home that lacks the last checkpoint asks them, which corrects an entry node's stale hint |
+| A hint for trimmed histories | None | It finds the home, but no position's KV is still valid there |
+| Confirming a `previous_response_id` | During the stream, before the append | Before the stream: three round trips and an fsync in the first token, and a flag that had to travel with each failover |
+| Released keys | The rebuild after `recover` writes an alias under the derived id. Until it ends, a request converts its own key | 503 until the rebuild ends, or a hook in `upgrade`, which sees one node's shards |
+
+4ef07f7 stored only a request's digest under its key, and found the turn through the history index. Those keys get 409.
+
+## Wrong guesses
+
+- A drained node keeps its cache as the new home's mirror. That copy matched the last checkpoint, so an entry node with a stale
+  hint would have kept the conversation on the drained node. Only a primary cache now counts as resident.
+- The cache of a request that is still copying its prefix was a copy source itself, and the newest, so a third request found it empty.
