@@ -27,20 +27,20 @@ class HomeResolver:
         self._node_name = node_name
         self._home = home
         self._balancer = balancer
-        self._dialogue_hints = hints
+        self._site_hints = hints
         self._history_hints = home.hints
         self._turn_log = log
 
     def get_cached_hint(self, key: str) -> str | None:
-        return self._node_name if self._home.is_home_of(key) else self._dialogue_hints.get_home(key)
+        return self._node_name if self._home.is_home_of(key) else self._site_hints.get_home(key)
 
     def record_home(self, call: TurnCall, node: str, reply: str) -> None:
         if not call.has_random_id:
-            self._dialogue_hints.record_home(call.key, node)
+            self._site_hints.record_home(call.key, node)
         # A call that may not start lacks the messages of its previous response.
         if call.origin.request_id and call.may_start:
             history = HistoryHash().add_turn(call.turn_input.messages, reply)
-            self._history_hints.record_home(history.compute_digest(call.key, call.origin), node)
+            self._site_hints.record_home(history.compute_digest(call.key, call.origin), node)
 
     async def resolve_home(
         self, call: TurnCall, hint: str | None, failed_nodes: list[str], is_first_attempt: bool
@@ -102,7 +102,9 @@ class HomeResolver:
     ) -> tuple[str | None, str | None, HistoryHint]:
         """Return the log's hint for the dialogue, the hint for its history, and that one's kind."""
         hints, digests = self._history_hints, history.digests
-        known_home = call.history_home or (hints.get_home(digests[-1]) if digests else None)
+        known_home = call.history_home
+        if known_home is None and digests:
+            known_home = hints.get_home(digests[-1]) or self._site_hints.get_home(digests[-1])
         if known_home and not call.excluded_nodes and self._balancer.is_available(known_home):
             return None, known_home, HistoryHint.CACHED  # It redirects a retry to the log's home.
         if call.has_random_id:

@@ -36,24 +36,21 @@ class ConversationHints:
         transport.register(GET_HOME, self._serve_hint)
 
     def announce_home(self, digest: str) -> None:
-        self.record_home(digest, self._node_name)
+        self._homes.put(digest, self._node_name)
         for node in self._list_holders(digest):
             if node != self._node_name:
                 self._transport.send_notification(node, ANNOUNCE_HOME, digest)
 
-    def record_home(self, digest: str, node: str) -> None:
-        self._homes.put(digest, node)
-
     def get_home(self, digest: str) -> str | None:
-        """Return this node's own hint, which misses a later move unless this node is a holder."""
+        """Return the last home that this node has announced, or has received as a holder."""
         return self._homes.get(digest)
 
     async def fetch_home(self, digests: Sequence[str], retry_key: str | None = None) -> str | None:
         """Return the hint for the latest of `digests` that has one, else for `retry_key`."""
-        lookups = [
-            asyncio.create_task(self._ask_holders(digest))
-            for digest in filter(None, (*reversed(digests[-LOOKUP_DIGEST_COUNT:]), retry_key))
-        ]
+        names = [*reversed(digests[-LOOKUP_DIGEST_COUNT:]), *filter(None, [retry_key])]
+        if names and (home := await self._ask_nearest_holder(names[0])):
+            return home
+        lookups = [asyncio.create_task(self._ask_all_holders(name)) for name in names]
         try:
             for lookup in lookups:
                 if home := await lookup:
@@ -63,26 +60,27 @@ class ConversationHints:
             for lookup in lookups:
                 lookup.cancel()
 
-    async def _ask_holders(self, digest: str) -> str | None:
-        """Ask the nearest holder, and then all: it may be slow, or have restarted."""
-        holders = list(filter(self._membership.is_available, self._list_holders(digest)))
-        if not holders:
+    async def _ask_nearest_holder(self, digest: str) -> str | None:
+        holders = filter(self._membership.is_available, self._list_holders(digest))
+        if (node := min(holders, key=self._membership.get_rtt_s, default=None)) is None:
             return None
-        nearest = min(holders, key=self._membership.get_rtt_s)
-        timeout_s = self._membership.get_rtt_s(nearest) + HINT_TIMEOUT_MARGIN_S
-        if home := await self._ask_node(nearest, digest, timeout_s):
-            return home
-        async with asyncio.TaskGroup() as tasks:
-            calls = [
-                tasks.create_task(self._ask_node(node, digest, HINT_FALLBACK_TIMEOUT_S))
-                for node in holders
-            ]
+        timeout_s = self._membership.get_rtt_s(node) + HINT_TIMEOUT_MARGIN_S
+        return await self._ask_node(node, digest, timeout_s)
+
+    async def _ask_all_holders(self, digest: str) -> str | None:
+        """Return the first hint to arrive. A holder may be slow, or have restarted."""
+        calls = [
+            asyncio.create_task(self._ask_node(node, digest, HINT_FALLBACK_TIMEOUT_S))
+            for node in filter(self._membership.is_available, self._list_holders(digest))
+        ]
+        try:
             for call in asyncio.as_completed(calls):
                 if home := await call:
-                    break
+                    return home
+            return None
+        finally:
             for task in calls:
                 task.cancel()
-        return home
 
     async def _ask_node(self, node: str, digest: str, timeout_s: float) -> str | None:
         if node == self._node_name:
@@ -96,7 +94,7 @@ class ConversationHints:
         return self._turn_log.shard_map.get_members(digest)[:HOLDER_COUNT]
 
     def _receive_announcement(self, peer: str, digest: str) -> None:
-        self.record_home(digest, peer)
+        self._homes.put(digest, peer)
 
     async def _serve_hint(self, _peer: str, digest: str) -> str:
         return self.get_home(digest) or ""
