@@ -255,3 +255,14 @@ def test_file_whose_keys_mostly_fail_their_checksums_is_kept(log_file, expected)
     log_file.open_store().close()
 
     assert log_file.list_kept_files() == [f"{UNREADABLE_FILE_PREFIX}1"]
+
+
+def test_salvage_of_a_small_log_keeps_no_file(log_file):
+    with closing(log_file.open_store()) as store:
+        write_payload(store, "key", b"text")
+        store.commit()
+    log_file.rename_corrupt_file()
+
+    log_file.open_store().close()
+
+    assert log_file.list_kept_files() == []

@@ -66,7 +66,7 @@ class RowIndex:
         for page_number in range(1, self._pages.page_count + 1):
             for position, row in self._pages.list_row_prefixes(page_number):
                 match row:
-                    case [_, _, str(), _, _]:
+                    case [_, _, str(), bytes(), _]:
                         self.head_positions.append(position)
                     case [_, _, bytes(digest), _, _]:
                         self.entry_positions.append(position)
