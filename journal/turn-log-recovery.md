@@ -1,0 +1,85 @@
+# One command chooses between histories
+
+## The problem
+
+Six known issues lost saved turns, and a seventh deleted an intact log. In each, a running node decided which of two files was
+right, and erased the other. About 200 single fixes had added recovery epochs, withheld copies, directory claims and a
+confirmation protocol for unbound logs. [turn-log-marks.md](turn-log-marks.md) covers the node's side of the redesign. This entry covers
+`recover`, `upgrade` and format 3.
+
+## Where the merge is written
+
+| Option | Result |
+| --- | --- |
+| Quarantine every file, and build new ones | Never overwrites, but copies the whole log and needs twice the disk at every recovery. |
+| Write in place (chosen) | Equal segments are skipped by digest. A main file whose text would be replaced is quarantined first, so it is as safe. |
+
+All data passes through the coordinator, 16 segments at a time. That bounds the upgrade of a large cluster by one node's link and
+event loop. Letting members pull from the holders is the next step if that matters.
+
+## What "one history" means
+
+The design only said that a purge or a higher ballot is no conflict within one history. It became three tests, none of which needs
+to know a format:
+
+- The files are of the latest timeline, and no mark outdates them.
+- Upgraded files share an origin: the authority in format 2, or a ballot's or fence's incarnation in format 1. Without this, one
+  undecided turn after `kill -9` would need a flag.
+- The protocol could have produced the difference. A purge beside a quorum that still has the text cannot occur, nor can the
+  replacement of an entry that a quorum accepted under one ballot. This is what catches a cloned cluster, whose files pass both other tests.
+
+## What the simulation refuted
+
+The first version resumed an interrupted commit by finishing it before the next attempt. With two overlapping recoveries, the second
+froze the nodes that the first had verified but not yet committed. The one committed node then outdated all others, and the
+operator was asked to accept a loss that had not happened. A file now keeps its verified map through later freezes, and counts
+as one of that timeline once any file has it. That also removed the extra step.
+
+A wrong guess about the simulation itself: without the freeze, the first scripted race lost nothing, because the new members caught up
+from a member that had the late turn. The loss needs a quorum outside the new map.
+
+## Page size
+
+SQLite allows 2^32 pages, so 1 KiB pages end at 4.4 TB and 4 KiB pages at 17.6 TB. Each payload is padded to whole overflow pages,
+so that a deletion zeroes it ([turn-log-storage.md](turn-log-storage.md)). Measured on one store, with 6,000 appends to 1,000 dialogues and four per
+commit, alternating three runs each on a busy machine:
+
+| Payload | Bytes per turn, 1 KiB | 4 KiB | CPU µs per append, 1 KiB | 4 KiB | Commit ms, 1 KiB | 4 KiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 B | 1,186 | 4,704 | 134-144 | 156-174 | 0.82-0.93 | 0.95-1.07 |
+| 1,500 B | 2,210 | 4,704 | 150-153 | 165-172 | 0.88-0.93 | 0.97-1.07 |
+| 6,000 B | 6,306 | 8,800 | 197-227 | 201-229 | 1.11-1.30 | 1.22-1.42 |
+
+So the limit in bytes grows fourfold, but that in typical turns only 1.9-fold, and they take 2.1 times the disk. Not built: packing a dialogue's
+turns into shared pages, which the salvage would have to follow; and a key per dialogue whose erasure deletes the text, which puts all of its turns
+behind one page. Either would recover the space.
+
+The release of format 2 salvages any file with another page size in pages of 1 KiB, finds nothing, and deletes it. A downgrade
+would thus have destroyed every upgraded log. Another file name was rejected, because tools know this one. Instead the file
+contains a 1 KiB leaf page with its identity, at which that release stops. Checked by opening a new file with that release.
+
+## A start without reading every key
+
+| Option | Result |
+| --- | --- |
+| Store the bucket digests in each commit | One more page per changed key, beside about four, and the key hashes would still need a full read. |
+| Load each bucket on first use | Under load every bucket is used within minutes, so it only moves the reads into votes. |
+| Save them at a clean stop (chosen) | No cost per commit, and no change to the file: the cache is tied to its inode, size and times. |
+
+| Keys | Start with the cache | Without | Stop |
+| --- | --- | --- | --- |
+| 100,000 | 0.23-0.36 s | 1.1-1.2 s | 0.32-0.38 s |
+| 1,000,000 | 0.49-0.96 s | 11-14 s | 0.33-0.75 s |
+
+A start after a crash still reads every head.
+
+## Every place that destroys data
+
+| Place | Why it is safe |
+| --- | --- |
+| Deleting a salvaged file | Only if a page identifies it as this format, and most of its heads verify. The first version of that count took the schema's rows for heads, and kept every small log. |
+| Replacing the log with its copy | The copy has every record that verifies. Lost ones make the shard incomplete. |
+| Deleting `turn-log.copy`, zeroing the WAL | Neither holds the only copy of an acknowledged write. |
+| Deleting a quarantined file | Its keys were merged and verified at all members, or the voters have them. |
+| Deleting an original | Only `upgrade --finish`, at a node that has caught up; `up` does so only after an upgrade that needed no flag. |
+| Erasing a moved shard | The map that removes the node follows the seal, or the verification of a recovery. |
