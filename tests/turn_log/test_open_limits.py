@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 from contextlib import AsyncExitStack
 from itertools import count, islice, product
 from unittest.mock import AsyncMock
@@ -104,7 +105,7 @@ async def test_replay_is_not_refused_during_large_reads_of_its_tenant(
 async def assert_replay_during_large_reads(dialogue_cluster, monkeypatch, keys):
     monkeypatch.setattr(entry_reader, "LARGE_READ_BYTES", 0)
     monkeypatch.setattr(transfer_limiter, "QUEUE_TIMEOUT_S", 0.01)
-    nodes, message = dialogue_cluster.nodes, "x" * 10_000
+    nodes, message = dialogue_cluster.nodes, random.Random(0).randbytes(5000).hex()
     async with AsyncExitStack() as reads:
         for node, key in product(nodes, keys):
             limiter = node.log._environment.transfers
