@@ -168,6 +168,11 @@ async def test_openai_retry_returns_the_same_reply_and_with_a_key_is_saved_once(
         assert call.status == 200 and call.reply == expected.reply, call
         if expected.request.idempotency_key:
             assert (call.dialogue_id, call.index) == (expected.dialogue_id, expected.index), call
+            if path == CHAT_PATH:  # Releases ignored `name`, so they saved this request alike.
+                body = expected.request.body
+                named = body | {"messages": [item | {"name": "Orla"} for item in body["messages"]]}
+                retry = await upgraded.send_request(replace(expected.request, body=named))
+                assert retry.reply == expected.reply, retry
             edited = replace(expected.request, body=expected.request.body | {"temperature": 0.5})
             assert (await upgraded.send_request(edited)).status == 409
 

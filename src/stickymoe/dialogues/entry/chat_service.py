@@ -226,8 +226,9 @@ def _is_released_request(call: ChatCall, record: TurnRecord, context: list[Messa
 
 
 def _list_texts(messages: Sequence[Message]) -> list[tuple[str, str]]:
-    """Releases put an empty user message before a leading reply."""
-    return [(item.role, item.content) for item in merge_messages(messages) if item.content]
+    """Releases dropped names and refusals, and put an empty user message before a leading reply."""
+    merged = merge_messages(Message(item.role, item.content) for item in messages)
+    return [(item.role, item.content) for item in merged if item.content]
 
 
 def _create_key_conflict(call: ChatCall) -> TurnConflictError:

@@ -135,7 +135,10 @@ class TurnControl:
         call = self._home.get_running_call(key)
         if call is None or call.index != index:
             return None
-        return TurnCall(key, index, call.turn_input, True, call.origin)
+        # A follower may be the only client when a background turn moves to another home.
+        return TurnCall(
+            key, index, call.turn_input, True, call.origin, is_background=call.is_background
+        )
 
 
 def _find_saved_turn(view: DialogueLog, key: str, index: int) -> FoundTurn:
