@@ -13,6 +13,7 @@ from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall
 from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
+from stickymoe.dialogues.relay.reply_backups import ReplyBackups
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.dialogues.relay.rpc import TurnRelay
 from stickymoe.errors import BusyError, UnavailableError
@@ -46,7 +47,8 @@ class TurnRouter:
         self._turn_log = turn_log
         self._transport = transport
         self._home_hints = hints
-        self._relay = TurnRelay(transport, home.codec.tokenizer, self._serve_turn)
+        backups = ReplyBackups(transport, partial(balancer.get_mirror, home=self._node_name))
+        self._relay = TurnRelay(transport, home.codec.tokenizer, self._serve_turn, backups)
 
     async def run_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
         with self._relay.open_stream(call, sink) as stream:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from stickymoe.dialogues.events import EventSink, TurnEvent, TurnOutcome
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.relay.pacer import SlotTimer
+from stickymoe.dialogues.relay.reply_backups import ReplyBackups
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.model.tokenizer import ChatTokenizer
@@ -29,11 +30,16 @@ class TurnRelay:
     """`serve_turn` runs the turns of every entry node, including this one."""
 
     def __init__(
-        self, transport: Transport, tokenizer: ChatTokenizer, serve_turn: TurnHandler
+        self,
+        transport: Transport,
+        tokenizer: ChatTokenizer,
+        serve_turn: TurnHandler,
+        backups: ReplyBackups,
     ) -> None:
         self._transport = transport
         self._tokenizer = tokenizer
         self._serve_turn = serve_turn
+        self._backups = backups
         self._timer = SlotTimer()
         transport.register_stream(RUN_TURN, self._serve_relayed_turn, REJOIN_TIMEOUT_S)
 
@@ -64,8 +70,11 @@ class TurnRelay:
         if stream.token_ids:
             call = replace(call, sent_token_ids=tuple(stream.token_ids))
         if node == self._transport.config.name:
-            return await self._serve_turn(call, stream.handle_event)
+            with self._backups.back_up_reply(call, stream.token_ids):
+                return await self._serve_turn(
+                    self._backups.restore_tokens(call), stream.handle_event
+                )
         return await self._transport.call_stream(node, RUN_TURN, call, stream.handle_event)
 
     async def _serve_relayed_turn(self, _peer: str, call: TurnCall, sink: EventSink) -> TurnOutcome:
-        return await self._serve_turn(call, sink)
+        return await self._serve_turn(self._backups.restore_tokens(call), sink)
