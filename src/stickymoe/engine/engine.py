@@ -252,8 +252,9 @@ class Engine:
             self._admission.record_sample(sample, time.monotonic())
             forecast, headroom = self._get_forecast(), compute_headroom(sample)
             if self._policies.pacing:
-                is_far = forecast is not None and forecast.needs_prefill_peers
-                self._scheduler.buffer_ns = choose_buffer_ns(self._admission.turn_count, is_far)
+                self._scheduler.buffer_ns = choose_buffer_ns(
+                    self._admission.turn_count, sample.pass_s, self.is_paced
+                )
                 self._scheduler.tick_phase_ns = get_tick_phase_ns()
             speculation = choose_speculation(
                 self._policies.speculation,

@@ -24,7 +24,7 @@ from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
 from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS, TICK_NS
 
-BUFFER_NS = choose_buffer_ns(99, is_far=False)
+BUFFER_NS = choose_buffer_ns(99, 0.2, was_paced=True)
 
 
 def create_scheduler(buffer_ns=BUFFER_NS):
@@ -90,9 +90,18 @@ def test_the_estimate_of_the_entry_nodes_buffer_is_bounded(token_count, expected
     assert remaining_ns == expected_count * MEAN_RELEASE_GAP_NS
 
 
-def test_only_a_busy_or_far_home_is_paced():
-    assert choose_buffer_ns(1, is_far=False) == 0
-    assert choose_buffer_ns(1, is_far=True) == BUFFER_NS > 0
+@pytest.mark.parametrize(
+    ("running_count", "pass_s", "was_paced", "expected"),
+    [
+        (1, 0.07, False, False),
+        (1, 0.07, True, True),
+        (1, 0.05, True, False),
+        (1, 0.12, False, True),
+        (8, 0.01, False, True),
+    ],
+)
+def test_only_a_busy_or_slow_home_is_paced(running_count, pass_s, was_paced, expected):
+    assert (choose_buffer_ns(running_count, pass_s, was_paced) > 0) == expected
 
 
 @pytest.mark.parametrize(

@@ -28,11 +28,14 @@ _MIN_HELD_TOKENS = 4
 _STARTING_TOKEN_COUNT = 8
 _MAX_URGENT_SEQUENCES = 8
 _MIN_PACED_SEQUENCES = 8
+_PACING_START_PASS_S, _PACING_END_PASS_S = 0.08, 0.06
+"""They differ, because the end of pacing empties every jitter buffer."""
 
 
-def choose_buffer_ns(running_count: int, is_far: bool) -> int:
-    """The passes of a home that `is_far` from its peers vary too much even when it is idle."""
-    return _BUFFER_NS if is_far or running_count >= _MIN_PACED_SEQUENCES else 0
+def choose_buffer_ns(running_count: int, pass_s: float, was_paced: bool) -> int:
+    """Only short passes on a nearly idle home keep the gaps within the SLO by themselves."""
+    max_pass_s = _PACING_END_PASS_S if was_paced else _PACING_START_PASS_S
+    return _BUFFER_NS if pass_s > max_pass_s or running_count >= _MIN_PACED_SEQUENCES else 0
 
 
 @kernel
