@@ -22,9 +22,12 @@ from stickymoe.api.http.protocol import (
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
 from stickymoe.config.api_keys import KeyStore, Tenant
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    build_dialogue_key,
+)
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key
 from stickymoe.dialogues.storage.records import count_content_bytes
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
@@ -156,13 +159,13 @@ def _get_path_parameter(request: web.Request, name: str, pattern: re.Pattern[str
     return value
 
 
-def _parse_turn_path(request: web.Request, tenant: Tenant) -> tuple[str, int]:
+def _parse_turn_path(request: web.Request, tenant: Tenant) -> tuple[DialogueKey, int]:
     dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
     index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
     return build_dialogue_key(tenant.name, dialogue_id), index
 
 
-def _create_call(tenant: Tenant, key: str, index: int, body: TurnRequest) -> TurnCall:
+def _create_call(tenant: Tenant, key: DialogueKey, index: int, body: TurnRequest) -> TurnCall:
     body.check_index(index)
     user_keys = build_user_keys(tenant.name, [body.user or None])
     origin = TurnOrigin(user_keys, created_at_s=int(time.time()))

@@ -20,6 +20,9 @@ from stickymoe.dialogues.home.copy_names import CopyNames
 from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.standby import StandbyCaches
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.dialogues.migration.cache_recovery import CacheRecovery
 from stickymoe.dialogues.migration.drain import Drainer
 from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
@@ -85,7 +88,10 @@ class DialogueLayer:
         copy_names.on_renamed = self.home.release
         self.home.user_index.connect_peers(transport, membership)
         watches = WatchClient(
-            transport, membership, turn_log.get_shard_map_for_watches, self.home.purge
+            transport,
+            membership,
+            turn_log.get_shard_map_for_watches,
+            lambda key: self.home.purge(DialogueKey(key)),
         )
         self.purger = CachePurger(self.home, caches, watches, turn_log)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)

@@ -6,6 +6,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.model.chat_input import ChatInput
 
 MAX_REPEATED_MESSAGE_CHARACTERS = 8000
@@ -61,7 +64,7 @@ class Placement(NamedTuple):
 class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """Asks a node to serve a turn as the home of the dialogue `key`."""
 
-    key: str
+    key: DialogueKey
     index: int
     turn_input: ChatInput
     is_streamed: bool

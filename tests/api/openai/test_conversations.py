@@ -5,7 +5,9 @@ import asyncio
 import openai
 import pytest
 
-from stickymoe.dialogues.storage.record_keys import is_record_key
+from stickymoe.dialogues.keys import (
+    parse_dialogue_key,
+)
 from stickymoe.schema import PageQuery
 from stickymoe.turn_log.core.proposer import Proposer
 from tests.support.dialogue_cluster import verify_history
@@ -70,7 +72,7 @@ async def test_index_writes_outlast_preemption_by_other_nodes(cluster, monkeypat
     preempted_keys, append = set(), Proposer.append
 
     async def fail_once_per_record(proposer, index, payload):
-        if is_record_key(proposer._key) and proposer._key not in preempted_keys:
+        if not parse_dialogue_key(proposer._key) and proposer._key not in preempted_keys:
             preempted_keys.add(proposer._key)
             raise proposer.create_quorum_error()
         return await append(proposer, index, payload)

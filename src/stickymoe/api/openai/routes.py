@@ -31,9 +31,12 @@ from stickymoe.api.openai.responses import (
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.entry.chat_service import ChatCall, PreviousTurn
 from stickymoe.dialogues.entry.turn_control import FoundTurn
+from stickymoe.dialogues.keys import (
+    build_dialogue_key,
+)
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.dialogues.messages import TextSink
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key, compute_digest
+from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.request_ids import Position, get_request_tag
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import NotFoundError

@@ -17,10 +17,13 @@ from msgspec.structs import replace
 
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.entry.service import DialogueService
+from stickymoe.dialogues.keys import (
+    build_dialogue_key,
+)
 from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.storage.key_aliases import KeyAlias, decode_alias, is_alias
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key, compute_digest
+from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import HistoryCodec, collect_user_keys, decode_record
 from stickymoe.dialogues.storage.request_ids import (
     Position,

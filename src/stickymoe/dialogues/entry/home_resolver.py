@@ -11,6 +11,9 @@ from msgspec.structs import replace
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.dialogues.messages import HistoryHint, TurnCall
 from stickymoe.dialogues.storage.history_digests import (
     HistoryHash,
@@ -31,7 +34,7 @@ class HomeResolver:
         self._history_hints = home.hints
         self._turn_log = log
 
-    def get_cached_hint(self, key: str) -> str | None:
+    def get_cached_hint(self, key: DialogueKey) -> str | None:
         return self._node_name if self._home.is_home_of(key) else self._site_hints.get_home(key)
 
     def record_home(self, call: TurnCall, node: str, reply: str) -> None:
@@ -62,10 +65,12 @@ class HomeResolver:
         call = replace(
             call, is_new_dialogue=False, history_hint=HistoryHint.NONE, replaced_home=None
         )
-        if hint is not None and call.index:
-            turn = call.key, call.index
-            if route := self._route_to_mirror(call, hint, *turn, is_first_attempt):
-                return route
+        if (
+            hint
+            and call.index
+            and (route := self._route_to_mirror(call, hint, call.key, call.index, is_first_attempt))
+        ):
+            return route
         if hint is not None and balancer.can_follow_hint(hint, call.excluded_nodes):
             return hint, call
         call = replace(call, is_new_dialogue=call.index == 0 and hint is None)

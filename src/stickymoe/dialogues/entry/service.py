@@ -15,10 +15,13 @@ from stickymoe.dialogues.entry.turn_statistics import TurnStatistics
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
 from stickymoe.dialogues.erasure.end_users import EndUserService
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    build_dialogue_key,
+)
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.dialogues.storage.key_aliases import is_alias
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key
 from stickymoe.errors import BusyError, RetryableError, ServiceError
 from stickymoe.schema import CompleteEvent, Turn
 from stickymoe.turn_log.service import DialogueLog
@@ -109,7 +112,7 @@ class DialogueService:
         if (error := await asyncio.shield(self._try_delete(key))) is not None:
             raise error
 
-    async def _try_delete(self, key: str) -> ServiceError | None:
+    async def _try_delete(self, key: DialogueKey) -> ServiceError | None:
         """Return an expected error, since the caller may leave without retrieving it."""
         try:
             await self._deleter.delete(key)

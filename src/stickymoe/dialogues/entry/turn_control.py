@@ -9,6 +9,9 @@ import msgspec
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import decode_record
@@ -23,7 +26,7 @@ FIND_TIMEOUT_S = 3.0
 
 
 class _TurnQuery(msgspec.Struct, frozen=True, array_like=True):
-    key: str
+    key: DialogueKey
     index: int
 
 
@@ -90,7 +93,7 @@ class TurnControl:
         finally:
             turn.cancel()
 
-    async def find_turn(self, key: str, index: int) -> FoundTurn:
+    async def find_turn(self, key: DialogueKey, index: int) -> FoundTurn:
         """Find a saved or running turn. Raises NotFoundError, also if its home is lost."""
         view = self._home.open_view(key)
         await view.read()
@@ -119,7 +122,7 @@ class TurnControl:
             return await self._dialogues.run_turn(tenant, call, None, busy_message)
         return await self.follow_turn(turn._replace(call=call), None)
 
-    async def _fetch_running_call(self, node: str, key: str, index: int) -> TurnCall | None:
+    async def _fetch_running_call(self, node: str, key: DialogueKey, index: int) -> TurnCall | None:
         if node == self._transport.config.name:
             return self._get_running_call(key, index)
         try:
@@ -131,7 +134,7 @@ class TurnControl:
     async def _serve_query(self, _peer: str, query: _TurnQuery) -> _RunningCall:
         return _RunningCall(self._get_running_call(query.key, query.index))
 
-    def _get_running_call(self, key: str, index: int) -> TurnCall | None:
+    def _get_running_call(self, key: DialogueKey, index: int) -> TurnCall | None:
         call = self._home.get_running_call(key)
         if call is None or call.index != index:
             return None
@@ -141,7 +144,7 @@ class TurnControl:
         )
 
 
-def _find_saved_turn(view: DialogueLog, key: str, index: int) -> FoundTurn:
+def _find_saved_turn(view: DialogueLog, key: DialogueKey, index: int) -> FoundTurn:
     payloads = view.payloads
     if index >= len(payloads) or is_alias(payloads):
         raise NotFoundError(f"turn {index} is neither saved nor running")

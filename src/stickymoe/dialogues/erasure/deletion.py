@@ -5,6 +5,11 @@ import contextlib
 
 from stickymoe.dialogues.home.cache_copies import LocalCaches
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    parse_dialogue_key,
+    parse_dialogue_keys,
+)
 from stickymoe.errors import RetryableError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
@@ -14,7 +19,9 @@ from stickymoe.turn_log.watch_client import WatchClient
 FENCE_CHECK_INTERVAL_S = 1.0
 DISCARD_TIMEOUT_S = 1.0
 
-DISCARD_PAUSED_TURN: Method[str, None] = Method("dialogues.discard_paused_turn", str, type(None))
+DISCARD_PAUSED_TURN: Method[DialogueKey, None] = Method(
+    "dialogues.discard_paused_turn", DialogueKey, type(None)
+)
 
 
 class DialogueDeleter:
@@ -23,7 +30,7 @@ class DialogueDeleter:
         self._transport = transport
         transport.register(DISCARD_PAUSED_TURN, self._discard_paused_turn)
 
-    async def discard_paused_turn(self, key: str, home: str) -> None:
+    async def discard_paused_turn(self, key: DialogueKey, home: str) -> None:
         """A home that does not answer discards the turn by itself, within a minute."""
         if home == self._transport.config.name:
             self._home.discard_paused_turn(key)
@@ -31,12 +38,12 @@ class DialogueDeleter:
             with contextlib.suppress(RetryableError):
                 await self._transport.call(home, DISCARD_PAUSED_TURN, key, DISCARD_TIMEOUT_S)
 
-    async def delete(self, key: str) -> None:
+    async def delete(self, key: DialogueKey) -> None:
         view = self._home.open_view(key)
         if not view.is_deleted:
             await view.delete()
 
-    async def _discard_paused_turn(self, _peer: str, key: str) -> None:
+    async def _discard_paused_turn(self, _peer: str, key: DialogueKey) -> None:
         self._home.discard_paused_turn(key)
 
 
@@ -61,14 +68,16 @@ class CachePurger:
                     await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
                 updates.cancel()
             while self._turn_log.is_fenced:
-                for key in (*self._caches.list_primary_keys(), *self._caches.list_standby_keys()):
+                names = self._caches.list_primary_keys() + self._caches.list_standby_keys()
+                for key in parse_dialogue_keys(names):
                     self._home.release(key)
                 await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
 
-    def _remove_cache(self, key: str) -> None:
-        self._watches.remove_watch(key)
-        self._home.checkpoints.remove_cache(key)
+    def _remove_cache(self, name: str) -> None:
+        if (key := parse_dialogue_key(name)) is not None:
+            self._watches.remove_watch(key)
+            self._home.checkpoints.remove_cache(key)
 
-    def _add_watch(self, key: str) -> None:
-        if "/" in key:  # The lease of a peer's prefill segment has no tenant, and is never spilled.
+    def _add_watch(self, name: str) -> None:
+        if (key := parse_dialogue_key(name)) is not None:  # A prefill segment is never spilled.
             self._watches.add_watch(key)

@@ -15,7 +15,9 @@ from functools import partial
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
 from stickymoe.dialogues.home.lifecycle import Home
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key
+from stickymoe.dialogues.keys import (
+    build_dialogue_key,
+)
 from stickymoe.dialogues.storage.records import collect_user_keys
 from stickymoe.dialogues.storage.request_ids import OPENAI_DIALOGUE_ID_PATTERN
 from stickymoe.dialogues.storage.user_index import (

@@ -10,9 +10,11 @@ import contextlib
 import math
 import random
 
+from stickymoe.dialogues.keys import (
+    parse_dialogue_key,
+)
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.key_aliases import is_alias
-from stickymoe.dialogues.storage.record_keys import is_record_key
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.errors import RetryableError
 from stickymoe.tasks import contain_failure
@@ -57,7 +59,7 @@ class RetentionSweeper:
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_DELETIONS)
 
         async def is_due(key: str, payload: bytes) -> bool:
-            if is_record_key(key) or is_alias([payload]):
+            if parse_dialogue_key(key) is None or is_alias([payload]):
                 return False
             overdue_s = cutoff_s - decode_record(payload).finished_at_s
             rank = await self._fetch_rank(key, days_by_node) if overdue_s > 0 else None

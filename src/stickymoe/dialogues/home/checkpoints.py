@@ -11,6 +11,9 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from stickymoe.dialogues.home.cache_copies import LocalCaches
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.dialogues.messages import Placement, TurnCall
 from stickymoe.dialogues.storage.history_digests import HistoryHash
 from stickymoe.engine.interface import InferenceEngine
@@ -25,7 +28,7 @@ MAX_FORMER_KEY_COUNT = 8
 class CacheMatch(NamedTuple):
     """The cache `key` covers the first `reply_count` replies of a request."""
 
-    key: str
+    key: DialogueKey
     reply_count: int
     is_renamable: bool
     digests: tuple[str, ...]
@@ -35,14 +38,14 @@ class CacheMatch(NamedTuple):
 class CacheName(NamedTuple):
     """What a node that has a copy of the cache `key` must know to rename and to find it."""
 
-    key: str
-    former_keys: tuple[str, ...]
+    key: DialogueKey
+    former_keys: tuple[DialogueKey, ...]
     digests: tuple[str, ...]
     placement: Placement | None
 
 
 class _SavedName(NamedTuple):
-    key: str
+    key: DialogueKey
     token_count: int
 
 
@@ -51,7 +54,7 @@ class _Cache:
     digests: tuple[str, ...] = ()
     placement: Placement | None = None
     """None on the dialogue API, whose next turn needs the cache under its present name."""
-    former_keys: tuple[str, ...] = ()
+    former_keys: tuple[DialogueKey, ...] = ()
     history: HistoryHash = field(default_factory=HistoryHash)
     is_saved: bool = True
     is_aborted: bool = False
@@ -70,7 +73,7 @@ class _Cache:
 class Claim(NamedTuple):
     """What `claim_cache` has renamed, if anything."""
 
-    former_key: str | None = None
+    former_key: DialogueKey | None = None
     former_state: _Cache | None = None
 
 
@@ -78,17 +81,17 @@ class _KeysByDigest:
     """Equal conversations, such as common greetings, have equal digests."""
 
     def __init__(self) -> None:
-        self._keys: dict[str, dict[str, None]] = {}
+        self._keys: dict[str, dict[DialogueKey, None]] = {}
 
-    def iterate_keys(self, digest: str) -> Iterator[str]:
+    def iterate_keys(self, digest: str) -> Iterator[DialogueKey]:
         """Yield the latest key first."""
         return reversed(self._keys.get(digest, {}))
 
-    def add_key(self, key: str, digests: Sequence[str]) -> None:
+    def add_key(self, key: DialogueKey, digests: Sequence[str]) -> None:
         for digest in digests:
             self._keys.setdefault(digest, {})[key] = None
 
-    def remove_key(self, key: str, digests: Sequence[str]) -> None:
+    def remove_key(self, key: DialogueKey, digests: Sequence[str]) -> None:
         for digest in digests:
             keys = self._keys.get(digest, {})
             keys.pop(key, None)
@@ -100,23 +103,23 @@ class CheckpointIndex:
     def __init__(self, engine: InferenceEngine, caches: LocalCaches) -> None:
         self._engine = engine
         self._local_caches = caches
-        self._caches: dict[str, _Cache] = {}
+        self._caches: dict[DialogueKey, _Cache] = {}
         self._keys = _KeysByDigest()
         self._renamable_keys = _KeysByDigest()
         self._aborted_keys = _KeysByDigest()
 
-    def get_name(self, key: str) -> CacheName:
+    def get_name(self, key: DialogueKey) -> CacheName:
         cache = self._get_cache(key)
         return CacheName(key, cache.former_keys, cache.digests, cache.placement)
 
     def get_placement(self, key: str) -> Placement:
-        """Return the keys that select the holders of copies. They outlast a renaming."""
-        return self._get_cache(key).placement or Placement(key, key)
+        """Return the keys that select the holders of copies. `key` may be one of those already."""
+        return self._get_cache(DialogueKey(key)).placement or Placement(key, key)
 
-    def get_history_hash(self, key: str) -> HistoryHash:
+    def get_history_hash(self, key: DialogueKey) -> HistoryHash:
         return self._get_cache(key).history
 
-    def is_unsaved(self, key: str) -> bool:
+    def is_unsaved(self, key: DialogueKey) -> bool:
         return not self._get_cache(key).is_saved
 
     def find_match(self, digests: Sequence[str]) -> CacheMatch | None:
@@ -152,7 +155,7 @@ class CheckpointIndex:
             self._add_cache(key, _Cache(match.digests, is_saved=False))
         return Claim()
 
-    def undo_claim(self, key: str, claim: Claim) -> None:
+    def undo_claim(self, key: DialogueKey, claim: Claim) -> None:
         """Follows `claim_cache` at once, if the engine has refused the turn."""
         self.remove_cache(key)
         if claim.former_key is not None:
@@ -166,7 +169,7 @@ class CheckpointIndex:
             cache = replace(self._get_cache(call.key), is_saved=False, is_aborted=True)
             self._add_cache(call.key, replace(cache, retry_key=call.retry_key or ""))
 
-    def restore_name(self, key: str) -> str | None:
+    def restore_name(self, key: DialogueKey) -> DialogueKey | None:
         """Undo the renaming of an unsaved turn's cache, and return the restored key."""
         cache = self._get_cache(key)
         if cache.saved_name is None:
@@ -180,7 +183,7 @@ class CheckpointIndex:
         return saved_key
 
     def add_checkpoint(
-        self, key: str, digest: str, history: HistoryHash, placement: Placement | None
+        self, key: DialogueKey, digest: str, history: HistoryHash, placement: Placement | None
     ) -> None:
         """Record that the cache `key` covers a saved dialogue, whose last reply has `digest`."""
         cache = self._get_cache(key)
@@ -189,7 +192,7 @@ class CheckpointIndex:
             digests = (*digests[1 - MAX_CHECKPOINT_COUNT :], digest)
         self._add_cache(key, _Cache(digests, placement, cache.former_keys, history))
 
-    def adopt_copy(self, name: CacheName) -> str | None:
+    def adopt_copy(self, name: CacheName) -> DialogueKey | None:
         """Prepare for a copy of a peer's cache. Returns the key of an earlier copy, now renamed."""
         renamed_key = None
         if not self._local_caches.count_tokens(name.key):
@@ -201,16 +204,18 @@ class CheckpointIndex:
         self._add_cache(name.key, _Cache(name.digests, name.placement, name.former_keys))
         return renamed_key
 
-    def remove_cache(self, key: str) -> None:
+    def remove_cache(self, key: DialogueKey) -> None:
         if (cache := self._caches.pop(key, None)) is not None:
             self._keys.remove_key(key, cache.digests)
             self._renamable_keys.remove_key(key, cache.digests[-1:])
             self._aborted_keys.remove_key(key, [cache.retry_key])
 
-    def _get_cache(self, key: str) -> _Cache:
+    def _get_cache(self, key: DialogueKey) -> _Cache:
         return self._caches.get(key, _UNKNOWN_CACHE)
 
-    def _rename_unsaved(self, key: str, new_key: str, token_count: int) -> Claim | None:
+    def _rename_unsaved(
+        self, key: DialogueKey, new_key: DialogueKey, token_count: int
+    ) -> Claim | None:
         source = self._caches[key]
         if not self._engine.rename_cache(key, new_key, token_count):
             return None
@@ -225,7 +230,7 @@ class CheckpointIndex:
         self._add_cache(new_key, cache)
         return Claim(key, source)
 
-    def _add_cache(self, key: str, cache: _Cache) -> None:
+    def _add_cache(self, key: DialogueKey, cache: _Cache) -> None:
         self.remove_cache(key)
         self._caches[key] = cache
         if cache.is_saved or cache.saved_name is not None:  # Otherwise its copy may be incomplete.

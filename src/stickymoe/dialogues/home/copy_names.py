@@ -9,6 +9,9 @@ from stickymoe.dialogues.home.checkpoints import (
     CacheName,
     CheckpointIndex,
 )
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.errors import RetryableError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
@@ -19,21 +22,21 @@ EMPTY_COPY_TTL_S = 60.0
 
 RENAME_COPY: Method[CacheName, None] = Method("dialogues.rename_copy", CacheName, type(None))
 # Takes the caller's cache key and its request's digests. The response has at most one name.
-FIND_COPY = Method("dialogues.find_copy", tuple[str, list[str]], list[CacheName])
+FIND_COPY = Method("dialogues.find_copy", tuple[DialogueKey, list[str]], list[CacheName])
 
 
 class CopyNames:
     def __init__(
         self, transport: Transport, checkpoints: CheckpointIndex, caches: LocalCaches
     ) -> None:
-        self.on_renamed: Callable[[str], None] = lambda _former_key: None
+        self.on_renamed: Callable[[DialogueKey], None] = lambda _former_key: None
         self._transport = transport
         self._checkpoints = checkpoints
         self._caches = caches
         transport.register(RENAME_COPY, self._rename_copy)
         transport.register(FIND_COPY, self._find_copy)
 
-    async def send_name(self, node: str, key: str) -> bool:
+    async def send_name(self, node: str, key: DialogueKey) -> bool:
         """Precedes a copy of the cache `key` to `node`. Returns False after a failure."""
         if (name := self._checkpoints.get_name(key)).placement is not None:
             try:
@@ -42,7 +45,9 @@ class CopyNames:
                 return False
         return True
 
-    async def fetch_name(self, node: str, key: str, digests: Sequence[str]) -> str | None:
+    async def fetch_name(
+        self, node: str, key: DialogueKey, digests: Sequence[str]
+    ) -> DialogueKey | None:
         """Return the key of the best match at `node`, and prepare this node for its copy."""
         request = key, list(digests[-MAX_CHECKPOINT_COUNT:])
         try:
@@ -62,7 +67,7 @@ class CopyNames:
         elif not self._caches.count_tokens(name.key):
             asyncio.get_running_loop().call_later(EMPTY_COPY_TTL_S, self._remove_if_empty, name.key)
 
-    def _remove_if_empty(self, key: str) -> None:
+    def _remove_if_empty(self, key: DialogueKey) -> None:
         if not (self._caches.count_tokens(key) or self._checkpoints.is_unsaved(key)):
             self._checkpoints.remove_cache(key)
 
@@ -70,7 +75,9 @@ class CopyNames:
         if not self._checkpoints.is_unsaved(name.key):
             self._adopt_copy(name)
 
-    async def _find_copy(self, _peer: str, request: tuple[str, list[str]]) -> list[CacheName]:
+    async def _find_copy(
+        self, _peer: str, request: tuple[DialogueKey, list[str]]
+    ) -> list[CacheName]:
         """An unsaved cache is only for its own turn: no node would discard a copy of it."""
         key, digests = request
         if not self._caches.count_tokens(key):

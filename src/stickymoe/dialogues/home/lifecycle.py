@@ -22,6 +22,10 @@ from stickymoe.dialogues.home.running_turn import RunningTurn
 from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.home.turn_saver import TurnSaver
 from stickymoe.dialogues.home.turn_steps import Progress, Running, Situation, Step, choose_step
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    parse_dialogue_keys,
+)
 from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.key_aliases import is_alias
@@ -102,31 +106,32 @@ class Home:
         self._standby = standby
         self._clock = clock
         self._tasks = tasks
-        self._release_tasks: dict[str, asyncio.Task[None]] = {}
+        self._release_tasks: dict[DialogueKey, asyncio.Task[None]] = {}
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES_PER_CORE * config.site.cores_per_node)
-        self._running: dict[str, RunningTurn] = {}
+        self._running: dict[DialogueKey, RunningTurn] = {}
         self._is_stopping = False
 
     @property
     def running_turn_count(self) -> int:
         return len(self._running)
 
-    def list_dialogues(self) -> list[str]:
+    def list_dialogues(self) -> list[DialogueKey]:
         """Return the keys that have a primary cache or a view here, most recently used first."""
-        return list(dict.fromkeys(self._caches.list_primary_keys() + self._views.list_keys()))
+        names = self._caches.list_primary_keys() + self._views.list_keys()
+        return parse_dialogue_keys(dict.fromkeys(names))
 
-    def is_home_of(self, key: str) -> bool:
+    def is_home_of(self, key: DialogueKey) -> bool:
         return key in self._running or self._views.get(key) is not None
 
-    def has_running_turn(self, key: str) -> bool:
+    def has_running_turn(self, key: DialogueKey) -> bool:
         return key in self._running
 
-    def get_running_call(self, key: str) -> TurnCall | None:
+    def get_running_call(self, key: DialogueKey) -> TurnCall | None:
         """Return the request of the dialogue's turn, if that is admitted and confirmed."""
         turn = self._running.get(key)
         return turn.call if turn is not None and turn.has_started and turn.was_admitted else None
 
-    def open_view(self, key: str) -> DialogueLog:
+    def open_view(self, key: DialogueKey) -> DialogueLog:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
 
     async def run_turn(
@@ -162,12 +167,12 @@ class Home:
         await view.read()
         return self._find_saved_turn(call, view)
 
-    async def wait_for_turn(self, key: str) -> None:
+    async def wait_for_turn(self, key: DialogueKey) -> None:
         """Wait until the dialogue's running turn, if any, has an outcome."""
         if (turn := self._running.get(key)) is not None:
             await asyncio.wait([turn.outcome])
 
-    async def finish_or_move_turn(self, key: str) -> bool:
+    async def finish_or_move_turn(self, key: DialogueKey) -> bool:
         """Like `wait_for_turn`, but sends a long turn to another node. Returns whether it did."""
         turn = self._running.get(key)
         while turn is not None and not turn.outcome.done():
@@ -176,7 +181,7 @@ class Home:
                 return True
         return False
 
-    def register_idle_dialogue(self, key: str, view: DialogueLog) -> None:
+    def register_idle_dialogue(self, key: DialogueKey, view: DialogueLog) -> None:
         """Date a recovered or adopted dialogue by its last saved turn: it may have ended."""
         finished_at_s = decode_record(view.payloads[-1]).finished_at_s
         idle_s = max(0.0, self._clock.get_time() - finished_at_s)
@@ -186,7 +191,7 @@ class Home:
         if idle_s < ACTIVE_WINDOW_S:
             self._retain_view(key, view, idle_s)
 
-    def add_checkpoint(self, key: str, view: DialogueLog) -> str:
+    def add_checkpoint(self, key: DialogueKey, view: DialogueLog) -> str:
         """Let requests that resend the saved history find the cache `key`. Returns its digest."""
         payloads = view.payloads
         origin = decode_record(payloads[-1]).origin
@@ -197,7 +202,7 @@ class Home:
             self.checkpoints.add_checkpoint(key, digest, history, placement)
         return digest
 
-    def release(self, key: str, keeps_standby_copy: bool = False) -> None:
+    def release(self, key: DialogueKey, keeps_standby_copy: bool = False) -> None:
         """Drop this node's state for a dialogue that is deleted or homed elsewhere."""
         self._drop_view(key)
         is_standby = self._caches.count_tokens(key) > 0 and not self._caches.has_primary_cache(key)
@@ -205,23 +210,23 @@ class Home:
             self._engine.drop_cache(key)
             self.checkpoints.remove_cache(key)
 
-    def release_to_mirror(self, key: str) -> None:
+    def release_to_mirror(self, key: DialogueKey) -> None:
         """Like `release`, but the cache stays as the mirror of its former mirror."""
         self._caches.set_standby(key, True)
         self.release(key, keeps_standby_copy=True)
 
-    def schedule_release(self, key: str) -> None:
+    def schedule_release(self, key: DialogueKey) -> None:
         """Call `release` after a delay, unless this node is then the home of a saved dialogue."""
         if (task := self._release_tasks.get(key)) is not None:
             task.cancel()
         self._release_tasks[key] = self._tasks.spawn_task(self._release_unless_home(key))
 
-    def discard_paused_turn(self, key: str) -> None:
+    def discard_paused_turn(self, key: DialogueKey) -> None:
         """Drop the tokens and KV of an aborted turn, with the rest of the dialogue's cache."""
         if key not in self._running:
             self._engine.drop_cache(key)
 
-    def purge(self, key: str) -> None:
+    def purge(self, key: DialogueKey) -> None:
         """Fail the running turn of a deleted dialogue, and drop its state."""
         turn = self._running.get(key)
         if turn is not None and not turn.outcome.done():
@@ -410,14 +415,14 @@ class Home:
             self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
         return saved
 
-    def _retain_view(self, key: str, view: DialogueLog, idle_s: float = 0.0) -> None:
+    def _retain_view(self, key: DialogueKey, view: DialogueLog, idle_s: float = 0.0) -> None:
         payloads = view.payloads
         token_count = count_context_tokens(payloads)
         size = VIEW_OVERHEAD_BYTES + sum(map(len, payloads)) + CACHED_TOKEN_BYTES * token_count
         self._views.put(key, view, size)
         self._balancer.committed_load.record(key, token_count, idle_s)
 
-    def _drop_view(self, key: str) -> None:
+    def _drop_view(self, key: DialogueKey) -> None:
         self._views.discard(key)
         self._balancer.committed_load.remove(key)
 
@@ -427,7 +432,7 @@ class Home:
             return False
         return decode_record(payloads[-1]).home_node == self._node_name
 
-    async def _release_unless_home(self, key: str) -> None:
+    async def _release_unless_home(self, key: DialogueKey) -> None:
         await asyncio.sleep(RELEASE_DELAY_S)
         view = self.open_view(key)
         with contextlib.suppress(UnavailableError):

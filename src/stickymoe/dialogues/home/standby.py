@@ -21,6 +21,9 @@ from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.home.copy_names import CopyNames
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.dialogues.messages import Placement, TurnCall
 from stickymoe.dialogues.storage.history_digests import ImportedHistory
 from stickymoe.dialogues.storage.records import count_context_tokens, decode_record
@@ -54,18 +57,18 @@ class StandbyCaches:
         self._restore_tasks: dict[str, asyncio.Task[None]] = {}
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
-    def update_copies(self, key: str, token_count: int) -> None:
+    def update_copies(self, key: DialogueKey, token_count: int) -> None:
         """At the home, after a turn: extend the copies in the background, if that is due."""
         for node in filter(None, (self._get_mirror(key), self._get_remote_node(key, token_count))):
             if (key, node) not in self._pending_token_counts:
                 self._tasks.spawn_task(self._repeat_until_copied(key, node))
             self._pending_token_counts[key, node] = token_count
 
-    def has_whole_cache(self, key: str, token_count: int) -> bool:
+    def has_whole_cache(self, key: DialogueKey, token_count: int) -> bool:
         """A cache lacks its last sampled token, and a few more if its reply was tokenized again."""
         return self._caches.count_tokens(key) + BLOCK_SIZE > token_count
 
-    async def restore_cache(self, key: str, payloads: Sequence[bytes]) -> None:
+    async def restore_cache(self, key: DialogueKey, payloads: Sequence[bytes]) -> None:
         """Before a rebuild: fetch what other nodes have. An incomplete copy is kept.
 
         Concurrent calls share one fetch, which continues for a retry if they are cancelled.
@@ -101,7 +104,7 @@ class StandbyCaches:
     def _get_mirror(self, key: str) -> str | None:
         return self._balancer.get_mirror(key, self._config.name)
 
-    def _get_remote_node(self, key: str, token_count: int) -> str | None:
+    def _get_remote_node(self, key: DialogueKey, token_count: int) -> str | None:
         if token_count <= MAX_REBUILD_TOKENS:
             return None
         site = self._config.address.site
@@ -111,7 +114,7 @@ class StandbyCaches:
         return None
 
     def _list_sources(
-        self, key: str, token_count: int, former_home: str, placement: Placement
+        self, key: DialogueKey, token_count: int, former_home: str, placement: Placement
     ) -> Sequence[str]:
         """A home that is stopping or cannot save turns still serves its caches. A slow one lags."""
         balancer = self._balancer
@@ -126,7 +129,7 @@ class StandbyCaches:
             nodes += filter(balancer.is_alive, balancer.list_standby_nodes(standby_key))
         return [node for node in dict.fromkeys(nodes) if node != self._config.name]
 
-    async def _fetch_copies(self, key: str, token_count: int, former_home: str) -> None:
+    async def _fetch_copies(self, key: DialogueKey, token_count: int, former_home: str) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(RESTORE_TIMEOUT_S):
                 for node in self._list_sources(key, token_count, former_home, Placement(key, key)):
@@ -135,7 +138,7 @@ class StandbyCaches:
                     if self._costs.is_copy_faster(node, token_count):
                         await self._copier.fetch_cache(node, key)
 
-    async def _repeat_until_copied(self, key: str, node: str) -> None:
+    async def _repeat_until_copied(self, key: DialogueKey, node: str) -> None:
         """Stop early once the dialogue has left this node, or is no longer active."""
         token_count, deadline_s, delay_s = 0, 0.0, MIN_RETRY_DELAY_S
         try:
@@ -153,7 +156,7 @@ class StandbyCaches:
         finally:
             del self._pending_token_counts[key, node]
 
-    async def _send_copy(self, key: str, node: str, token_count: int) -> bool:
+    async def _send_copy(self, key: DialogueKey, node: str, token_count: int) -> bool:
         """Return False if another attempt is needed."""
         is_mirror = node == self._get_mirror(key)
         sufficient_count = token_count if is_mirror else _count_sufficient_tokens(token_count)

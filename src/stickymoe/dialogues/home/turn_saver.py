@@ -5,9 +5,12 @@ import time
 
 from stickymoe.config.node_config import NodeAddress
 from stickymoe.dialogues.home.running_turn import RunningTurn
+from stickymoe.dialogues.keys import (
+    build_dialogue_key,
+    get_tenant_name,
+)
 from stickymoe.dialogues.storage.busy_errors import report_busy_as_unavailable
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key, get_tenant_name
 from stickymoe.dialogues.storage.records import HistoryCodec, collect_user_keys, encode_record
 from stickymoe.dialogues.storage.turn_record import TurnRecord
 from stickymoe.dialogues.storage.user_index import UserIndex

@@ -11,6 +11,10 @@ from collections import Counter, deque
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.home.cache_copies import LocalCaches
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    parse_dialogue_keys,
+)
 from stickymoe.errors import RetryableError
 from stickymoe.tasks import contain_failure
 
@@ -33,12 +37,12 @@ class CacheRecovery:
         self._counts: Counter[str] = Counter()
 
     async def classify_caches(self) -> None:
-        keys = deque(self._caches.list_primary_keys())
+        keys = deque(parse_dialogue_keys(self._caches.list_primary_keys()))
         await asyncio.gather(*(self._classify_keys(keys) for _ in range(CONCURRENT_READ_COUNT)))
         if self._counts:
             logger.info("recovered caches classified", extra=self._counts)
 
-    async def _classify_keys(self, keys: deque[str]) -> None:
+    async def _classify_keys(self, keys: deque[DialogueKey]) -> None:
         while keys:
             key = keys.popleft()
             async with contain_failure("classify recovered cache"):
@@ -51,7 +55,7 @@ class CacheRecovery:
                     self._home.release(key)  # The dialogue may have moved or been deleted.
                     raise
 
-    async def _classify_cache(self, key: str) -> str:
+    async def _classify_cache(self, key: DialogueKey) -> str:
         """Return the name of the counter for the outcome."""
         view = self._home.open_view(key)
         await view.read()

@@ -18,6 +18,10 @@ from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
 from stickymoe.dialogues.home.lifecycle import RELEASE_DELAY_S, Home
 from stickymoe.dialogues.home.standby import StandbyCaches
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    parse_dialogue_keys,
+)
 from stickymoe.dialogues.storage.records import count_context_tokens
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
 from stickymoe.errors import BusyError, ContextLengthExceededError, RetryableError, ServiceError
@@ -50,7 +54,7 @@ logger = logging.getLogger(__name__)
 
 
 class AdoptRequest(msgspec.Struct, array_like=True):
-    key: str
+    key: DialogueKey
     recomputes_cache: bool
 
 
@@ -121,8 +125,8 @@ class Drainer:
                         self._moving_keys.add(key)
                         tasks.create_task(self._try_move(key))
                 if self._is_retired():
-                    for key in self._caches.list_standby_keys():
-                        self._engine.drop_cache(key)
+                    for name in self._caches.list_standby_keys():
+                        self._engine.drop_cache(name)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def move_dialogues_while_saturated(self) -> None:
@@ -132,15 +136,16 @@ class Drainer:
             await asyncio.sleep(get_aligned_delay_s(MOVE_INTERVAL_S))
             due_count = min(due_count + self._balancer.count_due_moves(), MAX_CONCURRENT_MOVES)
             if due_count >= 1 and not self._draining.is_set():
-                keys = filter(self._is_movable, self._balancer.committed_load.list_keys())
+                active_keys = parse_dialogue_keys(self._balancer.committed_load.list_keys())
+                keys = filter(self._is_movable, active_keys)
                 smallest_keys = heapq.nsmallest(int(due_count), keys, self._caches.count_tokens)
                 await asyncio.gather(*map(self._offer_dialogue, smallest_keys))
                 due_count %= 1
 
-    def _is_movable(self, key: str) -> bool:
+    def _is_movable(self, key: DialogueKey) -> bool:
         return self._caches.has_primary_cache(key) and not self._home.has_running_turn(key)
 
-    async def _offer_dialogue(self, key: str) -> None:
+    async def _offer_dialogue(self, key: DialogueKey) -> None:
         target = self._balancer.select_move_target(key)
         if target is None or not self._costs.is_copy_faster(target, self._caches.count_tokens(key)):
             return
@@ -153,7 +158,9 @@ class Drainer:
                     self._home.release(key)
                     self.balancing_move_count += 1
 
-    async def _request_adoption(self, key: str, target: str, recomputes_cache: bool) -> None:
+    async def _request_adoption(
+        self, key: DialogueKey, target: str, recomputes_cache: bool
+    ) -> None:
         request = AdoptRequest(key, recomputes_cache)
         await self._transport.call_stream(target, ADOPT, request, lambda _item: None)
 
@@ -162,7 +169,7 @@ class Drainer:
         name, shards = self._transport.config.name, self._turn_log.shard_map.shards
         return not any(name in replica_set.holders for replica_set in shards.values())
 
-    async def _try_move(self, key: str) -> None:
+    async def _try_move(self, key: DialogueKey) -> None:
         async with contain_failure("move dialogue"):
             try:
                 if await self._home.finish_or_move_turn(key):
@@ -172,7 +179,7 @@ class Drainer:
                 logger.debug("dialogue move deferred", extra={"reason": error.message})
         self._moving_keys.remove(key)
 
-    async def _move_between_turns(self, key: str) -> None:
+    async def _move_between_turns(self, key: DialogueKey) -> None:
         """A dialogue without a cache needs no takeover, which costs three quorum operations."""
         has_state = self._caches.has_primary_cache(key) or self._home.has_running_turn(key)
         if not has_state or self._postponement_counts[key] >= MAX_POSTPONED_MOVES:
@@ -184,7 +191,7 @@ class Drainer:
             elif self._draining.is_set():
                 await self._move_dialogue(key)
 
-    async def _move_dialogue(self, key: str) -> None:
+    async def _move_dialogue(self, key: DialogueKey) -> None:
         """Only the log knows whether the dialogue of a cache or a view is still homed here."""
         view = self._home.open_view(key)
         await view.read()
@@ -198,7 +205,7 @@ class Drainer:
         self._recompute_deadlines_s.pop(key, None)
         self._home.release(key, keeps_standby_copy=bool(view.payloads))
 
-    async def _move_to_target(self, key: str, view: DialogueLog, target: str) -> None:
+    async def _move_to_target(self, key: DialogueKey, view: DialogueLog, target: str) -> None:
         request_adoption = partial(self._request_adoption, key, target)
         has_cache = self._caches.has_primary_cache(key)
         is_copy_faster = self._costs.is_copy_faster(target, count_context_tokens(view.payloads))
@@ -225,7 +232,7 @@ class Drainer:
         finally:
             await self._move_semaphore.acquire()
 
-    def _is_small_copy(self, key: str, target: str) -> bool:
+    def _is_small_copy(self, key: DialogueKey, target: str) -> bool:
         """Concurrent copies lease at most half of the KV memory of `target`."""
         config = self._transport.config
         memory_bytes = config.topology.get_site(config.get_node(target).site).kv_memory_mib << 20
@@ -233,7 +240,7 @@ class Drainer:
         max_bytes = min(MAX_CONCURRENT_COPY_BYTES, memory_bytes // (2 * MAX_CONCURRENT_MOVES))
         return self._costs.get_size_bytes(token_count) <= max_bytes
 
-    async def _copy_cache(self, key: str, target: str) -> bool:
+    async def _copy_cache(self, key: DialogueKey, target: str) -> bool:
         for attempt in range(1, MAX_COPY_ATTEMPTS + 1):
             # The last attempt waits for the lock, since concurrent copies may refuse each other.
             is_concurrent = attempt < MAX_COPY_ATTEMPTS and self._is_small_copy(key, target)
@@ -259,7 +266,7 @@ class Drainer:
             self._home.register_idle_dialogue(request.key, view)
             self._standby.update_copies(request.key, count_context_tokens(view.payloads))
 
-    async def _recompute_cache(self, key: str, view: DialogueLog) -> None:
+    async def _recompute_cache(self, key: DialogueKey, view: DialogueLog) -> None:
         history_ids = self._home.codec.build_history(view.payloads)
         request = GenerationRequest(key, history_ids, 0, SamplingParams(max_tokens=1))
         try:

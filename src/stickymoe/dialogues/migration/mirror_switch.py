@@ -12,6 +12,9 @@ import contextlib
 from stickymoe.dialogues.events import EventSink, TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.standby import StandbyCaches
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+)
 from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.storage.records import count_context_tokens
 from stickymoe.errors import BusyError, RetryableError
@@ -21,7 +24,7 @@ from stickymoe.transport.transport import Transport
 # A home that answers later is no better a place for a duplicate of its running turn.
 RELEASE_TIMEOUT_S = 0.15
 
-RELEASE = Method("dialogues.release_to_mirror", str, bool)
+RELEASE = Method("dialogues.release_to_mirror", DialogueKey, bool)
 
 
 class MirrorSwitch:
@@ -56,13 +59,13 @@ class MirrorSwitch:
         finally:
             release.cancel()
 
-    async def _request_release(self, former_home: str, key: str) -> bool:
+    async def _request_release(self, former_home: str, key: DialogueKey) -> bool:
         try:
             return await self._transport.call(former_home, RELEASE, key, RELEASE_TIMEOUT_S)
         except RetryableError:
             return True
 
-    async def _release_dialogue(self, _peer: str, key: str) -> bool:
+    async def _release_dialogue(self, _peer: str, key: DialogueKey) -> bool:
         """Return False while a turn runs, which other requests must join or wait for."""
         if self._home.has_running_turn(key):
             return False

@@ -6,8 +6,12 @@ They select a home and a cache, and never a saved turn, so a collision costs onl
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    get_tenant_name,
+)
 from stickymoe.dialogues.messages import Placement, TurnOrigin
-from stickymoe.dialogues.storage.record_keys import compute_digest, get_tenant_name
+from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.model.chat_input import merge_messages
 from stickymoe.schema import Message
@@ -56,10 +60,10 @@ class HistoryHash(NamedTuple):
             history = history.add_turn(record.turn_input.messages, record.reply)
         return history
 
-    def compute_digest(self, key: str, origin: TurnOrigin) -> str:
+    def compute_digest(self, key: DialogueKey, origin: TurnOrigin) -> str:
         return _add_scope(self.value, key, origin)
 
-    def compute_placement(self, key: str, origin: TurnOrigin) -> Placement:
+    def compute_placement(self, key: DialogueKey, origin: TurnOrigin) -> Placement:
         mirror_key = _add_scope(self.first_value, key, origin)
         return Placement(mirror_key, self.long_value or mirror_key)
 
@@ -72,7 +76,7 @@ class ImportedHistory(NamedTuple):
 
 
 def hash_imported_history(
-    key: str, origin: TurnOrigin, messages: Sequence[Message]
+    key: DialogueKey, origin: TurnOrigin, messages: Sequence[Message]
 ) -> ImportedHistory:
     hashes = list(HistoryHash().iterate_replies(messages))
     digests = [history.compute_digest(key, origin) for history in hashes]
@@ -87,5 +91,5 @@ def list_messages_after_reply(messages: Sequence[Message], reply_count: int) -> 
     return merged[reply_indices[reply_count - 1] + 1 :]
 
 
-def _add_scope(value: str, key: str, origin: TurnOrigin) -> str:
+def _add_scope(value: str, key: DialogueKey, origin: TurnOrigin) -> str:
     return compute_digest(value, get_tenant_name(key), origin.user_keys, origin.cache_salt)

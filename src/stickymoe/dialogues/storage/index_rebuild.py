@@ -12,9 +12,13 @@ from contextlib import asynccontextmanager
 
 import msgspec
 
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    parse_dialogue_key,
+)
 from stickymoe.dialogues.storage.contended_append import propose_entry
 from stickymoe.dialogues.storage.key_aliases import convert_claim, is_alias
-from stickymoe.dialogues.storage.record_keys import build_record_key, is_record_key
+from stickymoe.dialogues.storage.record_keys import build_record_key
 from stickymoe.dialogues.storage.records import collect_user_keys
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure, run_pipelined
@@ -70,7 +74,7 @@ class IndexRebuilder:
         self,
         name: str,
         turn_log: TurnLog,
-        add_dialogue: Callable[[Iterable[str], str], Awaitable[None]],
+        add_dialogue: Callable[[Iterable[str], DialogueKey], Awaitable[None]],
     ) -> None:
         self._name = name
         self._turn_log = turn_log
@@ -115,9 +119,9 @@ class IndexRebuilder:
         if finished_shards:
             await progress.add_shards(finished_shards)
 
-    async def _index_key(self, key: str) -> None:
-        if is_record_key(key):
-            return await convert_claim(self._turn_log, key)
+    async def _index_key(self, name: str) -> None:
+        if (key := parse_dialogue_key(name)) is None:
+            return await convert_claim(self._turn_log, name)
         view = self._turn_log.open_dialogue(key)
         await view.read()
         if not is_alias(view.payloads):

@@ -8,7 +8,10 @@ from collections.abc import Sequence
 
 import msgspec
 
-from stickymoe.dialogues.storage.record_keys import build_dialogue_key, get_tenant_name
+from stickymoe.dialogues.keys import (
+    build_dialogue_key,
+    get_tenant_name,
+)
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.dialogues.storage.request_ids import Position, derive_dialogue_id
 from stickymoe.turn_log.service import TurnLog

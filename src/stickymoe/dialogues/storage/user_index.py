@@ -13,6 +13,10 @@ from dataclasses import dataclass
 
 import msgspec
 
+from stickymoe.dialogues.keys import (
+    DialogueKey,
+    get_dialogue_id,
+)
 from stickymoe.dialogues.storage.contended_append import FORWARD_TIMEOUT_S, propose_entry
 from stickymoe.dialogues.storage.index_rebuild import RebuildProgress
 from stickymoe.dialogues.storage.record_keys import build_record_key, compute_digest
@@ -79,9 +83,9 @@ class UserIndex:
         self._peers = transport, membership
         transport.register(INSERT_ID, self._serve_insertion)
 
-    async def add_dialogue(self, user_keys: Iterable[str], dialogue_key: str) -> None:
+    async def add_dialogue(self, user_keys: Iterable[str], dialogue_key: DialogueKey) -> None:
         """Idempotent. A turn may be saved only after this returns."""
-        _, _, dialogue_id = dialogue_key.partition("/")
+        dialogue_id = get_dialogue_id(dialogue_key)
         await asyncio.gather(*(self._insert_id(user_key, dialogue_id) for user_key in user_keys))
 
     async def read_buckets(
