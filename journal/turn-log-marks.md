@@ -38,8 +38,9 @@ would be quarantined, and the merge of old disks would go untested. Three script
 
 - A replica of a later timeline answered with its higher epoch. Proposers then stopped waiting for the other votes, and tried to fetch its
   map without end: one abandoned copy made a healthy shard unavailable. It now answers without an epoch.
-- Two clones whose clocks lagged took the same start number, `previous + 1`. One's disk was later found stale while another node had
-  lost its own, and the shard waited (1 of 300 schedules). The step is now random.
+- A process on an empty disk, with a lagging clock, took its predecessor's start number. Its disk was later found stale while another node had
+  lost its own, and the shard waited (1 of 300 schedules). The first guess, a random step, only separates clones. The cause was that
+  a file without a map ignored its peers' marks.
 
 ## Costs
 

@@ -122,6 +122,8 @@ class DiskMonitor:
                 self._check_own_mark(report, is_starting)
                 if report.own_mark > peer_marks.get(report.node, NO_MARK):
                     peer_marks[report.node] = report.own_mark
+            elif not shard_map.shards:  # The first map and the catch-up may need no other exchange.
+                self._check_own_mark(report, is_starting)
             self.checked_peers.add(report.node)
         if self.stale_reason is None and peer_marks != self.marks.peer_marks:
             self._try_commit_marks(peer_marks=peer_marks)
@@ -139,7 +141,7 @@ class DiskMonitor:
 
     def _check_own_mark(self, report: MarkReport, is_starting: bool) -> None:
         mark = report.known_mark
-        if mark.start_number == self.start_number:
+        if mark.start_number == self.start_number and mark <= self.marks.own_mark:
             self.marked_peers.add(report.node)
         elif not is_starting:
             return
