@@ -76,8 +76,13 @@ class SimulatedCluster:
 
     @patch("stickymoe.turn_log.core.shard_map.VERSIONS_PER_LOG", 4)
     def run_scenario(self, coroutine):
+        def create_recovered_map(nodes, replica_count, shard_count):
+            """Keep the first nodes as the members of every shard."""
+            return create_sparse_map(tuple(nodes)[:replica_count], self.keys, replica_count)
+
         try:
-            self.scheduler.run_until_complete(coroutine)
+            with patch.object(coordinator, "create_shard_map", create_recovered_map):
+                self.scheduler.run_until_complete(coroutine)
         finally:
             coroutine.close()  # After another task's failure, this ends the script's patches.
             for node in self.nodes:
@@ -151,13 +156,7 @@ class SimulatedCluster:
         goal = coordinator.RecoveryGoal(
             targets, process.read_clock_us(), self.rng.getrandbits(62) + 1, **options
         )
-
-        def create_map(nodes, replica_count, shard_count):
-            """Keep the first nodes as the members of every shard."""
-            return create_sparse_map(tuple(nodes)[:replica_count], self.keys, replica_count)
-
-        with patch.object(coordinator, "create_shard_map", create_map):
-            await coordinator.Recovery(process, goal).run_phases()
+        await coordinator.Recovery(process, goal).run_phases()
         replica_count = process.shard_map.replica_count  # 0 if the process has since crashed.
         self.network.replica_count = replica_count or self.network.replica_count
 
