@@ -26,8 +26,8 @@ from stickymoe.errors import UsageError
 from stickymoe.model.registry import load_model
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "scenarios"
-# The topology, and a load at which 8a7cc97 fails as it does on 43 sites at 80 dialogues per core.
-SIZES = {"small": ("noisy-small-metro.toml", 115), "large": ("noisy-metro.toml", 115)}
+# The topology, and the load at which 8a7cc97 is half good: on Zen 5, and on Zen 3, respectively.
+SIZES = {"small": ("noisy-small-metro.toml", 115), "large": ("noisy-metro.toml", 50)}
 BENCH_DEFAULTS = (
     f"--workload={SCENARIO_DIRECTORY / 'noisy-workload.toml'}",
     "--history-templates",
