@@ -213,7 +213,7 @@ class Engine:
 
     def _get_sample(self) -> Sample:
         forecast = self._get_forecast()
-        return self._monitor.get_sample(forecast.cohort_token_gap_s if forecast else 0.0)
+        return self._monitor.get_sample(forecast.token_gap_s if forecast else 0.0)
 
     def _predict_cached_tokens(self, request: GenerationRequest, has_predecessor: bool) -> int:
         if has_predecessor:
