@@ -43,3 +43,22 @@ One metro of 2-core nodes on a shared 32-vCPU Zen 5 virtual machine, 170 dialogu
 ## Cost
 
 A cold compilation takes about a minute, because Numba optimises each callee again in each caller.
+
+## Fused stages, and a draft in the first pass
+
+A cohort passed three barriers per layer, although its rows depend only on their own sequence. With small experts a slice now projects, attends and
+routes at once. Large models keep the barriers, because each dense slice reads a whole matrix. A prefill chunk keeps the one after its projection.
+
+The first pass used to yield one token, so every reply began with an empty jitter buffer and urgent passes. The prompt's last chunk now carries a draft. Its last
+token is a role marker that is never sampled, so the table stores its logits under the end token, which no row follows.
+
+Each was switched off alone, by the method of [node-choice.md](node-choice.md#method), at 80 dialogues per core:
+
+| Variant | Cohort pass, ms | Of that, at the home | Short first pass | Urgent passes | CPU ms per token |
+| --- | --- | --- | --- | --- | --- |
+| Both | 169.6 ± 3.3 | 21.0 | 159 | 2.4% | 2.03 |
+| Not fused | 173.4 ± 2.7 | 23.8 | 160 | 2.5% | 2.10 |
+| No first draft | 167.2 ± 2.3 | 20.7 | 155 | 3.0% | 2.04 |
+
+Fusion gains about 3 ms on one core; a prototype gained 6 on two. The first draft costs about 3 ms of the first token and saves a fifth of the urgent passes.
+Slots this short cannot attribute a turn's slow gaps; the prototype halved them, from 2.6% to 1.2%.

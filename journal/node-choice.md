@@ -1,0 +1,64 @@
+# Choosing a node for each request
+
+## Problem
+
+Node *i* called node *i* of each site. On [129 machines](full-size.md) about one in ten was starved for minutes, and
+each cost its callers 20-35 ms per pass. The detectors for that did not fire on such stragglers. The one that did fire
+marked sites that were merely busy with prefill, until 33 of 129 nodes took every new dialogue.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Detect a slow node, and stop calling it | Three detectors existed. A threshold misses mild stragglers, and a verdict takes seconds |
+| Connect to every node of every site | A group of 8 sites with 6 nodes, and its backup group, pass the 62 peers. Each idle connection is scanned at every delivery |
+| Compare a frame's delay with the emulator's timestamp | It found every straggler, but exists only on emulated links |
+| Hedge sooner, to the sibling | Not built. A stall has about 4 ms left when it is noticed, which is one round trip |
+| **Two candidates per site, chosen per request; the worse one rotates** | Chosen |
+
+The expected wait is the sum of four terms, none of which needs a peer's clock. The mean and the deviation show a straggler.
+Unanswered rows spread a long prompt over both nodes. The time by which a response is overdue shows the stall that is happening now.
+
+- Probes are empty, so an unused peer used to look faster than a busy one. A request's estimated transfer and compute time is now
+  subtracted from its sample, and both kinds have one smoothing of 1/16.
+- A replaced candidate stays connected for 3 s without experts. Closing it at once would reissue its requests and break its KV streams.
+- If both candidates are overdue, their link is the probable cause. A request then waits instead of being sent again over that link.
+
+## Method
+
+`benchmarks/noisy_run.py --size small`: 12 one-core nodes on Zen 5, beside other jobs. Variants rotated every 3 s within one run, so each
+row has 8-15 slots on the same population and machines. The switches were patches, and are not in the product. ± is a standard error over slots.
+Both runs' sampled replies equalled the reference.
+
+## Stragglers
+
+60 dialogues per core. Two nodes at different sites were stopped for 66% and 50% of the time, in stalls of 3 ms on average. The other edge nodes' passes:
+
+| Candidates | Stragglers | Cohort pass, ms | Of that, configured round trips | Short first pass, ms |
+| --- | --- | --- | --- | --- |
+| One | Stalled | 139.1 ± 0.8 | 106.5 | 147 |
+| **Two** | **Stalled** | **116.5 ± 1.0** | 84.7 | 123 |
+| One | Running | 120.8 ± 2.5 | 88.5 | 129 |
+| Two | Running | 116.9 ± 1.0 | 84.8 | 123 |
+
+With two candidates the stragglers cost their callers nothing measurable. With one, callers did avoid them, but by going to the cloud. The third
+row includes estimates that had not recovered from the previous slot. The stragglers' own turns are not in this table.
+
+## Every machine stalls a little
+
+80 dialogues per core, with the scenario's own stalls of 3-32%.
+
+| Variant | Cohort pass, ms | Short first pass, ms | First token of messages up to 256 tokens: median, p95 |
+| --- | --- | --- | --- |
+| One candidate | 175.5 ± 3.6 | 177 | 186, 248 |
+| Two, without copies | 171.6 ± 3.0 | 176 | 181, 249 |
+| **Two, with copies of short first passes** | 169.6 ± 3.3 | **159** | **167, 231** |
+
+Choice alone gains little against stalls that nothing predicts: requests were still 15.6 ms late per pass, against 18.1. Copies do help there. They were 1.5% of
+the responses, and 0.3% in the run above, because a copy is sent only if the latency's deviation exceeds its time on the link.
+
+## A whole site that is slow
+
+No choice helps when both candidates are slow, and the site holds only copies. Its callers' latency therefore still reaches the planner, but only to leave one
+site out of the plan, and no longer to keep dialogues away. The rule needs a delay of twice any other site's, so a busy group excludes nobody.
+An excluded site's delay falls to that of its probes, so it returns at a lower threshold.
