@@ -28,7 +28,7 @@ from tests.support.waiting import wait_until
 
 COSTS = TurnCosts(MODEL.config)
 HOME = PrefillNode("home", 1.0, 0.1)
-PEERS = [PrefillNode(f"peer-{index}", 1.0, 0.1, 0.003, 1e-5) for index in range(4)]
+PEERS = [PrefillNode(f"peer-{index}", 1.0, 0.1, 0.003, 1e-5, True) for index in range(4)]
 
 
 def find_end_position(start_position, work_s):
@@ -50,6 +50,12 @@ def test_another_site_is_used_only_if_the_homes_own_does_not_suffice(work_s, exp
     peers += [PrefillNode(f"near-{index}", 0.9, 0.1, 0.0002, 1e-6) for index in range(2)]
     segments = split_prefill(COSTS, 5000, find_end_position(5000, work_s), HOME, peers)
     assert {segment.node for segment in segments} == expected_names
+
+
+def test_a_prompt_that_one_node_cannot_have_in_flight_is_split_however_fast_it_is():
+    home = PrefillNode("home", 100.0, 0.15)
+    peers = [PrefillNode(f"near-{index}", 100.0, 0.15, 0.0002, 1e-6) for index in range(3)]
+    assert [len(split_prefill(COSTS, 0, end, home, peers)) for end in (4000, 6000)] == [0, 1]
 
 
 def test_far_home_computes_only_the_last_token():

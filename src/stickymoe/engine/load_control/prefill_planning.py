@@ -34,8 +34,8 @@ class PrefillClass(enum.Enum):
 
 
 _PREFILL_PASS_S = 0.12
-_MAX_LEAD_S, _LEAD_LOSS_PER_DOUBLING_S, _SMALL_PROMPT_S = 1.5, 0.25, 0.03
-"""An interactive prefill precedes decode by a lead that falls with the work of its whole prompt."""
+_MAX_LEAD_S, _LEAD_LOSS_PER_DOUBLING_S, _SMALL_PROMPT_S = 1.5, 0.25, 0.017
+"""An interactive prefill precedes decode by a lead that falls with its whole prompt's duration."""
 _MAX_INTERACTIVE_PREFILL_S = 0.26
 _MAX_INTERACTIVE_BACKLOG_S = 0.5
 _CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
@@ -187,8 +187,10 @@ class PrefillPlanner:
         Each chunk reads the experts' weights again, so only attention justifies smaller ones.
         """
         attention_s = self._costs.estimate_attention_s(positions.start, positions.stop)
-        chunk_count = math.ceil(attention_s / self._get_home().speed / MAX_CHUNK_S)
-        lead_loss_s = _LEAD_LOSS_PER_DOUBLING_S * math.log2(1 + prompt_work_s / _SMALL_PROMPT_S)
+        speed = self._get_home().speed
+        chunk_count = math.ceil(attention_s / speed / MAX_CHUNK_S)
+        doubling_count = math.log2(1 + prompt_work_s / speed / _SMALL_PROMPT_S)
+        lead_loss_s = _LEAD_LOSS_PER_DOUBLING_S * doubling_count
         return PrefillSchedule(
             num_scheduled_tokens=positions.start,
             chunk_row_count=_count_chunk_rows(len(positions), chunk_count),

@@ -6,17 +6,22 @@ nodes form a pipeline, and a hop between them delays the first token once, not a
 
 import bisect
 import functools
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from stickymoe.engine.load_control.costs import TurnCosts
+from stickymoe.engine.step_loop.batching import MAX_CHUNKS_PER_SEQUENCE
+from stickymoe.kernels.structs import MAX_BATCH_ROWS
 
 MAX_CHUNK_S = 0.025
 """The compute time of a chunk. A node computes one chunk while its others wait for experts."""
 _TARGET_LATENCY_S = 0.2
 _MAX_LATENCY_S = 0.27
 """A prompt that misses the SLO anyway must not take the priority of several nodes."""
-_HOP_DELAY_S = 0.007
+_REMOTE_HOP_DELAY_S, _SIBLING_HOP_DELAY_S = 0.007, 0.003
+_MAX_PASS_TOKENS = MAX_CHUNKS_PER_SEQUENCE * MAX_BATCH_ROWS
+"""A node has at most so many tokens of a prompt in flight. The next wait for the experts again."""
 
 
 class PrefillNode(NamedTuple):
@@ -54,7 +59,7 @@ def split_prefill(
     work_s = costs.estimate_prefill_s(start_position, end_position)
 
     def estimate_latency_s(nodes: list[PrefillNode]) -> float:
-        return _estimate_latency_s(nodes, work_s, end_position)
+        return _estimate_latency_s(nodes, work_s, range(start_position, end_position))
 
     def rank_nodes(nodes: list[PrefillNode]) -> tuple[float, int, int]:
         remote_count = sum(node.is_remote for node in nodes)
@@ -96,9 +101,14 @@ def _add_peers(
         yield nodes
 
 
-def _estimate_latency_s(nodes: list[PrefillNode], work_s: float, token_count: int) -> float:
+def _estimate_latency_s(nodes: list[PrefillNode], work_s: float, positions: range) -> float:
     compute_s = work_s / sum(node.speed for node in nodes)
-    chunk_s = max(node.expert_wait_s for node in nodes) + min(compute_s, MAX_CHUNK_S)
-    transfer_s = token_count * max(node.transfer_s_per_token for node in nodes)
-    hops_s = [node.rtt_s + _HOP_DELAY_S for node in nodes if node.rtt_s]
+    pass_count = math.ceil(len(positions) / len(nodes) / _MAX_PASS_TOKENS)
+    chunk_s = pass_count * max(node.expert_wait_s for node in nodes) + min(compute_s, MAX_CHUNK_S)
+    transfer_s = positions.stop * max(node.transfer_s_per_token for node in nodes)
+    hops_s = [
+        node.rtt_s + (_REMOTE_HOP_DELAY_S if node.is_remote else _SIBLING_HOP_DELAY_S)
+        for node in nodes
+        if node.rtt_s
+    ]
     return max(compute_s, chunk_s, transfer_s) + max(hops_s, default=0) + sum(hops_s)

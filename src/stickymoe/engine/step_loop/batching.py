@@ -32,7 +32,7 @@ from stickymoe.native.libc import copy_elements, zero_elements
 
 _PASS_BUDGET_NS = 200_000_000
 _URGENT_LEAD_NS = 2_000_000_000
-_MAX_CHUNKS_PER_SEQUENCE = 16
+MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_CHUNKS = 128
 _MAX_SHORT_PREFILL_ROWS = 128
 _SLOW_FIRST_PASS_NS = 250_000_000
@@ -107,7 +107,7 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
             return
         sequence = scheduler.sequences[scheduler.prefill_sequences.values[position]]
         may_pipeline = scheduler.prefill_batch_count < sequence.max_pipelined_chunks
-        if sequence.batch_count >= (_MAX_CHUNKS_PER_SEQUENCE if may_pipeline else 1):
+        if sequence.batch_count >= (MAX_CHUNKS_PER_SEQUENCE if may_pipeline else 1):
             position += 1
             continue
         token_count = sequence.prompt_length - sequence.num_scheduled_tokens
