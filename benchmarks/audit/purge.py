@@ -14,6 +14,7 @@ import numpy as np
 from benchmarks.audit.conversation_checker import convert_user_deletions, list_deleted_conversations
 from benchmarks.audit.disks import MESSAGE_MARKER_PATTERN, list_deleted_keys
 from benchmarks.audit.record import Finding, Operation
+from benchmarks.audit.stored_text import append_decompressed_text
 from stickymoe.config.cluster_file import ClusterNode
 
 PURGE_TIMEOUT_S = 30.0
@@ -40,7 +41,7 @@ def read_keys(path: Path) -> set[str]:
         if path.suffix in (".kv", ".kvhead"):
             kv_bytes = int(os.fstat(file.fileno()).st_size * (1 - MAX_MANIFEST_FRACTION))
             file.seek(max(0, kv_bytes - MAX_TRAILER_BYTES))
-        data = file.read()
+        data = append_decompressed_text(file.read())
         # Without their zero bytes, a synthetic model's token ids of any width equal the text.
         markers = MESSAGE_MARKER_PATTERN.findall(data.translate(None, b"\0"))
         return {

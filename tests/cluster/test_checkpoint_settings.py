@@ -65,24 +65,14 @@ async def test_saved_turn_is_replayed_after_the_context_limit_is_lowered(cluster
         assert len(await get_verified_turns(client, "d")) == 1
 
 
-async def test_branch_imports_the_control_tokens_that_the_model_sampled(cluster):
+async def test_next_response_imports_the_control_tokens_that_the_model_sampled(cluster):
     url = f"{cluster.nodes[0].url}/v1"
     async with openai.AsyncOpenAI(base_url=url, api_key=cluster.api_key, max_retries=20) as sdk:
-
-        async def send_messages(*texts, max_tokens):
-            roles = "user", "assistant", "user"
-            return await sdk.chat.completions.with_raw_response.create(
-                model=cluster.local.description.model,
-                messages=[
-                    {"role": roles[index], "content": text} for index, text in enumerate(texts)
-                ],
-                max_tokens=max_tokens,
-                extra_body={"ignore_eos": True},
-            )
-
-        reply = (await send_messages("hi", max_tokens=600)).parse().choices[0].message.content
-        await send_messages("hi", reply, "first", max_tokens=2)
-        branch = await send_messages("hi", reply, "second", max_tokens=2)
+        fields = {"model": cluster.local.description.model, "extra_body": {"ignore_eos": True}}
+        first = await sdk.responses.create(input="hi", max_output_tokens=600, **fields)
+        following = await sdk.responses.with_raw_response.create(
+            input="next", previous_response_id=first.id, max_output_tokens=2, **fields
+        )
     async with cluster.connect() as client:
-        (turn,) = await get_verified_turns(client, branch.headers["X-Dialogue-Id"])
+        (turn,) = await get_verified_turns(client, following.headers["X-Dialogue-Id"])
     assert not set(turn.history[0].reply_token_ids).isdisjoint(CONTROL_TOKEN_IDS)

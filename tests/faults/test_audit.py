@@ -12,6 +12,7 @@ from benchmarks.audit.disks import read_site_disk
 from benchmarks.audit.injector import DATA_LOSS_ACTIONS, SITE_ACTIONS
 from benchmarks.audit.log_repairs import DAMAGE_ACTION
 from benchmarks.audit.nodes import MESSAGE_TEXT_PATTERN, check_expert_limits
+from benchmarks.audit.purge import read_keys
 from benchmarks.audit.record import Fault
 from benchmarks.audit.restarts import RESTART_ACTIONS
 from benchmarks.audit.rounds import (
@@ -23,7 +24,10 @@ from benchmarks.audit.rounds import (
     plan_rounds,
 )
 from benchmarks.audit.runner import AuditOptions, audit_local_cluster
+from stickymoe.model.chat_input import ChatInput
+from stickymoe.schema import Message
 from tests.support.configs import create_topology
+from tests.support.records import create_payload
 
 FAULTS = [
     ("kill", "home", "commit"),
@@ -98,6 +102,16 @@ def test_message_counts_as_text_but_key_between_angle_brackets_does_not(tmp_path
     disk = read_site_disk([tmp_path], (), was_corrupted=False)
     assert disk.keys_with_text == {"second/0123456789ab"}
     assert MESSAGE_TEXT_PATTERN.search(message)
+
+
+def test_both_checks_for_deleted_text_find_a_compressed_turn(tmp_path):
+    client = DialogueClient(Mock(), random.Random(1), "second", "0123456789ab")
+    message = client.create_request().message * 20
+    payload = create_payload(ChatInput((Message("user", message),)))
+    assert b"0123456789ab" not in payload
+    (path := tmp_path / "turn-log.sqlite-wal").write_bytes(payload)
+    disk = read_site_disk([tmp_path], (), was_corrupted=False)
+    assert disk.keys_with_text == read_keys(path) == {"second/0123456789ab"}
 
 
 def test_full_plan_has_every_combination_and_one_data_loss_per_round():

@@ -51,8 +51,9 @@ async def test_the_body_limit_applies_after_inflation(cluster, encoding, compres
 
 async def test_json_values_are_limited_but_punctuation_in_text_is_not(cluster):
     async def send_metadata(metadata):
-        body = json.dumps({"input": "hello", "max_output_tokens": 1, "metadata": metadata})
-        return await send_body(cluster, body.encode(), path="/v1/responses")
+        messages = [{"role": "user", "content": "hello"}]
+        body = json.dumps({"messages": messages, "max_tokens": 1, "metadata": metadata})
+        return await send_body(cluster, body.encode(), path="/v1/chat/completions")
 
     for metadata in ([[]] * 300_000, ["\\"] * 300_000, dict.fromkeys(range(270_000), "")):
         status, text = await send_metadata(metadata)

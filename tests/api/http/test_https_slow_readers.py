@@ -11,8 +11,11 @@ from functools import partial
 import uvloop
 
 from stickymoe.api.dialogue_routes import RESPONSE_BYTES_PER_STORED_BYTE
+from stickymoe.model.chat_input import ChatInput
+from stickymoe.schema import Message
 from tests.api.http.test_https import restart_with_https
 from tests.support.dialogue_cluster import run_dialogue_cluster
+from tests.support.records import create_payload
 
 # Exceeds the kernel's socket buffers.
 LARGE_TEXT = "0123456789" * (3 << 20)
@@ -25,9 +28,9 @@ async def serve_large_dialogue(directory):
     """Yield a coroutine function that sends a request and returns before the body is read."""
 
     async def read_payloads(*_arguments):
-        return [bytes(STORED_BYTES)]
+        return [create_payload(ChatInput((Message("user", "x" * STORED_BYTES),)))]
 
-    async def decode_turns(_payloads):
+    async def decode_turns(*_arguments):
         return [LARGE_TEXT]
 
     def send_request(**headers):

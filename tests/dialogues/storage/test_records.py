@@ -7,43 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.audit.stored_text import append_decompressed_text
-from stickymoe.dialogues.messages import TurnOrigin
 from stickymoe.dialogues.storage.records import HistoryCodec, decode_record, encode_record
-from stickymoe.dialogues.storage.turn_record import TurnRecord
 from stickymoe.model.chat_input import ChatInput, ResponseFields
 from stickymoe.model.prompt import encode_messages
-from stickymoe.model.registry import load_model
-from stickymoe.model.tokenizer import decode_reply
-from stickymoe.schema import Message, Usage
-
-MODEL = load_model("synthetic-small")
-CODEC = HistoryCodec(MODEL, 32_768)
-HELLO = ChatInput((Message("user", "hello"),))
+from stickymoe.schema import Message
+from tests.support.records import CODEC, HELLO, MODEL, create_payload
 
 
 @dataclasses.dataclass(eq=False)
 class FakeView:
     payloads: list
-
-
-def create_payload(turn_input=HELLO, sampled_ids=b"hi", stopped_reply=None):
-    reply = decode_reply(MODEL.tokenizer, sampled_ids) if stopped_reply is None else stopped_reply
-    prompt_ids = encode_messages(MODEL, turn_input.messages, True)
-    record = TurnRecord(
-        CODEC.compress_turn(turn_input, reply, list(sampled_ids), stopped_reply is not None),
-        CODEC.model_identity,
-        CODEC.compute_prompt_digest(prompt_ids),
-        context_limit=CODEC.context_limit,
-        finish_reason="stop",
-        state_digest="",
-        usage=Usage(len(prompt_ids), 0, len(sampled_ids)),
-        home_node="node",
-        home_site="site",
-        expert_sites=(),
-        finished_at_s=0.0,
-        origin=TurnOrigin(),
-    )
-    return encode_record(record)
 
 
 def frame_turn(reply_ids):
