@@ -32,7 +32,7 @@ from stickymoe.model.registry import load_model
 
 WORKLOAD_PATH = Path(__file__).parents[1] / "scenarios" / "standard-workload.toml"
 TRIGGERS = "none", "surge", "noisy-tenant", "straggler", "lost-node", "slow-network", "lost-caches"
-NODE_COUNT, BLOCK_COUNT = 12, 2427
+HOME_COUNT, BLOCK_COUNT = 12, 2427
 LEAD_IN_S, TRIGGER_S, RECOVERY_S, WINDOW_S = 90, 60, 120, 60
 NETWORK_PASS_S, TOKENS_PER_PASS, PEER_FRACTION = 0.1, 2.3, 0.3
 TOKEN_S, POSITION_S, REFUSAL_S = 0.45e-3, 35e-9, 1e-3
@@ -131,13 +131,13 @@ class Simulation:
         )
         self._schedule = Schedule(workload, map(str, range(10)), 32_000, 3)
         self._trigger, self._rng, self._now_s = trigger, random.Random(seed), -LEAD_IN_S
-        self._nodes = [Node() for _ in range(NODE_COUNT)]
+        self._nodes = [Node() for _ in range(HOME_COUNT)]
         self._requests: list[tuple[float, int, Client]] = []
         self._clients: list[Client] = []
         self.records: list[tuple[float, str, str]] = []
         self.waits_s: list[float] = []
         self.refusal_count = 0
-        plans = map(self._schedule.plan_slot, range(arguments.dialogues_per_core * NODE_COUNT))
+        plans = map(self._schedule.plan_slot, range(arguments.dialogues_per_core * HOME_COUNT))
         plans = sorted(plans, key=lambda plan: plan.previous_turn.prompt_tokens)
         for plan, node in zip(plans, itertools.cycle(self._nodes)):
             turn = next(plan.turns)
