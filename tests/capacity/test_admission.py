@@ -64,7 +64,7 @@ def create_loaded_node(sample, **fields):
     node = Node()
     for _ in range(100):
         node.admit(**fields)
-    node.advance_time(10, sample)
+    node.advance_time(40, sample)
     return node
 
 
@@ -84,6 +84,12 @@ def test_only_a_node_that_is_both_slow_and_busy_refuses(sample, is_refused):
 def test_a_node_without_turns_admits_whatever_it_measures():
     node = Node()
     node.advance_time(10, SATURATED)
+    assert node.request() == Admitted()
+
+
+def test_a_stall_of_a_second_refuses_nothing():
+    node = create_loaded_node(Sample(pass_s=0.09, worker_utilization=0.6))
+    node.advance_time(1, Sample(pass_s=0.3, worker_utilization=1.0))
     assert node.request() == Admitted()
 
 

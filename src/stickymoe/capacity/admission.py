@@ -7,10 +7,8 @@ refusal can cause another. A turn's own size does not count, so large turns are 
 
 from collections import defaultdict
 
+from stickymoe.capacity.compute_load import ComputeLoad
 from stickymoe.capacity.interface import (
-    BUSY_UTILIZATION,
-    SMOOTHING,
-    TARGET_TOKEN_GAP_S,
     Admitted,
     Decision,
     Demand,
@@ -40,7 +38,7 @@ class Admission:
         self._sample = Sample()
         self._tenant_costs = Shares()
         self._user_costs = defaultdict[str, Shares](Shares)
-        self._mean_cost_s = 0.0
+        self._compute_load = ComputeLoad()
         self._mean_duration_s = 0.0
         self._load_refusals = RefusalQueue(_EXEMPT_FRACTION)
         # A background prefill is late in any case, so its retry loses nothing to a first attempt.
@@ -55,7 +53,7 @@ class Admission:
     def record_sample(self, sample: Sample, now_s: float) -> None:
         """Call it every `SAMPLE_INTERVAL_S`."""
         self._sample = sample
-        self._mean_cost_s += SMOOTHING * (self._tenant_costs.total - self._mean_cost_s)
+        self._compute_load.record_sample(sample, self._tenant_costs.total)
         for refusals in self._load_refusals, *self._lane_refusals.values():
             refusals.update_ranks(now_s)
         for lane in [lane for lane, refusals in self._lane_refusals.items() if not refusals]:
@@ -122,14 +120,10 @@ class Admission:
         """Return the load, and the resource that it is of."""
         if not self.turn_count:
             return 0.0, "compute"
-        sample, queue = self._sample, self.queue
-        # Measurements lag admissions, so add the work that they have not seen yet.
-        extra_s = self._tenant_costs.total - self._mean_cost_s
-        latency = (sample.pass_s + extra_s) / sample.tokens_per_pass / TARGET_TOKEN_GAP_S
-        utilization = sample.utilization + extra_s / max(sample.pass_s, TARGET_TOKEN_GAP_S)
+        queue = self.queue
         kv_fraction = queue.count_committed_blocks(demand, now_s) / queue.block_capacity
         return max(
-            (min(latency, utilization / BUSY_UTILIZATION), "compute"),
+            (self._compute_load.forecast_load(self._tenant_costs.total), "compute"),
             (kv_fraction / _MAX_KV_FRACTION, "KV memory"),
         )
 

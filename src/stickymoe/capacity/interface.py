@@ -9,7 +9,7 @@ SMOOTHING = 0.25
 TARGET_TOKEN_GAP_S = 0.11
 """The longest mean time per token, before pacing, at which streams still meet the SLO."""
 BUSY_UTILIZATION = 0.7
-"""Below this utilization, a node's own turns are not the cause of its slow tokens."""
+"""Above this utilization, queueing lengthens a node's passes."""
 MAX_SHORT_PREFILL_S = 2.0
 """Longer background prefills queue apart, because the longest costs 25 times the mean."""
 
