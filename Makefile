@@ -7,7 +7,7 @@ BIN := $(VENV)/bin
 demo: $(VENV)/.installed
 	$(BIN)/stickymoe demo
 
-# By default xdist starts the files with the fewest tests last, and those are the slowest.
+# tests/support/file_order.py orders the files, which xdist would otherwise sort by test count.
 test: install
 	$(BIN)/stickymoe prepare
 	$(BIN)/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)

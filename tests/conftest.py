@@ -6,9 +6,10 @@ import os
 import pytest
 
 from stickymoe.cluster.process import limit_blas_threads
+from tests.support.file_order import compute_sort_key
 from tests.support.ports import open_port_scope
 
-MAX_WORKER_COUNT = 8
+MAX_WORKER_COUNT = 16
 
 limit_blas_threads()
 
@@ -32,3 +33,9 @@ def frozen_heap():
 def pytest_xdist_auto_num_workers():
     """Use one worker per two allowed cores: many tests start node processes of their own."""
     return max(1, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) // 2))
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    if hasattr(config, "workerinput"):
+        items.sort(key=lambda item: compute_sort_key(item.nodeid))
