@@ -6,34 +6,34 @@ from stickymoe.client import NodeClient, create_session
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_equal_to_reference, run_command
-from tests.support.configs import create_topology
-from tests.support.homes import create_dialogue_at
+from tests.support.configs import create_nearest_home_topology
 from tests.support.waiting import wait_until
 
 REQUEST = TurnRequest(message="a message " * 60, max_tokens=8, ignore_eos=True)
 
 
 async def test_dialogue_follows_a_drain_a_pause_and_a_graceful_stop(tmp_path):
-    with run_cluster(tmp_path, create_topology(4)) as cluster:
+    with run_cluster(tmp_path, create_nearest_home_topology(4)) as cluster:
         entry_site = cluster.sites[0]
         async with cluster.connect(entry_site) as client:
-            dialogue_id, first = await create_dialogue_at(client, entry_site, REQUEST)
+            first = await client.put_turn("d", 0, REQUEST)
+            assert first.home == entry_site
 
             result = run_command("drain", entry_site, "--cluster", cluster.cluster_file)
             assert result.returncode == 0, result.stderr
-            second = await client.put_turn(dialogue_id, 1, REQUEST)
+            second = await client.put_turn("d", 1, REQUEST)
             assert second.home != entry_site
             assert second.usage.cached_tokens > first.usage.prompt_tokens
 
             cluster.pause(second.home)
-            third = await client.put_turn(dialogue_id, 2, REQUEST)
+            third = await client.put_turn("d", 2, REQUEST)
             assert third.home not in (entry_site, second.home)
             cluster.resume(second.home)
 
             events, retries = [], []
             long_request = TurnRequest(message="more", max_tokens=200, ignore_eos=True)
             turn = asyncio.create_task(
-                client.put_turn(dialogue_id, 3, long_request, events.append, retries.append)
+                client.put_turn("d", 3, long_request, events.append, retries.append)
             )
             await wait_until(lambda: events)
             retries.clear()
@@ -41,7 +41,7 @@ async def test_dialogue_follows_a_drain_a_pause_and_a_graceful_stop(tmp_path):
             assert (await turn).reply == "".join(event.text for event in events)
             assert not retries
             assert "Traceback" not in cluster.read_log(third.home)
-            assert_equal_to_reference([await client.get_dialogue(dialogue_id)], backend="fast")
+            assert_equal_to_reference([await client.get_dialogue("d")], backend="fast")
 
 
 async def test_status_describes_the_node_and_counts_its_work(tmp_path):

@@ -1,7 +1,6 @@
 """Standby copies and drain between real nodes. Replies must equal the reference."""
 
 import asyncio
-import itertools
 
 from stickymoe.client import NodeClient, create_session
 from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
@@ -10,7 +9,7 @@ from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import TIMEOUT_S, run_cluster
 from tests.support.commands import assert_equal_to_reference, run_command
-from tests.support.configs import create_nearest_home_topology, create_topology
+from tests.support.configs import create_nearest_home_topology
 from tests.support.engines import MODEL
 from tests.support.waiting import wait_until
 
@@ -35,28 +34,17 @@ async def wait_for_spilled_tokens(cluster, sites, token_count):
     await wait_for_cache_usage(cluster, sites, is_spilled)
 
 
-async def create_dialogues_at_one_home(cluster):
-    """Save turn 0 of "a" and of a short dialogue. Return the former, and the id of the latter."""
-    async with cluster.connect() as client:
-        first = await client.put_turn("a", 0, FIRST_REQUEST)
-    async with asyncio.timeout(TIMEOUT_S), cluster.connect(first.home) as client:
-        for filler_id in (f"filler-{index}" for index in itertools.count()):
-            turn = await client.put_turn(filler_id, 0, TurnRequest(message="x", max_tokens=1))
-            if turn.home == first.home:
-                return first, filler_id
-
-
 async def start_filler_turn(client, dialogue_id, max_tokens):
-    """Return the task of turn 1, once it is streaming."""
+    """Return the task of turn 0, once it is streaming."""
     request, events = TurnRequest(message="x", max_tokens=max_tokens, ignore_eos=True), []
-    task = asyncio.create_task(client.put_turn(dialogue_id, 1, request, events.append))
+    task = asyncio.create_task(client.put_turn(dialogue_id, 0, request, events.append))
     await wait_until(lambda: events, TIMEOUT_S)
     return task
 
 
 async def test_a_long_dialogue_resumes_from_its_standby_copy(tmp_path):
     request = TurnRequest(message="abc " * (MAX_REBUILD_TOKENS // 4), max_tokens=8)
-    with run_cluster(tmp_path, create_topology(3)) as cluster:
+    with run_cluster(tmp_path, create_nearest_home_topology(3)) as cluster:
         async with cluster.connect() as client:
             first = await client.put_turn("a", 0, request)
             other_sites = set(cluster.sites) - {first.home}
@@ -108,17 +96,17 @@ async def test_drain_after_a_restart_moves_the_recovered_caches(tmp_path):
 
 
 async def test_a_turn_that_a_stopping_home_redirects_loads_its_cache_from_it(tmp_path):
-    with run_cluster(tmp_path, create_topology(4)) as cluster:
+    with run_cluster(tmp_path, create_nearest_home_topology(4)) as cluster:
         await cluster.wait_until_caught_up()
-        first, filler_id = await create_dialogues_at_one_home(cluster)
-        home, other_site = first.home, min(set(cluster.sites) - {first.home})
+        home, other_site, *_ = cluster.sites
         async with cluster.connect(home) as client, cluster.connect(other_site) as other_client:
-            filler = await start_filler_turn(client, filler_id, 20_000)
+            first = await client.put_turn("a", 0, FIRST_REQUEST)
+            filler = await start_filler_turn(client, "filler", 20_000)
             stop_task = asyncio.create_task(cluster.stop(home))
             await wait_until(lambda: "node stopping" in cluster.read_log(home), TIMEOUT_S)
             second = await other_client.put_turn("a", 1, NEXT_REQUEST)
             filler.cancel()
             await stop_task
             dialogue = await other_client.get_dialogue("a")
-    assert first.home != second.home and second.usage.cached_tokens > 1200
+    assert home == first.home != second.home and second.usage.cached_tokens > 1200
     assert_equal_to_reference([dialogue])

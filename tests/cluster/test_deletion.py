@@ -96,7 +96,7 @@ async def test_deleted_kv_does_not_return_in_a_reused_block(tmp_path):
 
 
 async def test_caches_are_purged_wherever_they_were_left(tmp_path):
-    with run_cluster(tmp_path, create_topology(4)) as cluster:
+    with run_cluster(tmp_path, create_topology(4, policies=HOME_AT_ENTRY)) as cluster:
         # A drain's target is replaced before it saves a turn, so no turn record names it.
         async with cluster.connect("edge-1") as client:
             await create_dialogue(client, "adopted")

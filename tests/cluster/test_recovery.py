@@ -7,14 +7,14 @@ import pytest
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_equal_to_reference
-from tests.support.configs import create_topology
+from tests.support.configs import create_nearest_home_topology
 
 REQUEST = TurnRequest(message="Tell me about tides.", max_tokens=40, ignore_eos=True)
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    with run_cluster(tmp_path, create_topology(4)) as cluster:
+    with run_cluster(tmp_path, create_nearest_home_topology(4)) as cluster:
         yield cluster
 
 

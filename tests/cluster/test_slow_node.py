@@ -10,8 +10,7 @@ from stickymoe.errors import UnavailableError
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_equal_to_reference
-from tests.support.configs import create_topology
-from tests.support.homes import create_dialogue_at
+from tests.support.configs import create_nearest_home_topology
 
 REQUEST = TurnRequest(message="Tell me about tides.", max_tokens=20, ignore_eos=True)
 SITE_FIELDS = {"expert_slots": 512, "max_experts_per_layer": 32}
@@ -21,7 +20,7 @@ SLOW_MESSAGE = "node is slow"
 
 @pytest.fixture
 def cluster(tmp_path):
-    with run_cluster(tmp_path, create_topology(4, SITE_FIELDS)) as cluster:
+    with run_cluster(tmp_path, create_nearest_home_topology(4, SITE_FIELDS)) as cluster:
         yield cluster
 
 
@@ -39,17 +38,17 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
         cluster.connect(*other_sites) as client,
     ):
         node = NodeClient(session, cluster.get_node(slow_site).url, cluster.api_key)
-        dialogue_id, _ = await create_dialogue_at(slow_client, slow_site, REQUEST)
+        assert (await slow_client.put_turn("d", 0, REQUEST)).home == slow_site
         with throttle_processes([cluster.get_node(slow_site).pid]):
             await wait_for_health(node, expected=False)
             assert (await cluster.get_status(slow_site))["state"] == "slow"
             with pytest.raises(UnavailableError, match="is slow"):
-                await node.put_turn(dialogue_id, 1, REQUEST)
-            new_home = (await client.put_turn(dialogue_id, 1, REQUEST)).home
+                await node.put_turn("d", 1, REQUEST)
+            new_home = (await client.put_turn("d", 1, REQUEST)).home
             assert new_home != slow_site
         await wait_for_health(node, expected=True)
-        assert (await slow_client.put_turn(dialogue_id, 2, REQUEST)).home == new_home
-        assert_equal_to_reference([await client.get_dialogue(dialogue_id)])
+        assert (await slow_client.put_turn("d", 2, REQUEST)).home == new_home
+        assert_equal_to_reference([await client.get_dialogue("d")])
     assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in other_sites)
 
 

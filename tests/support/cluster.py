@@ -1,11 +1,14 @@
 """A cluster of real node processes, with fault injection.
 
-    with run_cluster(tmp_path, create_topology(4)) as cluster:
+    with run_cluster(tmp_path, create_nearest_home_topology(4)) as cluster:
         async with cluster.connect() as client:
             turn = await client.put_turn("a", 0, TurnRequest(message="hello"))
         cluster.kill(turn.home)
 
 Fault methods take site names and act on every node of those sites. Nodes are not pinned.
+
+The default policy, `balanced`, selects homes and moves dialogues by measured load. A test that
+asserts a home or a cache hit needs `nearest`, which `run_cluster` uses without a topology.
 """
 
 import asyncio
@@ -16,7 +19,7 @@ from pathlib import Path
 
 from stickymoe.client import ClusterClient, NodeClient, create_session
 from stickymoe.cluster.local import open_local_cluster
-from tests.support.configs import count_ports, create_topology
+from tests.support.configs import count_ports, create_nearest_home_topology
 from tests.support.ports import lease_ports
 
 TIMEOUT_S = 300
@@ -109,7 +112,7 @@ class RunningCluster:
 @contextlib.contextmanager
 def run_cluster(root, topology=None):
     """Yield a ready RunningCluster under `root`. Prints the end of each node's log on failure."""
-    topology = topology or create_topology()
+    topology = topology or create_nearest_home_topology()
     with (
         lease_ports(count_ports(topology)) as base_port,
         open_local_cluster(topology, Path(root), base_port) as local_cluster,

@@ -28,7 +28,7 @@ def create_topology(site_count=3, site_fields=None, link_fields=None, **topology
     return Topology(sites=sites, links=(link,), **(defaults | topology_fields))
 
 
-def create_nearest_home_topology(site_count, *fields, **topology_fields):
+def create_nearest_home_topology(site_count=3, *fields, **topology_fields):
     """With this policy, a new dialogue's home is its entry node."""
     policies = Policies(home_selection="nearest")
     return create_topology(site_count, *fields, policies=policies, **topology_fields)
