@@ -49,22 +49,44 @@ class DiskThread:
     async def run_function(self, function: Callable[[], ResultT]) -> ResultT:
         """Raises UnavailableError during a stall. `function` may still run after that."""
         self.check_progress()
-        progress_count, idle_poll_count = self._progress_count, 0
-        future = asyncio.wrap_future(self.submit_function(function))
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[ResultT] = loop.create_future()
+        timer: asyncio.TimerHandle
+        interval_s = STALL_TIMEOUT_S / _POLLS_PER_TIMEOUT
+
+        def copy_outcome() -> None:
+            if future.done():
+                return
+            if error := job.exception():
+                future.set_exception(error)
+            else:
+                future.set_result(job.result())
+
+        def notify_loop(_job: Future[ResultT]) -> None:
+            with suppress(RuntimeError):  # The loop may close during a stall.
+                loop.call_soon_threadsafe(copy_outcome)
+
+        def poll_progress(previous_count: int, idle_poll_count: int) -> None:
+            nonlocal timer
+            count = self._progress_count
+            idle_poll_count = idle_poll_count + 1 if count == previous_count else 0
+            if idle_poll_count == _POLLS_PER_TIMEOUT:
+                self._stalled_at_count = count
+                self.submit_function(lambda: None)  # Cancelled functions cannot end the stall.
+            if (stall_error := self.stall_error) is None:
+                timer = loop.call_later(interval_s, poll_progress, count, idle_poll_count)
+            elif not future.done():
+                future.set_exception(UnavailableError(stall_error))
+
+        # `wrap_future` with `wait` costs twice as many loop iterations, for every batch of votes.
+        timer = loop.call_later(interval_s, poll_progress, self._progress_count, 0)
+        job = self.submit_function(function)
+        job.add_done_callback(notify_loop)
         try:
-            while True:
-                await asyncio.wait([future], timeout=STALL_TIMEOUT_S / _POLLS_PER_TIMEOUT)
-                if future.done():
-                    return future.result()
-                idle_poll_count += 1
-                if progress_count != self._progress_count:
-                    progress_count, idle_poll_count = self._progress_count, 0
-                elif idle_poll_count == _POLLS_PER_TIMEOUT:
-                    self._stalled_at_count = progress_count
-                    self.submit_function(lambda: None)  # Cancelled functions cannot end the stall.
-                self.check_progress()
+            return await future
         finally:
-            future.cancel()
+            timer.cancel()
+            job.cancel()
 
     async def close(self) -> None:
         """Wait for the queued functions, unless the thread stalls."""

@@ -4,13 +4,15 @@ import asyncio
 import random
 import time
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import AbstractAsyncContextManager, suppress
+from contextlib import AbstractAsyncContextManager
 from typing import Any, TypeGuard, cast
 
 from stickymoe.errors import BusyError, ServiceError, UnavailableError
 from stickymoe.tasks import TaskSet
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.broadcast import Broadcast
 from stickymoe.turn_log.core.environment import ArgumentsT, ResultT
 from stickymoe.turn_log.core.messages import (
     RESPONSE_TYPES,
@@ -43,6 +45,8 @@ CALL_TIMEOUT_S = 3.0
 SMALL_ACCEPT_BYTES = 16 << 10
 BACKOFF_UNIT_S = 0.002
 CONGESTED_CALL_DELAY_S = 0.5
+# Beyond the round trip to the nearest quorum. The other replicas are then asked too.
+READ_HEDGE_MARGIN_S = 0.02
 _LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport, Register)
 
 METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
@@ -59,9 +63,12 @@ METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
 class NodeEnvironment:
     """Implements core.environment.Environment, and owns the log's background tasks."""
 
-    def __init__(self, name: str, transport: Transport, worker: ReplicaWorker) -> None:
+    def __init__(
+        self, name: str, transport: Transport, membership: Membership, worker: ReplicaWorker
+    ) -> None:
         self.name = name
         self._transport = transport
+        self._membership = membership
         self._worker = worker
         self._ballots = BallotFactory(create_incarnation())
         self._remembered_map = UNKNOWN_SHARD_MAP
@@ -122,7 +129,7 @@ class NodeEnvironment:
         method: Method[Any, ResponseT] = METHODS[type(request)]
         try:
             if node == self.name:
-                return await self._run_local_request(request)
+                return await self.run_local_request(request)
             if is_large:
                 return await self._transport.call_stream(node, method, request, lambda _item: None)
             return await self._transport.call(node, method, request, CALL_TIMEOUT_S)
@@ -134,11 +141,15 @@ class NodeEnvironment:
         except ServiceError as error:
             raise UnavailableError(f"node {node} refused {method.name}: {error.message}") from None
 
-    async def _run_local_request(self, request: Request[ResponseT]) -> ResponseT:
+    async def run_local_request(self, request: Request[ResponseT]) -> ResponseT:
         """A replica that can run no job still reports its disk's failure, but no shard."""
+        if type(request) is Read and (vote := self._worker.find_cached_vote(request)):
+            return cast(ResponseT, vote)
         try:
             return await self._worker.run_request(
-                lambda replica: replica.handle_request(request), isinstance(request, Purge)
+                lambda replica: replica.handle_request(request),
+                is_urgent=isinstance(request, Purge),
+                is_admitted=isinstance(request, Accept),
             )
         except UnavailableError:
             status = self._worker.status
@@ -160,52 +171,62 @@ class NodeEnvironment:
         requests: Mapping[str, Request[ResponseT]],
         is_sufficient: Callable[[list[ResponseT]], bool],
     ) -> list[ResponseT]:
-        """A congested node gets a vote request only if the others are insufficient or late.
+        first_nodes, deferred_nodes, delay_s = self._plan_calls(requests)
+        transfer_nodes = {node for node, request in requests.items() if _is_transfer(request)}
 
-        No caller waits for the slowest replica, so nothing else would bound its backlog.
-        """
-        responses: list[ResponseT] = []
-        nodes: dict[asyncio.Task[None], str] = {}
-        calls: set[asyncio.Task[None]] = set()
+        def is_finished(responses: list[Any], pending_nodes: Iterable[str]) -> bool:
+            """A small call is awaited even without a possible quorum: it may find a newer map."""
+            if is_sufficient(responses):
+                return True
+            if not transfer_nodes or not transfer_nodes >= (nodes := set(pending_nodes)):
+                return False
+            vote_count = sum(vote.generation is not None for vote in responses)
+            return vote_count + len(nodes) < self._get_quorum_size()
 
-        async def collect_response(node: str) -> None:
-            with suppress(UnavailableError):
-                responses.append(await self.call(node, requests[node]))
-
-        async def call_nodes(names: Iterable[str]) -> None:
-            nonlocal calls
-            new_calls = {self.tasks.spawn_task(collect_response(node)): node for node in names}
-            nodes.update(new_calls)
-            calls.update(new_calls)
-            while calls and not is_sufficient(responses):
-                if self._is_futile([requests[nodes[call]] for call in calls], responses):
-                    break
-                _, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
-
-        deferred_nodes = [
-            node
-            for node, request in requests.items()
-            if isinstance(request, Read | Prepare | Accept) and self._transport.is_congested(node)
-        ]
+        calls = Broadcast[ResponseT](
+            lambda node: self.tasks.spawn_task(self._try_call(node, requests[node])), is_finished
+        )
         try:
-            if deferred_nodes:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(CONGESTED_CALL_DELAY_S):
-                        await call_nodes(node for node in requests if node not in deferred_nodes)
-            if not (deferred_nodes and is_sufficient(responses)):
-                await call_nodes(deferred_nodes or requests)
+            return await calls.collect_responses(first_nodes, deferred_nodes, delay_s)
         finally:
-            for call in calls:
-                if _is_transfer(requests[nodes[call]]):  # Repair finishes it with one copy.
-                    call.get_loop().call_later(CALL_TIMEOUT_S, call.cancel)
-        return list(responses)
+            for task, node in calls.pending.items():
+                if node in transfer_nodes:  # Repair finishes it with one copy.
+                    task.get_loop().call_later(CALL_TIMEOUT_S, task.cancel)
 
-    def _is_futile(self, pending: list[Request[Any]], responses: list[Any]) -> bool:
-        """A small call is awaited even without a possible quorum: it may find a newer map."""
-        if not all(map(_is_transfer, pending)):
-            return False
-        vote_count = sum(vote.generation is not None for vote in responses)
-        return vote_count + len(pending) <= self.shard_map.replica_count // 2
+    async def _try_call(self, node: str, request: Request[ResponseT]) -> ResponseT | None:
+        try:
+            return await self.call(node, request)
+        except UnavailableError:
+            return None
+
+    def _plan_calls(
+        self, requests: Mapping[str, Request[Any]]
+    ) -> tuple[list[str], list[str], float]:
+        """Return the nodes to call at once, and the others with their delay.
+
+        No caller waits for the slowest replica, so only deferral bounds a congested one's backlog.
+        Otherwise a write goes to every node, and a read to the nearest quorum.
+        """
+        request = next(iter(requests.values()), None)
+        if not isinstance(request, Read | Prepare | Accept):
+            return list(requests), [], 0.0
+        congested = [node for node in requests if self._transport.is_congested(node)]
+        size = self._get_quorum_size()
+        if isinstance(request, Read) and not congested and len(requests) > size:
+            distances = sorted((self.get_distance(node), node) for node in requests)
+            nodes, (_, rtt_s) = [node for _, node in distances], distances[size - 1][0]
+            return nodes[:size], nodes[size:], rtt_s + READ_HEDGE_MARGIN_S
+        nodes = [node for node in requests if node not in congested]
+        return nodes, congested, CONGESTED_CALL_DELAY_S
+
+    def _get_quorum_size(self) -> int:
+        return self.shard_map.replica_count // 2 + 1
+
+    def get_distance(self, node: str) -> tuple[bool, float]:
+        """Return whether `node` is dead or slow, and otherwise its round-trip time."""
+        if not self._membership.is_available(node):
+            return True, 0.0
+        return False, self._membership.get_rtt_s(node)
 
 
 def _is_transfer(request: Request[Any]) -> TypeGuard[VoteRequest]:

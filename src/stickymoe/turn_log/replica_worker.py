@@ -13,7 +13,9 @@ from typing import Any, NamedTuple, TypeVar
 
 from stickymoe.errors import LogQueueError, UnavailableError, UsageError
 from stickymoe.tasks import contain_failure
-from stickymoe.turn_log.core.records import Entry
+from stickymoe.turn_log.core.head_cache import NO_VOTERS, HeadCache, VoterSnapshot
+from stickymoe.turn_log.core.messages import Read, Vote
+from stickymoe.turn_log.core.records import Entry, Head
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.disk_thread import DiskThread
@@ -26,6 +28,7 @@ from stickymoe.turn_log.statistics import LogStatistics
 logger = logging.getLogger(__name__)
 
 MAX_QUEUED_JOBS = 4096
+MAX_QUEUE_DELAY_S = 2.0
 MAX_BATCH_JOBS = 128
 # A busy event loop enqueues many batches in the time that it takes to submit one.
 BATCH_TIME_PER_LOOP_DELAY = 4
@@ -60,6 +63,7 @@ class _QueuedJob(NamedTuple):
     future: asyncio.Future[Any]
     is_request: bool
     is_urgent: bool
+    enqueued_s: float
 
 
 def create_incarnation() -> int:
@@ -88,6 +92,8 @@ class ReplicaWorker:
         self._is_closed = False
         self._captured_status = self.status
         self._purged_keys: deque[str] = deque()
+        self._head_cache = HeadCache()
+        self._cache_updates: deque[tuple[VoterSnapshot, list[tuple[str, Head]]]] = deque()
         self._file_bytes = self._disk_free_bytes = 0
         self._kept_files: list[str] = []
         # Only the storage thread uses these.
@@ -96,6 +102,9 @@ class ReplicaWorker:
         self._open_error, self._next_open_s = "", 0.0
         self.store: SqliteStore
         self.structural_damage: str | None = None  # Describes damage outside any key's entries.
+
+    def find_cached_vote(self, request: Read) -> Vote | None:
+        return None if self._thread.stall_error else self._head_cache.find_vote(request)
 
     async def run_job(self, job: Callable[[Replica], ResultT]) -> ResultT:
         """Run an idempotent `job`. The first call opens the file.
@@ -106,15 +115,22 @@ class ReplicaWorker:
         return await self._enqueue_job(job, is_request=False, is_urgent=False)
 
     async def run_request(
-        self, job: Callable[[Replica], ResultT], is_urgent: bool = False
+        self, job: Callable[[Replica], ResultT], is_urgent: bool = False, is_admitted: bool = False
     ) -> ResultT:
         """Like `run_job`, for jobs whose number grows with the load.
 
-        A full queue refuses them, and those of `run_job` precede them during a catch-up.
-        With `is_urgent`, `job` precedes other requests, and has twice their limit.
+        A full queue raises LogQueueError. Those of `run_job` precede them during a catch-up.
+        With `is_urgent`, `job` precedes other requests, and has twice their limit. So has one that
+        `is_admitted`: it ends work that an earlier request has begun.
         """
-        if len(self._queue) >= MAX_QUEUED_JOBS * (2 if is_urgent else 1):
-            raise LogQueueError(f"{self._name} has {MAX_QUEUED_JOBS} queued turn log requests")
+        queue = self._queue
+        if is_urgent or is_admitted:
+            is_full = len(queue) >= 2 * MAX_QUEUED_JOBS
+        else:  # The response would come after the caller's timeout.
+            is_late = queue and time.monotonic() - queue[0].enqueued_s > MAX_QUEUE_DELAY_S
+            is_full = bool(is_late) or len(queue) >= MAX_QUEUED_JOBS
+        if is_full and not self._thread.stall_error:
+            raise LogQueueError(f"{self._name} has {len(queue)} queued turn log requests")
         return await self._enqueue_job(job, is_request=True, is_urgent=is_urgent)
 
     async def _enqueue_job(
@@ -122,7 +138,7 @@ class ReplicaWorker:
     ) -> ResultT:
         self._check_open()
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append(_QueuedJob(job, future, is_request, is_urgent))
+        self._queue.append(_QueuedJob(job, future, is_request, is_urgent, time.monotonic()))
         if self._drain_task is None:
             self._drain_task = asyncio.create_task(self._drain_queue())
         return await future
@@ -246,7 +262,7 @@ class ReplicaWorker:
             if purged_keys := {self._purged_keys.popleft() for _ in range(len(self._purged_keys))}:
                 async with contain_failure("turn log purge notification", backoff_s=0):
                     self.on_purge(purged_keys)
-            for (_, future, _, _), outcome in zip(finished, outcomes, strict=True):
+            for (_, future, *_), outcome in zip(finished, outcomes, strict=True):
                 if future.cancelled():
                     continue
                 if isinstance(outcome, Exception):
@@ -269,6 +285,8 @@ class ReplicaWorker:
                 return await asyncio.wrap_future(self._thread.submit_function(run_function))
             return await self._thread.run_function(run_function)
         finally:
+            while self._cache_updates:
+                self._head_cache.apply_update(*self._cache_updates.popleft())
             previous, self.status = self.status, self._captured_status
             if stall_error := self._thread.stall_error:
                 self.status = self.status._replace(write_error=stall_error)
@@ -339,16 +357,21 @@ class ReplicaWorker:
 
     def _run_transaction(self, jobs: list[Callable[[Replica], ResultT]]) -> list[ResultT]:
         """Damage fails only the transactions that read it. `Scrubber` repairs the file."""
+        written_heads: list[tuple[str, Head]] = []
+        voters = NO_VOTERS  # An error empties the cache.
         try:
             with translate_errors():
                 replica = self._get_current_replica()
                 self.store.on_purge = self._purged_keys.append
+                self.store.on_write = written_heads.append
                 try:
                     if self.store.write_error:
                         self.store.check_paths()
                     results = [job(replica) for job in jobs]
                     self.store.commit()
                     self.store.check_paths()
+                    if self._replica is replica and not self.structural_damage:
+                        voters = replica.get_voters()
                 except Exception:
                     if self._replica is not None:
                         self.store.roll_back()
@@ -360,6 +383,8 @@ class ReplicaWorker:
         except CorruptLogError as error:
             self.structural_damage = str(error)
             raise UnavailableError(f"the turn log of {self._name} is corrupt: {error}") from error
+        finally:
+            self._cache_updates.append((voters, written_heads))
         return results
 
     def _create_replica(self) -> Replica:

@@ -27,6 +27,7 @@ from stickymoe.turn_log.core.messages import (
     Register,
     Request,
     Vote,
+    VoteRequest,
 )
 from stickymoe.turn_log.core.reconfiguration import (
     RebalanceGoal,
@@ -224,7 +225,7 @@ class TurnLog:
         self._log_file = LogFile(config.data_dir, identity, create_initial_map)
         self._worker = ReplicaWorker(config.name, self._log_file, config.address.site)
         self._addresses = AddressChecker(transport, self._worker)
-        self._environment = NodeEnvironment(config.name, transport, self._worker)
+        self._environment = NodeEnvironment(config.name, transport, membership, self._worker)
         self.recovery = RecoveryService(transport, self._worker, self._log_file)
         self.abstentions = Abstentions(membership, self._worker)
         self._proposers = ProposerPool(self._environment)
@@ -331,10 +332,10 @@ class TurnLog:
 
     async def find_home(self, key: str) -> str | None:
         """Return the nearest replica's home hint, which may be stale. Never raises."""
-        members = sorted(self.shard_map.get_members(key), key=self._get_distance)
+        members = sorted(self.shard_map.get_members(key), key=self._environment.get_distance)
         if not members:
             return None
-        _, rtt_s = self._get_distance(members[0])
+        _, rtt_s = self._environment.get_distance(members[0])
         timeout_s = rtt_s + HINT_TIMEOUT_MARGIN_S
         with suppress(TimeoutError):
             async with (
@@ -376,11 +377,6 @@ class TurnLog:
                 has_quorum=False,
             )
 
-    def _get_distance(self, node: str) -> tuple[bool, float]:
-        if not self._membership.is_available(node):
-            return True, 0.0
-        return False, self._membership.get_rtt_s(node)
-
     async def _request_first_vote(
         self, key: str, nodes: list[str], timeout_s: float
     ) -> Vote | None:
@@ -415,6 +411,8 @@ class TurnLog:
 
     async def _handle_request(self, peer: str, request: Request[Any]) -> Any:
         """A large call has no timeout, and no stall is detected while the log opens."""
+        if isinstance(request, VoteRequest) and self._worker.status.incarnation:
+            return await self._environment.run_local_request(request)
         with suppress(TimeoutError):
             async with asyncio.timeout(None if self._worker.status.incarnation else CALL_TIMEOUT_S):
                 return await self._call_local_replica(peer, request)

@@ -78,6 +78,7 @@ class SqliteStore(MetadataTables):
         self.uncopied_keys: dict[int, set[str]] = {}
         self.uncopied_erasures: set[str] = set()
         self.on_purge: Callable[[str], None] = lambda key: None
+        self.on_write: Callable[[tuple[str, Head]], None] = lambda item: None
 
     def load_metadata(self, expected: LogIdentity) -> None:
         """Create or identify the file. Raises UsageError for a foreign one."""
@@ -276,6 +277,7 @@ class SqliteStore(MetadataTables):
                     self._toggle_dialogue(orphaned_id, key, is_added=False)
                     self._toggle_dialogue(self._find_head(key)[0], key, is_added=True)
             self._replace_head(key, head, last_entries)
+        self.on_write((key, head))
         if can_commit and orphaned_id is not None:
             self._erase_orphaned_entries(orphaned_id, old_head.length, last_entries)
 

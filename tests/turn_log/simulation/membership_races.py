@@ -181,6 +181,19 @@ async def reconnect_replaced_process(cluster):
     assert old_process.replica.is_fenced
 
 
+@register_race("keep_cached_fences", violation="stale read")
+async def confirm_ballot_at_replaced_process(cluster):
+    home = cluster.create_proposer("d")
+    await cluster.checker.run_take_over(home, "d")
+    await cluster.checker.run_append(home)
+    await cluster.scheduler.sleep(REQUEST_TIME_MS)
+    await cluster.replace_process("a", "bc")
+    await cluster.save_turn_on("ac")
+    cluster.network.old_routes = {("d", "a")}
+    with cluster.restrict_votes("ab"), suppress(UnavailableError):
+        await cluster.checker.run_take_over(home, "d")
+
+
 async def _lose_copy_shared_with_successor(cluster):
     await cluster.replace_process("a", "bc")
     await cluster.save_turn_on("ab")

@@ -64,6 +64,7 @@ class MemoryStore:
         self.damaged_shards = set()
         self.unreadable_slots = frozenset()
         self._logs = {}
+        self.written_heads = []
         for key, (head, entries) in image.logs.items():
             self.put_head(key, head, entries)
         self.unreadable_slots = image.unreadable_slots
@@ -136,6 +137,7 @@ class MemoryStore:
         if start_index == 0:
             self.damaged_keys.discard(key)
         assert len(entries) == head.length, f"the log of key={key} has a gap"
+        self.written_heads.append((key, head))
         bucket = get_bucket(key)
         if key in self._logs:
             old_head, _ = self._logs.pop(key)

@@ -18,6 +18,7 @@ from stickymoe.turn_log.core import (
 )
 from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.disk_monitor import DiskMonitor
+from stickymoe.turn_log.core.head_cache import NO_VOTERS, HeadCache
 from stickymoe.turn_log.core.marks import NO_MARK
 from stickymoe.turn_log.core.messages import Purge
 from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
@@ -543,3 +544,14 @@ def accept_process_at_any_address(original, self, request):
 @register_mutation(Replica, "record_route")
 def rejoin_after_one_route(original, self, peer, is_at_address):
     self.needs_restart = is_at_address
+
+
+@register_mutation(HeadCache, "apply_update")
+def keep_cached_head_after_write(original, self, voters, heads):
+    original(self, voters, [(key, head) for key, head in heads if not self._heads.get(key)])
+
+
+@register_mutation(HeadCache, "apply_update")
+def keep_cached_fences(original, self, voters, heads):
+    is_same_map = self._voters.votes.keys() == voters.votes.keys()
+    original(self, self._voters if is_same_map and voters is not NO_VOTERS else voters, heads)

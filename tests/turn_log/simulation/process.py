@@ -8,8 +8,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError
+from stickymoe.turn_log.core.head_cache import HeadCache
 from stickymoe.turn_log.core.mark_exchange import survey_nodes
-from stickymoe.turn_log.core.messages import FindProcess, Register
+from stickymoe.turn_log.core.messages import FindProcess, Read, Register
 from stickymoe.turn_log.core.records import BallotFactory
 from stickymoe.turn_log.core.recovery import participant
 from stickymoe.turn_log.core.recovery.messages import RecoveryRequest
@@ -103,6 +104,8 @@ class Network:
             )
         elif self.checks_addresses and isinstance(request, Register):
             process.submit_job(send_response, process.handle_registration, request)
+        elif type(request) is Read and (vote := process.head_cache.find_vote(request)):
+            send_response(vote)
         else:
             process.submit_job(send_response, Replica.handle_request, request)
 
@@ -121,6 +124,7 @@ class Process:
         self.name = name
         self.store = MemoryStore(image)
         self.clock_lag_ms = 0
+        self.head_cache = HeadCache()
         self._network = network
         self._tasks = []
         self._unreleased_outcomes = []
@@ -212,6 +216,7 @@ class Process:
         self.store = MemoryStore(previous.create_salvaged_image())
         self.store.disk_state = previous.disk_state
         self.replica = resume_replica(self.replica, self.store, self._network.rng.getrandbits(63))
+        self._update_head_cache()
         self.spawn_task(self._survey_nodes())
 
     def submit_job(self, on_outcome, function, *arguments):
@@ -226,10 +231,16 @@ class Process:
             self._unreleased_outcomes.append((on_outcome, outcome))
             self._network.scheduler.call_later(self._network.rng.random() * 2, self._finish_fsync)
         else:
+            self._update_head_cache()
             on_outcome(outcome)
+
+    def _update_head_cache(self):
+        heads, self.store.written_heads = self.store.written_heads, []
+        self.head_cache.apply_update(self.replica.get_voters(), heads)
 
     def _finish_fsync(self):
         self.store.commit()
+        self._update_head_cache()
         outcomes, self._unreleased_outcomes = self._unreleased_outcomes, []
         for on_outcome, outcome in outcomes:
             on_outcome(outcome)

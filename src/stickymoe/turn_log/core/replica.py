@@ -13,6 +13,7 @@ from stickymoe.turn_log.core import acceptor, divergence, messages, ranges
 from stickymoe.turn_log.core.accept_order import AcceptOrder
 from stickymoe.turn_log.core.disk_monitor import DiskMonitor
 from stickymoe.turn_log.core.fences import Generation
+from stickymoe.turn_log.core.head_cache import NO_VOTERS, VoterSnapshot
 from stickymoe.turn_log.core.marks import MarkReport
 from stickymoe.turn_log.core.messages import Request, ResponseT, Vote
 from stickymoe.turn_log.core.missing_keys import MissingKeys
@@ -65,6 +66,7 @@ class Replica:
         self.is_frozen = store.metadata.is_frozen(store.shard_map)
         self.shards: dict[int, ShardState] = dict(intact_shards or {})
         self._accept_order = AcceptOrder()
+        self._voters: VoterSnapshot | None = None
         self._unverified_shards: dict[str, frozenset[int]] = {}  # By source.
         self._routed_peers: set[str] = set()  # They found this fenced process at the address.
         self._index_shard_map(store.shard_map)
@@ -91,7 +93,23 @@ class Replica:
         self.peers = tuple(shards_by_node)
         self._summarize_shards()
 
+    def get_voters(self) -> VoterSnapshot:
+        """The result is the same object for as long as no shard's votes may have changed."""
+        store = self.store
+        has_fault = store.is_full or store.write_error or store.damaged_keys or store.damaged_shards
+        if has_fault or self.is_fenced or self.monitor.describe_refusal():
+            return NO_VOTERS
+        if self._voters is None:
+            votes = {
+                shard: Vote(self.name, state.replicas.epoch, state.generation, state.fences)
+                for shard, state in self.shards.items()
+                if state.role is Role.VOTER and self.name in state.replicas.members
+            }
+            self._voters = VoterSnapshot(store.shard_map, votes)
+        return self._voters
+
     def _summarize_shards(self) -> None:
+        self._voters = None
         self.is_fenced |= any(state.is_superseded for state in self.shards.values())
         self.catching_up = frozenset(
             shard
@@ -166,7 +184,9 @@ class Replica:
         roles = (self.shards[shard].role for shard in self.catching_up)
         is_starting = not self.shards or any(role not in VOTING_ROLES for role in roles)
         self.monitor.merge_reports(reports, is_starting and not self.is_fenced)
-        if shards := [shard for shard in self.catching_up if self.shards[shard].needs_mark]:
+        marked_peers = self.monitor.marked_peers
+        states = {shard: self.shards[shard] for shard in self.catching_up}
+        if shards := [shard for shard, item in states.items() if item.is_marked(marked_peers)]:
             self._advance_roles(shards)
 
     def finish_survey(self, monitor: DiskMonitor) -> None:

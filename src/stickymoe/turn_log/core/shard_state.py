@@ -128,12 +128,15 @@ class ShardState:
             self.is_ready |= self._has_copy(merged)
         elif self.role is not Role.PARTIAL_VOTER:
             self.needs_mark = self._has_copy(merged)
-            if self.needs_mark and self._has_copy(merged & marked_peers):
+            if self.is_marked(marked_peers):
                 is_sealed = self._is_sealing()
                 is_partial = self._missing_heads or self._overflows
                 self.role = Role.PARTIAL_VOTER if is_partial else Role.VOTER
                 self._restart_syncs()
                 self.is_ready, self.is_complete = is_sealed, True
+
+    def is_marked(self, marked_peers: Set[str]) -> bool:
+        return self.needs_mark and self._has_copy(self.merged_sources.keys() & marked_peers)
 
     def is_caught_up(self, key: str, get_head: Callable[[str], Head]) -> bool:
         if self._overflows and any(keys.may_contain(key) for keys in self._overflows.values()):

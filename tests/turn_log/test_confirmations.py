@@ -1,0 +1,93 @@
+"""What a home's confirmation of a known history needs from the replicas."""
+
+import asyncio
+import threading
+
+import pytest
+
+from stickymoe.errors import BusyError
+from stickymoe.turn_log import node_environment, replica_worker
+from stickymoe.turn_log.core.messages import Read
+from tests.support.waiting import wait_until
+from tests.turn_log.test_damage import KEY, save_on_all_replicas
+
+
+@pytest.fixture
+async def home_view(cluster):
+    replicas = await save_on_all_replicas(cluster, KEY, [b"first"])
+    home = next(node for node in cluster.nodes if node not in replicas)
+    view = await home.append_payloads(KEY, [b"second"])
+    for node in replicas:
+        await node.wait_until_stored(KEY, view.payloads)
+    return home, view, replicas
+
+
+@pytest.fixture
+async def block_disks(cluster):
+    is_released = threading.Event()
+
+    def block_disks(nodes):
+        return [
+            asyncio.create_task(node.run_on_store(lambda _: is_released.wait())) for node in nodes
+        ]
+
+    yield block_disks
+    is_released.set()
+
+
+def record_reads(monkeypatch, node, silent_count=0):
+    """The first `silent_count` reads get no response."""
+    names, call = [], node.log._environment.call
+
+    async def record_call(name, request):
+        if isinstance(request, Read):
+            names.append(name)
+            if len(names) <= silent_count:
+                await asyncio.Future()
+        return await call(name, request)
+
+    monkeypatch.setattr(node.log._environment, "call", record_call)
+    return names
+
+
+async def test_confirmation_asks_only_a_quorum(home_view, monkeypatch):
+    home, view, _ = home_view
+    monkeypatch.setattr(node_environment, "READ_HEDGE_MARGIN_S", 3600)
+    names = record_reads(monkeypatch, home)
+
+    assert await view.take_over()
+
+    assert len(names) == 2
+
+
+async def test_confirmation_does_not_wait_for_a_silent_replica(home_view, monkeypatch):
+    home, view, replicas = home_view
+    names = record_reads(monkeypatch, home, silent_count=1)
+
+    assert await view.take_over()
+
+    assert sorted(names) == sorted(node.name for node in replicas)
+
+
+async def test_confirmation_needs_no_disk_but_sees_a_later_turn(home_view, block_disks):
+    _, view, replicas = home_view
+    stale_view = await replicas[0].read_dialogue(KEY)
+    await view.append(2, b"third")
+    assert not await stale_view.read()
+    for node in replicas:
+        await node.wait_until_stored(KEY, view.payloads)
+
+    jobs = block_disks(replicas)
+
+    assert await view.take_over()
+    assert not any(job.done() for job in jobs)
+
+
+async def test_read_behind_a_late_queue_gets_busy(cluster, block_disks, monkeypatch):
+    replicas = cluster.get_replicas(KEY)
+    monkeypatch.setattr(replica_worker, "MAX_QUEUE_DELAY_S", 0)
+    block_disks(replicas)
+    await wait_until(lambda: all(node.log._worker._queue for node in replicas))
+
+    with pytest.raises(BusyError):
+        await replicas[0].read_dialogue(KEY)
