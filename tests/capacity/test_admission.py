@@ -74,6 +74,7 @@ def create_loaded_node(sample, **fields):
         (Sample(pass_s=0.5, worker_utilization=0.6), False),
         (Sample(pass_s=0.2, tokens_per_pass=2, worker_utilization=1.0), False),
         (SATURATED, True),
+        (Sample(event_loop_delay_s=0.3), True),
         (Sample(pass_s=0.2, event_loop_utilization=0.9), True),
     ],
 )
@@ -89,7 +90,7 @@ def test_a_node_without_turns_admits_whatever_it_measures():
 
 def test_a_stall_of_a_second_refuses_nothing():
     node = create_loaded_node(Sample(pass_s=0.09, worker_utilization=0.6))
-    node.advance_time(1, Sample(pass_s=0.3, worker_utilization=1.0))
+    node.advance_time(1, Sample(pass_s=0.3, worker_utilization=1.0, event_loop_delay_s=60))
     assert node.request() == Admitted()
 
 

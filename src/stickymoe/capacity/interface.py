@@ -24,6 +24,8 @@ class Sample:
     worker_utilization: float = 0.0
     """Without spinning and prefill attention, which fills all idle time during rebuilds."""
     event_loop_utilization: float = 0.0
+    event_loop_delay_s: float = 0.0
+    """How late this one sample was taken."""
     link_utilization: float = 0.0
     """Of the busiest link."""
     prefill_share: float = 1.0

@@ -1,6 +1,7 @@
 """The engine of one node: assembles admission, the step loop and expert dispatch."""
 
 import asyncio
+import dataclasses
 import functools
 import logging
 import time
@@ -245,10 +246,12 @@ class Engine:
 
     async def _monitor_load(self) -> None:
         while True:
-            await asyncio.sleep(get_aligned_delay_s(SAMPLE_INTERVAL_S))
+            due_s = time.monotonic() + (delay_s := get_aligned_delay_s(SAMPLE_INTERVAL_S))
+            await asyncio.sleep(delay_s)
             self._fail_stalled_generations()
             self._monitor.record_sample(self.dispatcher.sample_link_utilization())
-            sample = self._get_sample()
+            delay_s = max(time.monotonic() - due_s, 0.0)
+            sample = dataclasses.replace(self._get_sample(), event_loop_delay_s=delay_s)
             self._admission.record_sample(sample, time.monotonic())
             forecast, headroom = self._get_forecast(), compute_headroom(sample)
             if self._policies.pacing:

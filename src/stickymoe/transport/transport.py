@@ -184,6 +184,11 @@ class Transport:
     def set_peer_available(self, node: str, is_available: bool) -> None:
         self._get_peer(node).set_available(is_available)
 
+    def get_timeout_allowance_s(self, nodes: Iterable[str]) -> float:
+        """Return what to add to the timeout of an exchange with `nodes`, for late event loops."""
+        delays_s = (self._peers[node].loop_delay_s for node in nodes if node in self._peers)
+        return get_timeout_allowance_s(self.loop_delay.delay_s, max(delays_s, default=0.0))
+
     def set_peer_loop_delay(self, node: str, delay_s: float) -> None:
         self._get_peer(node).loop_delay_s = delay_s
 

@@ -74,6 +74,7 @@ class NodeEnvironment:
         self._remembered_map = UNKNOWN_SHARD_MAP
         self._remembering_incarnation = 0
         self.tasks = TaskSet()
+        self.get_timeout_allowance_s = transport.get_timeout_allowance_s
         self.reads = ReadQueue()
         self.full_queue_times_s: dict[str, float] = {}
         """When each replica last refused a request because of its load, by `time.monotonic`."""

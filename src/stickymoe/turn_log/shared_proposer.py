@@ -133,10 +133,16 @@ class SharedProposer:
 
     async def _wait_for_snapshot(self, execution: _Execution, timeout_s: float) -> LogSnapshot:
         task, activity, remaining_s = execution.task, self._activity, timeout_s
+        start_s = task.get_loop().time()
         while remaining_s > 0 and not task.done():
             await asyncio.wait([task], timeout=remaining_s)
             self._record_queue_progress()
-            remaining_s = activity.last_success_s + timeout_s - task.get_loop().time()
+            if task.done():
+                break
+            # Replicas whose event loops are late are overloaded, not lost.
+            allowance_s = self._environment.get_timeout_allowance_s(self._get_members())
+            deadline_s = max(start_s, activity.last_success_s) + timeout_s + allowance_s
+            remaining_s = deadline_s - task.get_loop().time()
             if activity.pending_count:
                 remaining_s = max(remaining_s, TRANSFER_POLL_INTERVAL_S)
         if not task.done() or task.cancelled():
