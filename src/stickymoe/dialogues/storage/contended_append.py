@@ -11,8 +11,6 @@ from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.service import OPERATION_TIMEOUT_S, DialogueLog
 
 MAX_BACKOFF_S = 0.2
-# A node that has forwarded a write to a replica proposes it itself after this time.
-FORWARD_TIMEOUT_S = 2.0
 
 
 async def propose_entry(view: DialogueLog, index: int, entry: object) -> None:

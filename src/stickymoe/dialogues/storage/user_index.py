@@ -7,6 +7,7 @@ Homes forward each write to one replica of its bucket, so that their ballots do 
 
 import asyncio
 import contextlib
+import copy
 import itertools
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
@@ -17,7 +18,7 @@ from stickymoe.dialogues.keys import (
     DialogueKey,
     get_dialogue_id,
 )
-from stickymoe.dialogues.storage.contended_append import FORWARD_TIMEOUT_S, propose_entry
+from stickymoe.dialogues.storage.contended_append import propose_entry
 from stickymoe.dialogues.storage.index_rebuild import RebuildProgress
 from stickymoe.dialogues.storage.record_keys import build_record_key, compute_digest
 from stickymoe.errors import RetryableError, UnavailableError
@@ -76,6 +77,7 @@ class UserIndex:
         # Writers that share a view do not preempt each other's ballots.
         self._views = LruCache[DialogueLog](VIEW_CACHE_CAPACITY)
         self._pending_ids: list[tuple[DialogueLog, str]] = []
+        self._proposals: dict[DialogueLog, asyncio.Future[UnavailableError | None]] = {}
         self._peers: tuple[Transport, Membership] | None = None
 
     def connect_peers(self, transport: Transport, membership: Membership) -> None:
@@ -135,7 +137,8 @@ class UserIndex:
         if writer != transport.config.name:
             with contextlib.suppress(RetryableError):
                 request = user_key, path, dialogue_id
-                if await transport.call(writer, INSERT_ID, request, FORWARD_TIMEOUT_S):
+                # After a timeout, every node would compete with the writer that is already late.
+                if await transport.call_stream(writer, INSERT_ID, request, lambda _item: None):
                     return True
                 await bucket.view.read()  # Learns without a ballot that the bucket is full.
         return False
@@ -153,15 +156,32 @@ class UserIndex:
         return True
 
     async def _propose_pending_ids(self, bucket: Bucket, dialogue_id: str) -> None:
-        """Propose one entry for all of this node's turns that wait for `bucket`."""
-        stored_ids = bucket.list_dialogue_ids()
+        """Propose one entry for all turns that wait for `bucket`, or await a running proposal."""
         self._pending_ids.append((bucket.view, dialogue_id))
-        pending_ids = {pending_id for view, pending_id in self._pending_ids if view is bucket.view}
-        new_ids = list(pending_ids.difference(stored_ids))[: BUCKET_CAPACITY - len(stored_ids)]
         try:
-            await propose_entry(bucket.view, len(bucket.view.payloads), new_ids)
+            if (proposal := self._proposals.get(bucket.view)) is None:
+                await self._run_proposal(bucket)
+            elif (error := await asyncio.shield(proposal)) is not None:
+                raise copy.copy(error)
         finally:
             self._pending_ids.remove((bucket.view, dialogue_id))
+
+    async def _run_proposal(self, bucket: Bucket) -> None:
+        proposal = self._proposals[bucket.view] = asyncio.get_running_loop().create_future()
+        failure = None
+        try:
+            await asyncio.sleep(0)  # The previous proposal's other waiters add their ids.
+            stored_ids = bucket.list_dialogue_ids()
+            pending_ids = {item for view, item in self._pending_ids if view is bucket.view}
+            new_ids = list(pending_ids.difference(stored_ids))[: BUCKET_CAPACITY - len(stored_ids)]
+            if new_ids:
+                await propose_entry(bucket.view, len(bucket.view.payloads), new_ids)
+        except UnavailableError as error:
+            failure = copy.copy(error)
+            raise
+        finally:
+            del self._proposals[bucket.view]
+            proposal.set_result(failure)
 
     def _open_shared_bucket(self, user_key: str, path: str) -> Bucket:
         key = user_key + path
