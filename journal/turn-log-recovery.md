@@ -52,7 +52,7 @@ commit, alternating three runs each on a busy machine:
 
 So the limit in bytes grows fourfold, but that in typical turns only 1.9-fold, and they take 2.1 times the disk. Not built: packing a dialogue's
 turns into shared pages, which the salvage would have to follow; and a key per dialogue whose erasure deletes the text, which puts all of its turns
-behind one page. Either would recover the space.
+behind one page. Either would recover the space. Index records have no text, so they are not padded.
 
 The release of format 2 salvages any file with another page size in pages of 1 KiB, finds nothing, and deletes it. A downgrade
 would thus have destroyed every upgraded log. Another file name was rejected, because tools know this one. Instead the file

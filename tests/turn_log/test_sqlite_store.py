@@ -352,3 +352,18 @@ def test_damaged_reserve_schedules_a_copy(log_file):
         store.connection.execute("UPDATE reserve SET zeros = x'01' WHERE rowid = 3")
         list(verify_store(store))
         assert store.has_orphaned_entries
+
+
+def test_index_records_share_pages_and_can_be_salvaged(log_file):
+    keys = [f"tenant/#{index}" for index in range(200)]
+    with closing(log_file.open_store()) as store:
+        used_bytes = store.reserve.count_used_bytes()
+        for key in keys * 2:
+            write_payload(store, key, key.encode() * 4)
+        store.commit()
+        assert store.reserve.count_used_bytes() - used_bytes < 400 * 2 * len(keys)
+        expected = dump_logs(store, keys)
+    log_file.rename_corrupt_file()
+
+    with closing(log_file.open_store()) as store:
+        assert dump_logs(store, keys) == expected

@@ -319,7 +319,7 @@ class SqliteStore(MetadataTables):
         if head_id is not None:
             start_index = head.length - len(last_entries)
             with self._record_damage(key):
-                self._replace_entries(head_id, start_index, old_head, last_entries)
+                self._replace_entries(key, head_id, start_index, old_head, last_entries)
         if head.is_purged and old_head.length:
             self._move_to_last_row(key)  # For the order of `list_purges`.
 
@@ -373,7 +373,7 @@ class SqliteStore(MetadataTables):
         )
 
     def _replace_entries(
-        self, head_id: int, start_index: int, old_head: Head, entries: Sequence[Entry]
+        self, key: str, head_id: int, start_index: int, old_head: Head, entries: Sequence[Entry]
     ) -> None:
         first_id = head_id * MAX_ENTRY_COUNT
         if start_index < old_head.length:
@@ -381,7 +381,13 @@ class SqliteStore(MetadataTables):
         self.connection.executemany(
             "INSERT INTO entries VALUES (?, ?, ?, zeroblob(?), ?)",
             (
-                (entry_id, entry.parent_digest, entry.digest, _count_padding(entry), entry.payload)
+                (
+                    entry_id,
+                    entry.parent_digest,
+                    entry.digest,
+                    _count_padding(key, entry),
+                    entry.payload,
+                )
                 for entry_id, entry in enumerate(entries, first_id + start_index)
             ),
         )
@@ -432,11 +438,13 @@ def _estimate_stored_bytes(entry: Entry) -> int:
     return math.ceil(len(entry.payload) / OVERFLOW_PAGE_BYTES) * PAGE_BYTES + 2 * MIN_LOCAL_BYTES
 
 
-def _count_padding(entry: Entry) -> int:
+def _count_padding(key: str, entry: Entry) -> int:
     """Return the number of padding bytes that put the whole payload on overflow pages.
 
     SQLite zeroes those pages on deletion and never moves them. It does move the part of a row
     that is on a b-tree page, and leaves old copies behind even with `secure_delete`
-    (journal/turn-log-storage.md).
+    (journal/turn-log-storage.md). Index records and shard maps have no text to erase.
     """
+    if _RECORD_KEY_MARKER in key:
+        return 0
     return -len(entry.payload) % OVERFLOW_PAGE_BYTES + MIN_LOCAL_BYTES - 2 * len(ROOT_DIGEST)
