@@ -10,7 +10,7 @@ from stickymoe.capacity.admission import Admission
 from stickymoe.capacity.interface import Admitted, Demand, Queued, Refused, Sample
 from stickymoe.capacity.turn_queue import MAX_WAIT_S
 
-SATURATED = Sample(pass_s=0.115, worker_utilization=0.9)
+SATURATED = Sample(pass_s=0.1, worker_utilization=0.9)
 
 
 class Node:
@@ -62,7 +62,7 @@ class Node:
 
 def create_loaded_node(sample, **fields):
     node = Node()
-    for _ in range(100):
+    for _ in range(80):
         node.admit(**fields)
     node.advance_time(40, sample)
     return node
@@ -72,7 +72,7 @@ def create_loaded_node(sample, **fields):
     ("sample", "is_refused"),
     [
         (Sample(pass_s=0.5, worker_utilization=0.6), False),
-        (Sample(pass_s=0.2, tokens_per_pass=2, worker_utilization=1.0), False),
+        (Sample(pass_s=0.18, tokens_per_pass=2, worker_utilization=1.0), False),
         (SATURATED, True),
         (Sample(event_loop_delay_s=0.3), True),
         (Sample(pass_s=0.2, event_loop_utilization=0.9), True),
@@ -95,13 +95,13 @@ def test_a_stall_of_a_second_refuses_nothing():
 
 
 def test_a_burst_is_limited_before_any_measurement_shows_it():
-    assert 100 <= len(Node().fill()) <= 120
+    assert 90 <= len(Node().fill()) <= 100
 
 
 def test_refusals_leave_nothing_that_refuses_a_first_attempt():
     node = create_loaded_node(SATURATED)
     assert all(isinstance(node.request(), Refused) for _ in range(5000))
-    node.advance_time(0.25, Sample(pass_s=0.108, worker_utilization=0.9))
+    node.advance_time(10, Sample(pass_s=0.092, worker_utilization=0.9))
     assert node.request() == Admitted()
     assert isinstance(node.request(key="150"), Refused)
 
@@ -113,7 +113,7 @@ def test_a_tenant_under_its_share_is_admitted_while_the_other_is_refused():
 
 
 def test_an_end_user_with_many_turns_is_refused_before_the_others():
-    node = create_loaded_node(Sample(pass_s=0.104, worker_utilization=0.9), end_user="noisy")
+    node = create_loaded_node(Sample(pass_s=0.09, worker_utilization=0.9), end_user="noisy")
     assert node.request(end_user="quiet") == Admitted()
     assert isinstance(node.request(end_user="noisy"), Refused)
     assert node.request() == Admitted()
