@@ -37,7 +37,20 @@ The last column leaves out tombstones, of which a chat conversation now has 12 i
 payload bytes for the benchmark's incompressible text, and 17% more for English, at this length. At 32,000 tokens it is about three
 times that.
 
-RIG_RESULTS
+Stickiness, with `stickymoe bench` on three sites of two nodes that share two CPUs of a busy machine. One turn in five roams.
+Each row is one 60 s run per API with one seed, dialogue API → chat completions. No run had a violation.
+
+| Run | Turns | Good | Prefilled tokens | Rebuilds | CPU ms per token |
+| --- | --- | --- | --- | --- | --- |
+| 42 dialogues | 126 | 98.4% → 98.4% | 27,862 → 28,014 | 0 → 0 | 2.07 → 2.12 |
+| 72, the busiest site killed for 25 s | 221 | 78.7% → 72.4% | 125,610 → 135,109 | 33 → 36 | 2.08 → 2.82 |
+| The same, in the other order | 220 | 74.1% → 75.9% | 97,572 → 101,066 | 29 → 30 | 2.59 → 2.22 |
+
+The token counts are the evidence; the times follow the machine's other load. With fake engines, a turn cost the event loops of five
+nodes 9.5 and 11.7 ms on the chat API, against 9.7 and 9.4.
+
+The audit found no violation in its plans `conversations` (519 turns), `shared-histories` (581) and `faults` (3,340 turns, 15 faults).
+Its checks were adapted together with the code, so they are no independent record.
 
 ## Decisions on the way
 
@@ -52,6 +65,8 @@ RIG_RESULTS
 | Hints | At three replicas of the digest's shard, and at the entry node | Only at the replicas: a round trip in every first token. A home that lacks the last checkpoint asks them, which corrects an entry node's stale hint |
 | A hint for trimmed histories | None | It finds the home, but no position's KV is still valid there |
 | Confirming a `previous_response_id` | During the stream, before the append | Before the stream: three round trips and an fsync in the first token, and a flag that had to travel with each failover |
+| Key types | `DialogueKey` alone | A `CacheKey` too: a cache has its dialogue's name, so each engine call would only convert one to the other |
+| A running turn on a leaving node | Moves after 10 s, by a redirect that its entry node follows with the tokens so far | Failing it with `unavailable`: the entry node then excludes the whole site, and with it the mirror |
 | Released keys | The rebuild after `recover` writes an alias under the derived id. Until it ends, a request converts its own key | 503 until the rebuild ends, or a hook in `upgrade`, which sees one node's shards |
 
 4ef07f7 stored only a request's digest under its key, and found the turn through the history index. Those keys get 409.
