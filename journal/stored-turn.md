@@ -61,3 +61,5 @@ Level 1, because it runs on the event loop. Zstandard was not measured: it is a 
 - **A released record has no context limit,** so a retry without `max_tokens` matches any saved value up to 256. The cost: a
   request that differs only in omitting a smaller `max_tokens` gets that turn instead of 409.
 - Compression made every search for deleted text pass vacuously. They now inflate each zlib stream that they find.
+- **The first version of that missed the audit's scan of running nodes.** To test the checks, a copy of the store kept each deleted payload in
+  a side file. Turning `secure_delete` off was a poor mutation: the scan found 66 copies, which the scrubber then zeroed before the tests' timeout.

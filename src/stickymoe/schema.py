@@ -35,9 +35,13 @@ class Exchange(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Message(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    """One message of a turn's input. Saved turns hold it, so it must never gain a limit."""
+    """One message of a turn's input. Saved turns hold it, so it must never gain a limit.
 
-    role: Literal["system", "user", "assistant"]
+    Role `tools` holds the tool definitions, and `tool` a call's result. An assistant's `content`
+    includes its tool calls, as the model writes them.
+    """
+
+    role: Literal["system", "tools", "user", "assistant", "tool"]
     content: str = ""
     name: str | None = None
     refusal: str | None = None

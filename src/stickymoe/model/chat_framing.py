@@ -8,6 +8,13 @@ from msgspec.structs import replace
 from stickymoe.model.chat_input import PARAGRAPH_SEPARATOR
 from stickymoe.schema import Message
 
+_GRANITE_TOOLS_SYSTEM = (
+    "You are Granite, developed by IBM. You are a helpful AI assistant with access to the "
+    "following tools. When a tool is required to answer the user's query, respond with "
+    "<|tool_call|> followed by a JSON list of tools used. If a tool does not exist in the provided "
+    "list of tools, notify the user that you do not have the ability to fulfill the request."
+)
+
 Piece = tuple[str, bool]
 """A string, and whether it is a special token instead of text."""
 
@@ -27,10 +34,12 @@ class ChatFraming(msgspec.Struct, frozen=True):
     system_separator: str = ""
 
     def list_pieces(self, messages: Sequence[Message], is_first_turn: bool) -> list[Piece]:
-        """Frame the system and user messages before a reply, and the start of that reply."""
+        """Frame the other roles' messages before a reply, and the start of that reply."""
         system = self.default_system
         if is_first_turn and messages and messages[0].role == "system":
             system, messages = messages[0].content + self.system_separator, messages[1:]
+        elif system and messages and messages[0].role == "tools":
+            system = _GRANITE_TOOLS_SYSTEM
         has_system = is_first_turn and system is not None
         return self._frame_turn(system if has_system else None, messages)
 

@@ -2,7 +2,7 @@
 
 import itertools
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec import UNSET, Struct
 
@@ -49,14 +49,26 @@ def render_text(message: Message) -> str:
 
 
 def merge_messages(messages: Iterable[Message]) -> list[Message]:
-    """Return the messages as the model sees them: rendered, and one per run of equal roles."""
+    """Return the messages as the model sees them: rendered, and one per run of equal roles.
+
+    The results of several tool calls stay separate.
+    """
     merged = []
     for role, group in itertools.groupby(messages, operator.attrgetter("role")):
+        if role == "tool":
+            merged += [Message(role, render_text(message)) for message in group]
+            continue
         first, *others = group
         if others or first.name or first.refusal:
             first = Message(role, PARAGRAPH_SEPARATOR.join(map(render_text, (first, *others))))
         merged.append(first)
     return merged
+
+
+def insert_tools(messages: Sequence[Message], tools: Sequence[Message]) -> list[Message]:
+    """Put the messages with role `tools` after the leading system messages."""
+    index = next((i for i, item in enumerate(messages) if item.role != "system"), len(messages))
+    return [*messages[:index], *tools, *messages[index:]]
 
 
 def to_chat_input(fields: TurnInput) -> ChatInput:

@@ -9,11 +9,14 @@ import re
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
+import msgspec
+from jinja2 import Template
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from stickymoe.errors import UsageError
 from stickymoe.model.chat_framing import ChatFraming
 from stickymoe.model.tokenizer_settings import TokenizerSettings
+from stickymoe.model.tool_calls import render_definitions
 from stickymoe.schema import Message
 
 _GRANITE_DATES = re.compile(r"Knowledge Cutoff Date: .*?\.\sToday's Date: .*?\.\s")
@@ -39,10 +42,9 @@ def select_framing(
     directory: Path, settings: TokenizerSettings, framings: dict[str, ChatFraming]
 ) -> str:
     """Return the name of the first framing that agrees with the template, if there is one."""
-    path = directory / "chat_template.jinja"
-    template = path.read_text("utf-8-sig", "replace") if path.is_file() else settings.get_template()
+    source = _read_template(directory, settings)
     try:
-        outputs = _render_probes(template, settings, framings["default"]) if template else {}
+        outputs = _render_probes(source, settings, framings["default"]) if source else {}
     except Exception as error:  # A template's expressions can raise any exception.
         raise UsageError(f"{directory}: the chat template cannot be rendered: {error}") from error
     differences = {name: _find_difference(framing, outputs) for name, framing in framings.items()}
@@ -52,14 +54,37 @@ def select_framing(
     raise UsageError(f"{directory}: the chat template is not supported: {differences['default']}")
 
 
+def probe_tools(directory: Path, settings: TokenizerSettings, framing: ChatFraming) -> bool:
+    """Return whether the template frames tool definitions and results as `framing` does."""
+    tools = [{"name": "function"}]
+    turn = [Message("user", "One"), Message("tool", "Result")]
+    for system in ([], [Message("system", "System")]):
+        pieces = framing.list_pieces(
+            [*system, Message("tools", render_definitions(tools)), *turn], True
+        )
+        try:
+            template = _compile_template(
+                _read_template(directory, settings) or "", settings, framing
+            )
+            output = template.render(messages=msgspec.to_builtins(system + turn), tools=tools)
+        except Exception:  # A template's expressions can raise any exception.
+            return False
+        if _normalize_prompt(output) != _normalize_prompt("".join(text for text, _ in pieces)):
+            return False
+    return True
+
+
+def _read_template(directory: Path, settings: TokenizerSettings) -> str | None:
+    path = directory / "chat_template.jinja"
+    return path.read_text("utf-8-sig", "replace") if path.is_file() else settings.get_template()
+
+
 def _refuse_probe(message: str) -> NoReturn:
     raise _RefusedProbeError(message)
 
 
-def _render_probes(
-    source: str, settings: TokenizerSettings, default: ChatFraming
-) -> dict[_Probe, str]:
-    """Render like `apply_chat_template`. A template need not accept a system message."""
+def _compile_template(source: str, settings: TokenizerSettings, default: ChatFraming) -> Template:
+    """The template renders like `apply_chat_template`."""
     environment = ImmutableSandboxedEnvironment(
         trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
     )
@@ -72,8 +97,14 @@ def _render_probes(
         "raise_exception": _refuse_probe,
         "strftime_now": lambda _format: "DATE",
     }
-    template = environment.from_string(_GENERATION_TAG.sub(r"\1with", source), variables)
-    outputs = {}
+    return environment.from_string(_GENERATION_TAG.sub(r"\1with", source), variables)
+
+
+def _render_probes(
+    source: str, settings: TokenizerSettings, default: ChatFraming
+) -> dict[_Probe, str]:
+    """A template need not accept a system message."""
+    template, outputs = _compile_template(source, settings, default), {}
     for probe in _PROBES:
         messages = [{"role": "system", "content": probe.system}] if probe.system else []
         for message in probe.messages:

@@ -13,7 +13,7 @@ from tokenizers import CompiledTokenizer, Tokenizer, decoders
 from stickymoe.errors import UsageError
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_framing import MIXTRAL_MARKERS, ChatFraming, Piece
-from stickymoe.model.chat_template import select_framing
+from stickymoe.model.chat_template import probe_tools, select_framing
 from stickymoe.model.checkpoint_files import read_json_file
 from stickymoe.model.tokenizer import ChatTokenizer, IncrementalDecoder, decode_reply
 from stickymoe.model.tokenizer_settings import read_tokenizer_settings
@@ -57,6 +57,7 @@ class CheckpointTokenizer(ChatTokenizer):
             if vocabulary.keys() >= set(framing.special_tokens)
         }
         self._set_framing(select_framing(path.parent, settings, self._framings))
+        self.supports_tools = probe_tools(path.parent, settings, framings[self.framing_name])
         self.end_token_ids = {int(self.reply_suffix_token_ids[0])}
         """The tokens with which the framing and the tokenizer's settings end a reply."""
         if (eos_token_id := vocabulary.get(str(settings.eos_token or ""))) is not None:

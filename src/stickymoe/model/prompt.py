@@ -26,7 +26,7 @@ def encode_messages(model: Model, messages: Sequence[Message], is_first_turn: bo
         if message.role != "assistant":
             pending.append(message)
             continue
-        if is_first_turn and all(item.role == "system" for item in pending):
+        if is_first_turn and all(item.role in ("system", "tools") for item in pending):
             pending.append(Message("user", ""))
         segments += [
             tokenizer.frame_messages(pending, is_first_turn),
@@ -39,12 +39,16 @@ def encode_messages(model: Model, messages: Sequence[Message], is_first_turn: bo
 
 
 def check_messages(model: Model, messages: Sequence[Message], has_sampled_ids: bool) -> None:
-    """Raise InvalidRequestError if the input of a new turn would forge a role marker.
+    """Raise InvalidRequestError if the input of a new turn forges a role marker or needs tools.
 
     Assistant text is not checked, since the model can write a marker and clients resend it.
     `has_sampled_ids` states that any `token_ids` come from saved turns, not from a client.
     """
     for message in messages:
+        if message.role in ("tools", "tool") and not model.tokenizer.supports_tools:
+            raise InvalidRequestError(
+                f"the chat template of {model.config.name} does not support tools or role='tool'"
+            )
         client_ids = () if has_sampled_ids else message.token_ids or ()
         if control_ids := model.tokenizer.control_token_ids.intersection(client_ids):
             raise InvalidRequestError(

@@ -43,6 +43,7 @@ class ChatTokenizer(ABC):
     """Tokenizes each turn alone. Text never produces a special token."""
 
     framing_name: str
+    supports_tools: bool
     control_token_ids: frozenset[int]
     reply_suffix_token_ids: Int32Array
 
@@ -56,7 +57,7 @@ class ChatTokenizer(ABC):
 
     @abstractmethod
     def frame_messages(self, messages: Sequence[Message], is_first_turn: bool) -> Int32Array:
-        """Frame the `content` of the system and user messages before a reply, and its start."""
+        """Frame the `content` of the other roles' messages before a reply, and its start."""
 
     @abstractmethod
     def encode_text(self, text: str) -> Int32Array:
@@ -84,6 +85,7 @@ class ByteTokenizer(ChatTokenizer):
 
     def __init__(self) -> None:
         self.framing_name = "default"
+        self.supports_tools = True
         self.control_token_ids = frozenset(range(self.SYSTEM_TOKEN_ID, self.VOCAB_SIZE))
         self.reply_suffix_token_ids: Int32Array = np.array([self.EOS_TOKEN_ID], np.int32)
         self._token_bytes = [bytes([token_id]) for token_id in range(self.VOCAB_SIZE)]
@@ -95,7 +97,8 @@ class ByteTokenizer(ChatTokenizer):
         return None
 
     def frame_messages(self, messages: Sequence[Message], is_first_turn: bool) -> Int32Array:
-        role_ids = {"system": self.SYSTEM_TOKEN_ID, "user": self.USER_TOKEN_ID}
+        role_ids = dict.fromkeys(("system", "tools"), self.SYSTEM_TOKEN_ID)
+        role_ids |= dict.fromkeys(("user", "tool"), self.USER_TOKEN_ID)
         parts = [b"%c%b" % (role_ids[item.role], item.content.encode()) for item in messages]
         framed = b"".join([*parts, b"%c" % self.ASSISTANT_TOKEN_ID])
         return np.frombuffer(framed, np.uint8).astype(np.int32)

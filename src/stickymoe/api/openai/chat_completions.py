@@ -5,8 +5,9 @@ import time
 import msgspec
 
 from stickymoe.api.http.event_stream import encode_event
-from stickymoe.api.openai.messages import Messages
+from stickymoe.api.openai.messages import Messages, convert_messages
 from stickymoe.api.openai.parameters import CommonRequest
+from stickymoe.api.openai.tools import Output, OutputParser
 from stickymoe.dialogues.storage.request_ids import Position
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.schema import CompleteEvent, ErrorDetail, MaxTokens, Usage
@@ -20,7 +21,7 @@ class ChatRequest(CommonRequest, kw_only=True):
     max_tokens: MaxTokens | None = None
 
     def to_turn_input(self) -> ChatInput:
-        messages = [message.to_message() for message in self.messages]
+        messages = convert_messages(self.messages)
         return self.build_turn_input(messages, self.max_completion_tokens or self.max_tokens)
 
 
@@ -31,11 +32,13 @@ class ChatEncoder:
         self,
         model_name: str,
         request: ChatRequest,
+        turn_input: ChatInput,
         prompt_token_count: int | None,
         position: Position,
         request_tag: str,
     ) -> None:
         self._includes_usage = request.stream_options and request.stream_options.include_usage
+        self._parser = OutputParser(turn_input)
         self._chunk_fields: dict[str, object] = {
             "id": f"chatcmpl-{position.dialogue_id}{request_tag}-{position.turn_index}",
             "object": "chat.completion.chunk",
@@ -49,12 +52,15 @@ class ChatEncoder:
         self._prompt_token_count = prompt_token_count
 
     def build_body(self, event: CompleteEvent) -> dict[str, object]:
-        message = {"role": "assistant", "content": event.reply}
+        output = self._parser.parse_output(event)
+        message: dict[str, object] = {"role": "assistant", "content": output.content}
+        if output.calls:
+            message |= {"content": output.content or None, "tool_calls": _list_calls(output)}
         return self._chunk_fields | {
             "object": "chat.completion",
             "created": event.created_at,
             "choices": [
-                {"index": 0, "message": message, "finish_reason": _get_finish_reason(event)}
+                {"index": 0, "message": message, "finish_reason": _get_finish_reason(event, output)}
             ],
             "usage": _build_usage(event.usage),
         }
@@ -63,13 +69,20 @@ class ChatEncoder:
         return self._encode_delta({"role": "assistant", "content": ""})
 
     def encode_text(self, text: str, token_count: int) -> bytes:
+        if self._parser.functions:
+            text = self._parser.add_text(text)
         if self._prompt_token_count is not None:
             self._reply_token_count += token_count
             return self._encode_delta({"content": text})
         return self._text_prefix + _encode_json(text) + self._text_suffix
 
     def encode_end(self, event: CompleteEvent) -> bytes:
-        chunks = self._encode_delta({}, _get_finish_reason(event))
+        output, chunks = self._parser.parse_output(event), b""
+        if output.unsent_content:
+            chunks += self._encode_delta({"content": output.unsent_content})
+        for index, call in enumerate(_list_calls(output)):
+            chunks += self._encode_delta({"tool_calls": [{"index": index, **call}]})
+        chunks += self._encode_delta({}, _get_finish_reason(event, output))
         if self._includes_usage:
             chunks += self._encode_chunk(choices=[], usage=_build_usage(event.usage))
         return chunks + b"data: [DONE]\n\n"
@@ -88,8 +101,17 @@ class ChatEncoder:
         return b"data: %b\n\n" % _encode_json(self._chunk_fields | fields)
 
 
-def _get_finish_reason(event: CompleteEvent) -> str:
+def _list_calls(output: Output) -> list[dict[str, object]]:
+    return [
+        {"id": call_id, "type": "function", "function": call._asdict()}
+        for call_id, call in output.calls.items()
+    ]
+
+
+def _get_finish_reason(event: CompleteEvent, output: Output) -> str:
     """The dialogue API can cancel a turn, for which the SDK has no reason."""
+    if output.calls:
+        return "tool_calls"
     return "stop" if event.finish_reason == "stop" else "length"
 
 

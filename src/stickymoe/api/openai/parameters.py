@@ -3,12 +3,13 @@
 import reprlib
 from typing import TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from stickymoe.api.openai.messages import refuse_unknown_fields
+from stickymoe.api.openai.tools import Tools, create_tools_message
 from stickymoe.errors import InvalidRequestError
-from stickymoe.model.chat_input import ChatInput, to_chat_input
+from stickymoe.model.chat_input import ChatInput, insert_tools, to_chat_input
 from stickymoe.schema import EndUser, Message, TurnInput, convert_fields, decode_fields
 
 # These cannot change a reply.
@@ -16,7 +17,6 @@ IGNORED_PARAMETERS = frozenset(
     {
         "metadata",
         "max_tool_calls",
-        "parallel_tool_calls",
         "prediction",
         "prompt_cache_key",
         "prompt_cache_options",
@@ -50,8 +50,6 @@ NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "repetition_penalty": (1,),
     "response_format": ({"type": "text"},),
     "text": ({}, {"format": {"type": "text"}}),
-    "tool_choice": ("none", "auto"),
-    "tools": ([],),
     "top_k": (-1, 0),
     "top_logprobs": (0,),
     "truncation": ("disabled",),
@@ -79,8 +77,20 @@ class CommonRequest(Struct, kw_only=True):
     user: EndUser | None = None
     safety_identifier: EndUser | None = None
     cache_salt: str = ""
+    tools: Tools = field(default_factory=list)
+    tool_choice: object = "auto"
+    parallel_tool_calls: bool = True
 
     def build_turn_input(self, messages: list[Message], max_tokens: int | None) -> ChatInput:
+        if self.tool_choice not in ("auto", "none"):
+            raise InvalidRequestError(
+                f"tool_choice={reprlib.repr(self.tool_choice)} is not supported; "
+                "expected 'auto' or 'none'"
+            )
+        if self.tools and self.tool_choice == "auto":
+            if not self.parallel_tool_calls:
+                raise InvalidRequestError("parallel_tool_calls=False is not supported with tools")
+            messages = insert_tools(messages, [create_tools_message(self.tools)])
         stop = [self.stop] if isinstance(self.stop, str) else self.stop
         fields = asdict(self) | {"message": "", "stop": stop, "max_tokens": max_tokens}
         sampling = to_chat_input(convert_fields(_remove_nulls(fields), TurnInput))

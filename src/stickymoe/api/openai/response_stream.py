@@ -10,7 +10,7 @@ from aiohttp import web
 
 from stickymoe.api.http.event_stream import HEADERS, KEEP_ALIVE_COMMENT, escape_line_separators
 from stickymoe.api.http.protocol import send_chunked_headers, to_error_event, to_service_error
-from stickymoe.api.openai.responses import ResponseEncoder
+from stickymoe.api.openai.response_encoder import ResponseEncoder
 from stickymoe.dialogues.messages import TextSink
 from stickymoe.schema import CompleteEvent
 

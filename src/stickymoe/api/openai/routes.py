@@ -20,10 +20,10 @@ from stickymoe.api.openai.reply_writer import (
     ReplyWriter,
     build_position_headers,
 )
+from stickymoe.api.openai.response_encoder import ResponseEncoder
 from stickymoe.api.openai.response_stream import send_response_stream
 from stickymoe.api.openai.responses import (
     InstructionsTag,
-    ResponseEncoder,
     ResponseQuery,
     ResponseRequest,
     parse_response_id,
@@ -91,7 +91,9 @@ class OpenAiRoutes:
         prompt_token_count, options = None, parameters.stream_options
         if parameters.stream and options is not None and options.continuous_usage_stats:
             prompt_token_count = await self._home.count_prompt_tokens(call.turn_input)
-        create_encoder = partial(ChatEncoder, self._model_name, parameters, prompt_token_count)
+        create_encoder = partial(
+            ChatEncoder, self._model_name, parameters, call.turn_input, prompt_token_count
+        )
         writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
         return await writer.send_reply(self._chat_service.run_turn, parameters.stream)
 

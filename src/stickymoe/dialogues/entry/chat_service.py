@@ -36,7 +36,7 @@ from stickymoe.dialogues.storage.request_ids import (
 )
 from stickymoe.dialogues.storage.turn_record import TurnRecord
 from stickymoe.errors import NotFoundError, TurnConflictError
-from stickymoe.model.chat_input import ChatInput, merge_messages
+from stickymoe.model.chat_input import ChatInput, insert_tools, merge_messages
 from stickymoe.schema import CompleteEvent, Message
 
 FRESH_SEED = -1
@@ -163,13 +163,14 @@ class ChatService:
         saved = await asyncio.to_thread(self._codec.list_messages, payloads)
         sent, fields = turn_call.turn_input, turn_call.turn_input.response_fields
         instruction_count = int(fields is not None and fields.has_instructions)
-        messages = (
+        tools = [message for message in sent.messages if message.role == "tools"]
+        messages = [
             *sent.messages[:instruction_count],
             *_remove_instructions(saved, previous.instructions_length),
-            *sent.messages[instruction_count:],
-        )
+            *(message for message in sent.messages[instruction_count:] if message.role != "tools"),
+        ]
         origin = replace(turn_call.origin, user_keys=tuple(sorted(user_keys)), source_id=source_id)
-        turn_input = replace(sent, messages=messages)
+        turn_input = replace(sent, messages=tuple(insert_tools(messages, tools)))
         return replace(turn_call, turn_input=turn_input, origin=origin, history_home=view.home)
 
 

@@ -14,6 +14,7 @@ from stickymoe.dialogues.messages import Placement, TurnOrigin
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.model.chat_input import merge_messages
+from stickymoe.model.tool_calls import normalize_reply
 from stickymoe.schema import Message
 
 # Long enough to tell conversations apart, and reached before a cache needs a remote standby copy.
@@ -39,7 +40,7 @@ class HistoryHash(NamedTuple):
         for message in merge_messages(messages):
             is_reply = message.role == "assistant"
             # Many clients strip a reply's outer whitespace before they resend it.
-            text = message.content.strip() if is_reply else message.content
+            text = normalize_reply(message.content).strip() if is_reply else message.content
             value = compute_digest(value, message.role, text)
             if character_count or message.role == "user":
                 character_count += len(text)

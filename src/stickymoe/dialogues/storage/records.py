@@ -120,14 +120,14 @@ class HistoryCodec:
         return payloads[self._get_cached_history(view, payloads)[0] :]
 
     def list_messages(self, payloads: Sequence[bytes]) -> list[Message]:
-        """Return the input and the reply of each turn, without a response's `instructions`."""
+        """Return the input and the reply of each turn, without `instructions` and tools."""
         messages: list[Message] = []
         for record in map(decode_record, payloads):
             fields = record.turn_input.response_fields
             messages += record.turn_input.messages[bool(fields and fields.has_instructions) :]
             token_ids = self._get_ambiguous_ids(record)
             messages.append(Message("assistant", record.reply, token_ids=token_ids))
-        return messages
+        return [message for message in messages if message.role != "tools"]
 
     def apply_defaults(
         self, turn_input: ChatInput, prompt_tokens: int, runs_to_end: bool = False
