@@ -29,7 +29,7 @@ async def test_crash_right_after_start_leaves_every_shard_available(
     tmp_path, monkeypatch, crashed_index
 ):
     monkeypatch.setattr(LocalCluster, "start_cluster", lambda _cluster: None)
-    with run_cluster(tmp_path, create_topology(5)) as cluster:
+    with run_cluster(tmp_path, create_topology(5, log_shards=1024)) as cluster:
         for site in cluster.sites:
             await start_site(cluster, site)
         cluster.kill(cluster.sites[crashed_index])

@@ -48,7 +48,9 @@ FAULTS = [
 
 
 async def test_promises_hold_under_every_fault_action(tmp_path):
-    topology = create_topology(4, {"kv_memory_mib": 4}, {"rtt_ms": 2}, max_context_tokens=4096)
+    topology = create_topology(
+        4, {"kv_memory_mib": 4}, {"rtt_ms": 2}, max_context_tokens=4096, log_shards=1024
+    )
     options = AuditOptions(tmp_path, seed=1, client_count=16, think_s=0.5, min_turn_count=300)
     report = await audit_local_cluster(topology, [[Fault(*fields)] for fields in FAULTS], options)
     assert report.findings == []
@@ -65,7 +67,9 @@ async def test_promises_hold_for_long_messages(tmp_path):
 
 
 async def test_repaired_log_keeps_every_turn_after_a_kill_during_its_copy(tmp_path):
-    topology = create_topology(4, {"kv_memory_mib": 4}, {"rtt_ms": 2}, max_context_tokens=4096)
+    topology = create_topology(
+        4, {"kv_memory_mib": 4}, {"rtt_ms": 2}, max_context_tokens=4096, log_shards=1024
+    )
     options = AuditOptions(tmp_path, seed=1, client_count=16, think_s=0.5)
     faults = [Fault(DAMAGE_ACTION, "replica", "load"), Fault("kill", "replica", "copy")]
     report = await audit_local_cluster(topology, [faults], options)
@@ -75,7 +79,9 @@ async def test_repaired_log_keeps_every_turn_after_a_kill_during_its_copy(tmp_pa
 
 
 async def test_promises_hold_through_drains_and_restarts(tmp_path):
-    topology = create_topology(4, {"kv_memory_mib": 8}, {"rtt_ms": 2}, max_context_tokens=4096)
+    topology = create_topology(
+        4, {"kv_memory_mib": 8}, {"rtt_ms": 2}, max_context_tokens=4096, log_shards=1024
+    )
     options = AuditOptions(tmp_path, seed=1, client_count=8, think_s=0.5)
     rounds = [[Fault(action, "home", "load")] for action in RESTART_ACTIONS]
     report = await audit_local_cluster(topology, rounds, options)

@@ -14,7 +14,9 @@ ROUNDS = [
 
 
 async def test_promises_hold_for_end_users_deletions_and_operator_commands(tmp_path):
-    topology = create_topology(4, {"kv_memory_mib": 32}, {"rtt_ms": 2}, max_context_tokens=4096)
+    topology = create_topology(
+        4, {"kv_memory_mib": 32}, {"rtt_ms": 2}, max_context_tokens=4096, log_shards=1024
+    )
     options = AuditOptions(tmp_path, seed=1, client_count=4, think_s=1.0)
     rounds = [[Fault(*fields) for fields in faults] for faults in ROUNDS]
     report = await audit_local_cluster(topology, rounds, options)

@@ -18,7 +18,7 @@ from tests.support.configs import create_topology
 async def run_audited_dialogue(root):
     """Yield a fault injector for three sites, and a client whose record is checked on leaving."""
     rng = random.Random(1)
-    with run_proxied_cluster(create_topology(3), root) as (cluster, proxy):
+    with run_proxied_cluster(create_topology(3, log_shards=1024), root) as (cluster, proxy):
         async with open_recorder(cluster.local.description) as recorder:
             injector = FaultInjector(cluster, proxy, recorder.operations, rng)
             client = DialogueClient(recorder, rng)

@@ -38,7 +38,7 @@ class Deployment:
         self._base_port = reserve_ports(15)
 
     async def run_init(self, site_numbers, *options):
-        topology = create_topology(5)
+        topology = create_topology(5, log_shards=1024)
         topology = replace(topology, sites=[topology.sites[number - 1] for number in site_numbers])
         path = write_topology_file(self._root / "topology.toml", topology)
         options += (f"--data-dir={self._root}", f"--base-port={self._base_port}")

@@ -6,7 +6,7 @@ import math
 import pytest
 
 from stickymoe.errors import NotFoundError
-from stickymoe.turn_log.service import DialogueLog
+from stickymoe.turn_log.service import DialogueLog, TurnLog
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
 from tests.support.waiting import wait_until
@@ -134,3 +134,12 @@ async def test_a_retired_node_drops_its_standby_copies_when_drained(tmp_path):
                 await asyncio.sleep(0.05)
         await wait_until(lambda: not standby.engine.caches)
         assert KEY in home.engine.caches
+
+
+async def test_a_fenced_process_drops_its_caches(cluster, monkeypatch):
+    """Its successor gets the notifications of later deletions."""
+    home = cluster.nodes[0]
+    await home.put_turn("d", 0)
+    assert has_state(home)
+    monkeypatch.setattr(TurnLog, "is_fenced", property(lambda log: log is home.log))
+    await wait_until(lambda: not has_state(home))
