@@ -228,6 +228,17 @@ def test_a_refused_request_excuses_a_key_conflict_only_while_it_runs():
     assert "rejected" in check_sequence(refusal, *record)
 
 
+def test_a_later_or_unsent_request_excuses_no_key_conflict():
+    post = create_post("a", "d", FIRST, idempotency_key="key")
+    rival = remove_response(create_post("a", "d", EDITED, idempotency_key="key"), "no_response")
+    rival = replace(rival, end_s=1.7)
+    unsent = replace(rival, error_message="Cannot connect to host node:1")
+    conflict, record = remove_response(post, "turn_conflict"), (post, create_read("d", FIRST))
+    assert not check_sequence(rival, conflict, *record)
+    assert "rejected" in check_sequence(conflict, rival, *record)
+    assert "rejected" in check_sequence(unsent, conflict, *record)
+
+
 def test_a_refused_request_excuses_no_key_conflict_after_the_turn_is_saved():
     post = create_post("a", "d", FIRST, idempotency_key="key")
     refusal = remove_response(create_post("a", "d", EDITED, idempotency_key="key"), "busy")
