@@ -9,6 +9,7 @@ import pytest
 from yarl import URL
 
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
+from stickymoe.dialogues.home import lifecycle
 from stickymoe.dialogues.storage import user_index
 from stickymoe.dialogues.storage.user_index import UserIndex, build_user_keys
 from stickymoe.errors import (
@@ -196,11 +197,24 @@ async def test_erasure_ends_a_running_branch(cluster):
 @pytest.mark.parametrize("entry_index", [0, 1])
 async def test_erasure_discards_a_paused_first_turn(cluster, entry_index):
     home = cluster.nodes[0]
-    (await start_indexed_turn(home)).task.cancel()
+    turn = await start_indexed_turn(home)
+    await wait_until(lambda: home.dialogues.home._running["alice/d"].is_indexed)
+    turn.task.cancel()
     await cluster.wait_until_idle()
     assert home.engine.caches
     await cluster.nodes[entry_index].client.erase_dialogues("ann")
     assert not home.engine.caches
+
+
+async def test_turn_that_no_erasure_would_find_keeps_no_cache(cluster, monkeypatch):
+    monkeypatch.setattr(lifecycle, "UNSAVED_CACHE_TTL_S", 3600)
+    monkeypatch.setattr(UserIndex, "add_dialogue", lambda *_: asyncio.Event().wait())
+    home = cluster.nodes[0]
+    home.engine.token_limit = 3
+    turn = home.put_turn("d", 0, user="ann")
+    await turn.wait_for_tokens(3)
+    turn.task.cancel()
+    await wait_until(lambda: not home.engine.caches)
 
 
 async def test_erasure_keeps_the_first_turn_of_the_next_user_of_an_id(cluster):

@@ -50,7 +50,8 @@ async def test_leased_or_missing_cache_is_not_renamed(tmp_path):
 
 
 @pytest.mark.parametrize("is_written", [False, True])
-async def test_file_loses_the_tokens_that_a_renaming_cuts(tmp_path, is_written):
+@pytest.mark.parametrize("token_count", [BLOCK_SIZE, len(TOKEN_IDS)])
+async def test_file_loses_its_former_key_and_the_cut_tokens(tmp_path, is_written, token_count):
     def list_files():
         entries = manager._writer.submit(manager._store.recover_entries, "").result()
         return [(entry.key, len(entry.token_ids)) for entry in entries]
@@ -59,8 +60,8 @@ async def test_file_loses_the_tokens_that_a_renaming_cuts(tmp_path, is_written):
     await run_turn(manager, "unsaved", TOKEN_IDS)
     if is_written:
         await wait_for_writes(manager)
-    assert manager.rename("unsaved", "saved", BLOCK_SIZE)
+    assert manager.rename("unsaved", "saved", token_count)
     await wait_for_writes(manager)
-    await wait_until(lambda: list_files() == [("saved", BLOCK_SIZE)])
+    await wait_until(lambda: list_files() == [("saved", token_count)])
     await evict_from_memory(manager)
-    assert await run_turn(manager, "saved", TOKEN_IDS) == BLOCK_SIZE
+    assert await run_turn(manager, "saved", TOKEN_IDS) == min(token_count, 999)

@@ -234,17 +234,15 @@ class KvCacheManager:
         self._start_writes()
 
     def rename(self, key: str, new_key: str, token_count: int) -> bool:
-        """Keep the first `token_count` tokens as `new_key`. False: `key` is missing or leased.
-
-        A spill file that loses no token keeps its former key, with that key's text, until its
-        next write.
-        """
-        entry = self.get_entry(key)
-        saved_count = entry.saved_token_count if entry else 0
+        """Keep the first `token_count` tokens as `new_key`. False: `key` is missing or leased."""
         if not self._index.rename(key, new_key, token_count):
             return False
-        if entry and entry.file and token_count < saved_count:
-            self._tasks.spawn_task(self._truncate_file(entry, entry.file))
+        entry = self.get_entry(new_key)
+        if entry and (file := entry.file) and not self._index.is_writing(entry):
+            # Otherwise the running write ends with a manifest.
+            arguments = file, new_key, entry.token_ids[: file.token_count], self.epoch
+            write = self._writer.submit(self._store.write_manifest, *arguments)
+            self._tasks.spawn_task(self._drop_unless_written(entry, write))
         self._start_writes()
         return True
 
@@ -493,17 +491,13 @@ class KvCacheManager:
             arguments = file, entry.key, saved_token_ids, self.epoch
             await self._watchdog.wait_for_io(self._writer.submit(store.write_manifest, *arguments))
 
-    async def _truncate_file(self, entry: CacheEntry, file: SpillFile) -> None:
-        """Remove the tokens that `entry` has lost from its file, unless a write replaces them."""
-        if entry.file is not file or self._index.is_writing(entry):
-            return
-        arguments = file, entry.key, entry.token_ids[: file.token_count], self.epoch
+    async def _drop_unless_written(self, entry: CacheEntry, write: Future[None]) -> None:
+        """No deletion would reach a file that has a former key, or tokens that were cut."""
         try:
-            await self._watchdog.wait_for_io(
-                self._writer.submit(self._store.write_manifest, *arguments)
-            )
+            await self._watchdog.wait_for_io(write)
         except OSError:
-            self.drop(entry.key)
+            if self.get_entry(entry.key) is entry:
+                self.drop(entry.key)
 
     def _reduce_disk_limit(self) -> None:
         """Lower the limit below the current use for a while, to leave space for the turn log."""

@@ -118,6 +118,24 @@ async def test_stopped_turn_gives_the_cache_back_without_its_text(cluster, monke
     await wait_until(lambda: not list_cache_ids(cluster))
 
 
+@pytest.mark.parametrize("is_copied", [False, True], ids=["renamed", "copied"])
+async def test_cache_of_a_stopped_turn_ends_with_its_sources_deletion(
+    cluster, monkeypatch, is_copied
+):
+    for name, value in (("SOURCE_CHECK_INTERVAL_S", 0.05), ("UNSAVED_CACHE_TTL_S", 3600)):
+        monkeypatch.setattr(lifecycle, name, value)
+    home, message = cluster.nodes[0], "x" * BLOCK_SIZE
+    source = await SENDER.send(home, build_messages(message))
+    messages = build_messages(message, source.text, "next")
+    if is_copied:
+        source = await SENDER.send(home, messages)
+    async with run_paused_response(cluster, messages):
+        pass
+    assert len(list_cache_ids(cluster)) == 1 + is_copied
+    await cluster.nodes[1].client.delete_dialogue(source.dialogue_id)
+    await wait_until(lambda: not list_cache_ids(cluster))
+
+
 async def test_retry_of_a_long_message_continues_its_prefill_at_the_same_home(cluster):
     home, message = cluster.nodes[0], "x" * (MAX_REPEATED_MESSAGE_CHARACTERS + 1)
     cluster.configure_engines(token_limit=0)

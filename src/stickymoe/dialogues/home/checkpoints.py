@@ -119,6 +119,11 @@ class CheckpointIndex:
     def get_history_hash(self, key: DialogueKey) -> HistoryHash:
         return self._get_cache(key).history
 
+    def get_saved_key(self, key: DialogueKey) -> DialogueKey | None:
+        """Return the dialogue whose cache the unsaved turn `key` has taken over, if any."""
+        saved_name = self._get_cache(key).saved_name
+        return None if saved_name is None else saved_name.key
+
     def is_unsaved(self, key: DialogueKey) -> bool:
         return not self._get_cache(key).is_saved
 

@@ -24,6 +24,8 @@ from stickymoe.dialogues.home.turn_saver import TurnSaver
 from stickymoe.dialogues.home.turn_steps import Progress, Running, Situation, Step, choose_step
 from stickymoe.dialogues.keys import (
     DialogueKey,
+    build_dialogue_key,
+    get_tenant_name,
     parse_dialogue_keys,
 )
 from stickymoe.dialogues.messages import Redirect, TurnCall
@@ -36,6 +38,7 @@ from stickymoe.errors import (
     ContextLengthExceededError,
     InvalidRequestError,
     NotFoundError,
+    RetryableError,
     ServiceError,
     TurnConflictError,
     UnavailableError,
@@ -59,6 +62,7 @@ MOVE_DELAY_S = 10.0
 RELEASE_DELAY_S = 2.0
 # The client of an unsaved first turn may retry it, but may have no id with which to delete it.
 UNSAVED_CACHE_TTL_S = 60.0
+SOURCE_CHECK_INTERVAL_S = 10.0
 DELETED_DIALOGUE = "the dialogue was deleted"
 
 
@@ -214,12 +218,6 @@ class Home:
         """Like `release`, but the cache stays as the mirror of its former mirror."""
         self._caches.set_standby(key, True)
         self.release(key, keeps_standby_copy=True)
-
-    def schedule_release(self, key: DialogueKey) -> None:
-        """Call `release` after a delay, unless this node is then the home of a saved dialogue."""
-        if (task := self._release_tasks.get(key)) is not None:
-            task.cancel()
-        self._release_tasks[key] = self._tasks.spawn_task(self._release_unless_home(key))
 
     def discard_paused_turn(self, key: DialogueKey) -> None:
         """Drop the tokens and KV of an aborted turn, with the rest of the dialogue's cache."""
@@ -388,7 +386,7 @@ class Home:
                 self.checkpoints.mark_aborted(call)
                 if (retry_key := call.get_long_retry_key()) is not None:
                     self.hints.announce_home(retry_key)
-                self.schedule_release(call.key)
+                self._schedule_release(turn, match)
 
         self._running[call.key] = turn
         turn.outcome.add_done_callback(clean_up)
@@ -432,13 +430,43 @@ class Home:
             return False
         return decode_record(payloads[-1]).home_node == self._node_name
 
-    async def _release_unless_home(self, key: DialogueKey) -> None:
+    def _schedule_release(self, turn: RunningTurn, match: HistoryMatch) -> None:
+        """Release an aborted turn's state later, unless this node is then its dialogue's home."""
+        key, origin = turn.call.key, turn.call.origin
+        if (task := self._release_tasks.get(key)) is not None:
+            task.cancel()
+        sources = {
+            self.checkpoints.get_saved_key(key) or (match.cache.key if match.cache else None),
+            build_dialogue_key(get_tenant_name(key), origin.source_id)
+            if origin.source_id
+            else None,
+        }
+        is_erasable = turn.is_indexed or not origin.user_keys
+        release = self._release_unless_home(key, list(filter(None, sources)), is_erasable)
+        self._release_tasks[key] = self._tasks.spawn_task(release)
+
+    async def _wait_for_deletion(self, keys: list[DialogueKey]) -> None:
+        while True:
+            for view in map(self.open_view, keys):
+                with contextlib.suppress(RetryableError):
+                    await view.read()
+                if view.is_deleted:
+                    return
+            await asyncio.sleep(SOURCE_CHECK_INTERVAL_S)
+
+    async def _release_unless_home(
+        self, key: DialogueKey, source_keys: list[DialogueKey], may_keep_cache: bool
+    ) -> None:
+        """The cache holds the text of `source_keys`, whose deletion no watch reports."""
         await asyncio.sleep(RELEASE_DELAY_S)
         view = self.open_view(key)
-        with contextlib.suppress(UnavailableError):
+        with contextlib.suppress(RetryableError):
             await view.read()
-        if view.home == self._node_name and not (view.payloads or view.is_deleted):
-            await asyncio.sleep(UNSAVED_CACHE_TTL_S - RELEASE_DELAY_S)
+        is_unsaved = view.home == self._node_name and not (view.payloads or view.is_deleted)
+        if is_unsaved and may_keep_cache:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(UNSAVED_CACHE_TTL_S - RELEASE_DELAY_S):
+                    await self._wait_for_deletion(source_keys)
         while key in self._running:
             await self.wait_for_turn(key)
         view = self._views.get(key) or view

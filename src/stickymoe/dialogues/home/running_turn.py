@@ -69,6 +69,8 @@ class RunningTurn:
         self._silent_sinks: list[EventSink] = []
         self._has_result = False
         self.has_started = self.is_streaming = False
+        self.is_indexed = False
+        """Whether this turn has added its dialogue to the lists of its end users."""
         if call.sent_token_ids:
             request = dataclasses.replace(request, forced_token_ids=call.sent_token_ids)
         self._admission: Generation | RetryableError

@@ -75,6 +75,7 @@ class TurnSaver:
         """The index write comes first, so an erasure that deletes the source finds this copy."""
         call = turn.call
         await self._user_index.add_dialogue(user_keys, call.key)
+        turn.is_indexed = True
         if not call.origin.source_id:
             return
         source_key = build_dialogue_key(get_tenant_name(call.key), call.origin.source_id)
