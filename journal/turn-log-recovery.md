@@ -38,6 +38,12 @@ as one of that timeline once any file has it. That also removed the extra step.
 A wrong guess about the simulation itself: without the freeze, the first scripted race lost nothing, because the new members caught up
 from a member that had the late turn. The loss needs a quorum outside the new map.
 
+## An upgrade after a crash
+
+8a7cc97 ran on four sites with 16 clients that saved and deleted dialogues. One node was killed under that load, and the others 8 s
+later. `up` then upgraded and recovered the directory without a flag, and was ready after 17 s. All 691 dialogues were as the clients had been
+told, 199 of them deleted. This is one run. Files of format 1 were not checked after a kill, and no large log was timed.
+
 ## Page size
 
 SQLite allows 2^32 pages, so 1 KiB pages end at 4.4 TB and 4 KiB pages at 17.6 TB. Each payload is padded to whole overflow pages,
