@@ -1,6 +1,6 @@
 """Starts every node of dunmere.toml at once, with one core each, and times them until ready.
 
-    taskset -c 0-27 python -m benchmarks.cluster_start [--nodes-per-site N] [--timeout S]
+    taskset -c 0-27 python -m benchmarks.simultaneous_start [--nodes-per-site N] [--timeout S]
 
 Each node needs about 0.4 GB of memory.
 """
