@@ -42,7 +42,6 @@ STATUS_COUNTERS = {
 SLOW_MESSAGE = "node is slow"
 LOG_MESSAGES = (
     SLOW_MESSAGE,
-    "speed check passed",
     "recovered caches classified",
     CORRUPTION_MESSAGE,
     "turn log was copied without its damaged rows",

@@ -56,7 +56,8 @@ class Membership:
         self._watched_nodes: set[str] = set()
         self._tick_timer: asyncio.TimerHandle | None = None
         self._is_flush_scheduled = False
-        self._next_change_s = 0.0
+        self._next_change_s = self._starved_fraction = 0.0
+        self._neighbor_fractions: dict[str, float] = {}
 
     async def start(self) -> None:
         self._transport.register_notification(_HEARTBEAT, self._receive_heartbeat)
@@ -85,6 +86,13 @@ class Membership:
         self._core.set_slow(is_slow)
         self._next_change_s = 0.0
         self._flush_output()
+
+    def set_starved_fraction(self, fraction: float) -> None:
+        self._starved_fraction = fraction
+
+    def list_starved_fractions(self) -> list[float]:
+        """Return each neighbor's last report, also if it seems dead: this node may be the cause."""
+        return list(self._neighbor_fractions.values())
 
     def get_rtt_s(self, node: str) -> float:
         """Return the measured round-trip time to `node`, or else the topology's."""
@@ -134,6 +142,7 @@ class Membership:
     def _receive_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         if self._tick_timer is None:
             return
+        self._neighbor_fractions[sender] = heartbeat.starved_fraction
         self._transport.set_peer_loop_delay(sender, heartbeat.loop_delay_s)
         for entry in self._core.receive_heartbeat(sender, heartbeat):
             self._decoded_values.pop((entry.topic, entry.node), None)
@@ -156,6 +165,7 @@ class Membership:
         if time.monotonic() >= self._next_change_s:
             self._report_changes()
         for node, heartbeat in self._core.create_heartbeats():
+            heartbeat.starved_fraction = self._starved_fraction
             self._transport.send_notification(node, _HEARTBEAT, heartbeat)
         if self._core.is_liveness_stale:
             self._schedule_flush()
