@@ -73,7 +73,9 @@ async def test_replica_catches_up_after_disk_fault(cluster, tmp_path, monkeypatc
         assert await node.get_stored_payloads(key) == [b"first", key.encode()]
     assert await node.run_on_store(lambda store: store.get_head(deleted_key).is_purged)
     await wait_until(lambda: not (node.config.data_dir / CORRUPT_FILE_NAME).exists())
-    await wait_until(lambda: b"confidential" not in node.read_disk_bytes())
+    if disk == "old":
+        await wait_until(lambda: not node.log.get_statistics().kept_files)
+    assert b"confidential" not in node.read_disk_bytes()
 
 
 async def test_isolated_replica_is_unavailable_and_later_repaired(cluster):

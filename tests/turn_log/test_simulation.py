@@ -45,8 +45,9 @@ def test_schedules_with_paged_reads_have_no_violation(first_seed):
 @pytest.mark.parametrize("first_seed", range(500, 600, 25))
 def test_schedules_with_five_replicas_have_no_violation(first_seed):
     for seed in range(first_seed, first_seed + 25):
-        violation, _ = find_violation(seed, has_damage=seed % 5 == 0, replica_count=5)
+        violation, counts = find_violation(seed, has_damage=seed % 5 == 0, replica_count=5)
         assert violation is None, f"seed={seed}"
+        assert not counts["recoveries"], f"seed={seed}"
 
 
 def test_schedule_is_deterministic():

@@ -35,6 +35,7 @@ def main():
             results = pool.map(run_seed, seeds, chunksize=20)
             for seed, (violation, counts) in zip(seeds, results, strict=True):
                 totals += counts
+                violation = violation or ("needed a recovery" if counts["recoveries"] else None)
                 violations += [(seed, violation)] * (violation is not None)
             label = mutation or f"{dict(totals)}\nunmodified"
             print(f"{label}: {len(violations)} of {len(seeds)} fail {violations[:3]}", flush=True)
