@@ -247,3 +247,10 @@ def test_blocks_are_never_overcommitted_and_every_admitted_turn_ends(steps):
         node.advance_time(MAX_WAIT_S + 1)
         node.release(node.running[0])
     assert node.queue.used_block_count == node.queue.queued_count == 0
+
+
+def test_a_saturated_node_still_resumes_replies_within_a_limit():
+    node = create_loaded_node(SATURATED)
+    new_count = len(node.fill())
+    resumed_count = len(node.fill(is_resumed=True))
+    assert 0 < resumed_count < 0.3 * (80 + new_count)

@@ -128,6 +128,8 @@ class Admission:
         )
 
     def _get_load_limit(self, demand: Demand, is_late: bool) -> float:
+        if demand.is_resumed:  # Its user has read a part, and a refusal would stall the rest.
+            return 1 + 2 * _LIMIT_STEP
         users = self._user_costs.get(demand.tenant)
         is_heavy_user = users is not None and users.is_over_share(demand.end_user)
         if self._tenant_costs.is_under_share(demand.tenant):

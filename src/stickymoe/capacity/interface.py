@@ -57,6 +57,8 @@ class Demand:
     """The time of the whole node for a background prefill. 0 for one that precedes decode."""
     is_rebuild: bool = False
     has_waiting_user: bool = True
+    is_resumed: bool = False
+    """It continues a reply that was admitted before, here or at a lost home."""
 
 
 @dataclass(frozen=True, slots=True)

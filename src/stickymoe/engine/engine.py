@@ -143,8 +143,9 @@ class Engine:
         predecessor = None if previous is None else previous.task
         self._kv_cache.mark_used(request.cache_key)
         cached_count = self._predict_cached_tokens(request, predecessor is not None)
+        is_resumed = bool(request.forced_token_ids) or self._parts.paused_replies.has_reply(request)
         try:
-            reservation = self._reservations.reserve_turn(request, cached_count)
+            reservation = self._reservations.reserve_turn(request, cached_count, is_resumed)
         except BusyError as error:
             if not self._kv_cache.is_disk_stalled:
                 raise

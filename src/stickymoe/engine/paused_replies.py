@@ -44,6 +44,10 @@ class PausedReplies:
     def __init__(self) -> None:
         self._replies: dict[str, tuple[object, ReplyProgress]] = {}
 
+    def has_reply(self, request: GenerationRequest) -> bool:
+        reply = self._replies.get(request.cache_key)
+        return reply is not None and reply[0] == _identify_request(request)
+
     def replace_reply(
         self, request: GenerationRequest, progress: ReplyProgress
     ) -> ReplyProgress | None:

@@ -49,7 +49,9 @@ class Reservations:
         self._core_count = core_count
         self._monitor = monitor
 
-    def reserve_turn(self, request: GenerationRequest, num_cached_tokens: int) -> "Reservation":
+    def reserve_turn(
+        self, request: GenerationRequest, num_cached_tokens: int, is_resumed: bool = False
+    ) -> "Reservation":
         """Admit or queue the turn, or raise `BusyError`."""
         context_length = len(request.get_context_ids([]))
         token_s = self._costs.estimate_decode_token_s(context_length) + _TOKEN_OVERHEAD_S
@@ -60,6 +62,7 @@ class Reservations:
             pass_cost_s=token_s * self._monitor.slowdown / self._core_count,
             block_count=count_blocks(_count_leased_tokens(request, context_length)),
             has_waiting_user=request.new_token_count > 0,
+            is_resumed=is_resumed,
         )
         reservation = Reservation(self, request, demand, context_length, num_cached_tokens)
         self.by_demand[demand] = reservation

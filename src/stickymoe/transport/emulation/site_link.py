@@ -12,7 +12,8 @@ from stickymoe.transport.emulation.timer import PreciseTimer
 _FRAGMENT_DURATION_NS = 500_000
 _MAX_FRAGMENT_BYTES = 60_000
 _MAX_FRAGMENT_UTILIZATION = 0.9
-_MIN_NS_PER_BYTE = 0.8  # 10 Gbit/s, for the unlimited link within a site
+_SAME_SITE_FRAGMENT_BYTES = 120 << 10
+"""Larger buffers cost page faults, and so more CPU time per byte (journal/event-loop.md)."""
 
 
 def create_link_state(topology: Topology, local_site: str, remote_site: str) -> LinkState:
@@ -37,9 +38,11 @@ class SiteLink:
         self.state = state
         self.is_emulated = state.is_emulated
         self.is_blocked = False
-        self._ns_per_byte = max(state.ns_per_byte * state.sender_count, _MIN_NS_PER_BYTE)
-        fragment_bytes = int(_FRAGMENT_DURATION_NS / self._ns_per_byte)
-        self.fragment_bytes = min(max(fragment_bytes, PACKET_BYTES), _MAX_FRAGMENT_BYTES)
+        self._ns_per_byte = state.ns_per_byte * state.sender_count
+        self.fragment_bytes = _SAME_SITE_FRAGMENT_BYTES
+        if self._ns_per_byte:
+            fragment_bytes = int(_FRAGMENT_DURATION_NS / self._ns_per_byte)
+            self.fragment_bytes = min(max(fragment_bytes, PACKET_BYTES), _MAX_FRAGMENT_BYTES)
         # Connection setup and a round trip with a loss in each direction.
         self.max_response_delay_s = (7 * state.rtt_ns + state.jitter_ns) / 1e9
         self._next_fragment_ns = 0
