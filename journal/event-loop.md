@@ -130,3 +130,72 @@ node turns that into the headers and then into comments. It drops the item while
 unreachable expert, so that this still ends in a 503. The load test measures silence between tokens,
 so comments do not improve its verdicts. A 31,000-token message got comments at 8.0 and 12.0 s, and
 its token at 12.5 s.
+
+## The busiest entry node of 43 sites
+
+The sections above measured one metro, with a benchmark that this one has replaced. `python -m benchmarks.event_loop` now runs 129 nodes
+with timed engines. One has the busiest site's share at 145 dialogues per core: 1,800 streams enter there, it is the home of 350, and it holds a
+replica of each one's log. That is 21,500 tokens and 62 turns a second. **The aim of 0.3 of a core is missed by far.** Both variants ran at the same
+time on a quiet 32-core machine: two runs of three 6 s windows, and one run with HTTPS.
+
+| Paced at | Event loop, cores | Process, µs per token | Mean save, ms | Median slowest tenth of gaps, ms |
+| --- | --- | --- | --- | --- |
+| The home, a token per item | 0.86-0.91 | 42-44 | 44-67 | 132-149 |
+| **The entry node** | 0.70-0.77 | 35-38 | 40-46 | 118-132 |
+| The home, HTTPS | 0.95-0.97 | 42-46 | 70-212 | 140-246 |
+| The entry node, HTTPS | 0.80-0.85 | 39-41 | 40-48 | 119-145 |
+
+With HTTPS, first tokens took 3.2 s and 0.6 s instead of 0.13, probably because the benchmark's one client process was saturated. An average node has a
+sixth of these tokens. I expected a larger gain, since items fell by two thirds. But a nearly saturated loop already handles many frames per wakeup.
+
+Samples by `SIGPROF`, at a third of that load among 12 nodes, when 25% of the items were off the grid instead of 14%:
+
+| Part | Share |
+| --- | --- |
+| Writing to clients, mostly the system call | 23% |
+| Pacing, detokenizing and timing | 17% |
+| Receiving frames, a fifth of it the emulator's timer | 26% |
+| Sending frames | 4% |
+| The start and end of turns, and the log | 17% |
+| uvloop itself, the timed engine and the rest | 13% |
+
+`py-spy --nonblocking` put two thirds of its samples outside any callback, and was of no use. `perf` shows 55% interpreter and 28% kernel.
+
+### Rivals for the first two rows
+
+`python -m benchmarks.alternatives.token_writers`: 1,800 loopback streams of 10 tokens a second, three runs on a busy machine. Cores:
+
+| Variant | Event loop | In all | With HTTPS: event loop | In all |
+| --- | --- | --- | --- | --- |
+| **The loop does everything** | 0.27-0.32 | 0.27-0.32 | 0.38-0.50 | 0.38-0.50 |
+| A kernel without the GIL writes | 0.15-0.19 | 0.29-0.33 | 0.24-0.30 | 0.36-0.46 |
+| That kernel also paces, from a table of events | 0.02 | 0.17 | No TLS | |
+| A gateway process writes | 0.15-0.16 | 0.33-0.35 | 0.13-0.15 | 0.40-0.48 |
+| A gateway process paces and writes | 0.02 | 0.29-0.36 | 0.02 | 0.41-0.51 |
+
+None is in the product. Even the best leaves about 0.45 of a core, because frames and turns remain. The two that only write gain about 0.13, and must share each
+socket with aiohttp. The two that pace need the stop strings and all three event formats again, in a kernel or across a process boundary.
+
+**What would meet the aim** is a whole entry process: HTTP, routing and the relay's connections, with no engine and no log shards. By the shares above, the
+node's own loop would keep about 0.15. Until then, a site with this share needs more nodes, or a load balancer that spreads its clients over the zone.
+
+### A turn
+
+With replies of 15 tokens among eight nodes, the measured node took about 11 ms per turn as entry node, home and two replicas together. Frames were a third of it
+(receiving 21%, sending 10%), the proposer and its broadcasts 11%, the home 11%, HTTP 11%, the replica 9%, and uvloop itself 13%. No function had over 7%,
+so only fewer messages per turn would help.
+
+### Copies within a site
+
+Event loop ms per MB, for calls of 2 MiB on loopback, two to four runs each:
+
+| Fragment | Sender | Receiver |
+| --- | --- | --- |
+| 60 KB, paced to 10 Gbit/s | 1.6-2.1 | 1.3-3.4 |
+| **120 KiB** | 1.5 | 1.5-3.4 |
+| 256 KiB | 1.4-1.7 | 1.4-3.2 |
+| 1 MiB | 3.5-4.2 | 2.9-3.7 |
+
+I expected whole payloads to be cheapest, and they are the worst. The receiver's low values had glibc's mmap and trim thresholds raised, so its
+cost is largely page faults. The larger fragments also ran with a larger `TCP_NOTSENT_LOWAT`, which alone changed nothing. Virtual machines showed about
+10 ms per MB, which this does not explain. Taking copies off the loop would.

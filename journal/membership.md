@@ -51,3 +51,22 @@ would trade detection time for it in proportion.
 
 The simulation found that a newly selected neighbor was reported dead before its first heartbeat. A
 link now counts as failed only after a full timeout.
+
+## Failure detection under load
+
+At 8a7cc97, 172 one-core nodes that started together on 28 cores were not ready after six minutes, with 385,812 liveness changes. A late heartbeat
+caused a flood and new handshakes, which made more heartbeats late. Four changes followed Lifeguard and BGP's flap damping: timeouts that grow with both
+ends' event loop delay, a hold time for flapping links, coalesced changes, and a limit on handshakes. They were not measured one by one.
+
+`python -m benchmarks.simultaneous_start`, on 28 cores of a quiet machine, **one run each**:
+
+| | Ready, s | Core-seconds | Liveness changes (at least 29,412) | Refused expert connections | Busy cores in the next 10 s |
+| --- | --- | --- | --- | --- | --- |
+| Without them | 106 | 2,622 | 104,120 | 4,967 | 16.0 |
+| With them | 76 | 1,902 | 35,983 | 176 | 12.8 |
+
+The control did not collapse as 8a7cc97 had. It ran on another machine, and already had the choice of an expert node per request, so the cause is unknown.
+
+- A handshake keeps its slot for only 20 ms plus the allowance. With slots that last for the handshake, four connections to a silent site would block all others.
+- Only a link's announcement is damped, and its two ends use it at once. A small cluster, whose nodes are all neighbors, is thus unaffected.
+- A start still contacts every node with which it shares a log shard, which at 1,024 shards and five replicas is about half of them.

@@ -92,3 +92,20 @@ to use the tenfold throttle, most with a second fault. No run had a violation.
 | CPU time | 38,507 | 22 | Often found only at a later check, or not at all |
 | Bounded by its running time | 20,015 | 18 | 9 of 10 found, 3 at the first check |
 | **On the main thread** | 20,021 | 16 | 9 of 9 found, all at the first check |
+
+## Late timers instead of a probe
+
+The speed test above spun on every core for 0.3 s whenever timers were 3 ms late, and made peers spin too. On virtual machines that happened every 10-30 s on
+ordinary nodes, and a start of 172 nodes ran it 826 times. It is deleted.
+
+| Signal | Objection |
+| --- | --- |
+| The event loop's delay, against its neighbors' | A node that runs 1 ms in 10 has a delay of under 10 ms while it is idle. The busiest entry node has more, and must not be shed for being busy |
+| Steal time from `/proc/stat` | It misses quotas, other processes and stop signals |
+| **The share of randomly timed timers that are late, while usage is under a quarter** | Chosen. It estimates the share of time in which the process cannot run |
+
+Only the last was built. The threshold of 0.72 lies between the audit's two duty cycles, which stop a node for 57% and 90% of the time. The cluster tests of a
+throttled node and of a throttled cluster pass unchanged. **It has not run on virtual machines,** where wakeups of an idle vCPU may also be over 1 ms late.
+
+A node that loses half of its time is not slow, so it still passes `/health` and spoils the turns that enter there. Shedding and the limiter of a saturated node
+remain, because the audit's checks of a starved node need their refusals.

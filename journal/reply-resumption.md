@@ -1,0 +1,45 @@
+# A reply that survives a break
+
+## Problem
+
+A reply lived in one connection. A client that reconnected every 10 s never finished a 20 s reply, a home's crash gave 15 s of silence, and a link
+that dropped for 0.1 s stalled streams for 9 s. Each break decoded the reply again from its start.
+
+## Design
+
+A reply is a function of its request, so its tokens are a cache that any node can check. Each kind of break uses the nearest copy.
+
+| Break | Copy | Cost |
+| --- | --- | --- |
+| The link between entry node and home is reset | The running turn, which outlives its connection by 2 s | A handshake and a quorum read. The jitter buffer covers them |
+| The client or its entry node leaves | The engine's samples and state hashes, for 60 s | One row |
+| The home is lost or has hung | The entry node's tokens | One prefill of them |
+| A node that is both is lost | The mirror's tokens, up to 0.5 s old | The same |
+
+- **Every attempt streams from token 0.** I had planned to rejoin at an offset. But a reply's ids are a few hundred bytes, and comparing the
+  repeated ones finds a faulty home.
+- **The pause is in the engine,** keyed by the whole `GenerationRequest`. My first plan kept the tokens at the home, and passed them as forced tokens.
+  That recomputes every row for its state hash, an estimated 0.6 s for 2,000 tokens, and needs its own rules for equality and deletion.
+- **A hung worker leaves the node running.** Exiting would let a supervisor restart it, but the thread may only be stopped or paging, and the node's log
+  replicas and relays still work.
+- **A stream fails after 1.5 s of silence,** when its peer counts as unreachable. Other calls still wait 3 s.
+
+## Measurements
+
+Single runs on three small sites.
+
+| Case | Before | After |
+| --- | --- | --- |
+| A client reconnects every 6 s, at alternating nodes | Never finishes | Four attempts; 500 tokens decoded for a reply of 500 |
+| The home is killed after 500 tokens | All are decoded again | 0.4 s without text; 49 tokens decoded |
+| A worker thread is stopped | Silent and healthy | The stream completes elsewhere; `/health` is 503 |
+
+## What I missed
+
+In an overloaded run ([token-pacing.md](token-pacing.md#on-a-cluster)), the median wait for new text after a disconnect was 0.15-0.26 s in three of six runs, and 11-17 s
+in the others. By reading, the retry was refused like any new turn. A resumed reply now has the highest load limit. That has a unit test, but no new run.
+
+## Not covered
+
+The loss of a whole site that is both entry and home, and the crash of such a node without a mirror, decode the reply again. So does an
+OpenAI request without a key, whose retry cannot be recognized.
