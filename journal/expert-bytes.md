@@ -20,7 +20,7 @@ Bits are per partial sum, on 600 tokens of text in frames of 40 rows.
 | Subtracting each channel's mean | 15.89 against 15.93. Nothing |
 | Coding the int8 inputs | They have 7.7 bits of entropy. Nothing |
 | **Sending only a row's used calls** | 6 bytes per call instead of 12 per row: about 5% of the requests |
-| **Segments at the home's own site** | Their KV, about 9% of the bytes on real machines, crosses no link ([parallel-prefill.md](parallel-prefill.md)) |
+| **Segments at the home's own site** | Their KV, most of the 9% of real machines' bytes that were neither requests nor responses, crosses no link ([parallel-prefill.md](parallel-prefill.md)) |
 | Keeping experts that are chosen together at one site | 1.277 sends per row of a two-site layer on the fitted topics, but 1.311 on others, against 1.318 for a split by popularity. Not built |
 
 So the format is within 6% of its entropy. What remains is rejected drafts, 35% of the rows, which buy 2.3 tokens per pass. They already

@@ -62,3 +62,7 @@ the responses, and 0.3% in the run above, because a copy is sent only if the lat
 No choice helps when both candidates are slow, and the site holds only copies. Its callers' latency therefore still reaches the planner, but only to leave one
 site out of the plan, and no longer to keep dialogues away. The rule needs a delay of twice any other site's, so a busy group excludes nobody.
 An excluded site's delay falls to that of its probes, so it returns at a lower threshold.
+
+`slow-site-workload.toml` on six one-core sites at 25 dialogues per core, with the speed monitor disabled, in two runs of 90 s beside other jobs:
+the site's delay was 11-21 ms against about 1 for the others. It left the plan at the first round after 10 s and stayed out. Turns that neither entered nor
+lived there were 93% and 95% good, of under 100 each. Its own dialogues were 0% good, which placement cannot change. The slow site was never the coordinator.
