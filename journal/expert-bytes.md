@@ -23,7 +23,9 @@ Bits are per partial sum, on 600 tokens of text in frames of 40 rows.
 | **Segments at the home's own site** | Their KV, most of the 9% of real machines' bytes that were neither requests nor responses, crosses no link ([parallel-prefill.md](parallel-prefill.md)) |
 | Keeping experts that are chosen together at one site | 1.277 sends per row of a two-site layer on the fitted topics, but 1.311 on others, against 1.318 for a split by popularity. Not built |
 
-So the format is within 6% of its entropy. What remains is rejected drafts, 35% of the rows, which buy 2.3 tokens per pass. They already
+With equal prompts and one placement on five sites, the two format changes took a row from 5,860 to 5,574 bytes in frames of 60 rows, and from 5,833 to
+5,490 in frames of 256: 5-6%. Responses are within 6% of their entropy.
+What remains is rejected drafts, 35% of the rows, which buy 2.3 tokens per pass. They already
 fall as a link fills.
 
 ## Packets

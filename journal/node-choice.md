@@ -65,4 +65,5 @@ An excluded site's delay falls to that of its probes, so it returns at a lower t
 
 `slow-site-workload.toml` on six one-core sites at 25 dialogues per core, with the speed monitor disabled, in two runs of 90 s beside other jobs:
 the site's delay was 11-21 ms against about 1 for the others. It left the plan at the first round after 10 s and stayed out. Turns that neither entered nor
-lived there were 93% and 95% good, of under 100 each. Its own dialogues were 0% good, which placement cannot change. The slow site was never the coordinator.
+lived there were 93% and 95% good, of under 100 each. Its own dialogues were 0% good, which placement cannot change.
+In a third run the slow site was the coordinator. It excluded itself as soon, its experts had moved 15 s later, and those turns were 91% good.

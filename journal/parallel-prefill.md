@@ -85,6 +85,41 @@ and a dialogue that had moved there stayed. So it is a home only if no site meet
 cores serve only the log and standby copies. Moving a turn's decode there after its first token would avoid
 the late prefill, for at most 9% more capacity; that was not built.
 
+## The site's other nodes
+
+On 129 machines, messages over 1,000 tokens were 44-71% late. Every peer was at another site, so a copy of the context took a node's share of
+a link: about 170 ms at the mean context. The home's three siblings, on a free link, were not peers at all. They now are, and are tried first.
+
+**Idle engines.** Three 3-core nodes, four more sites, links of 3.5-6.5 ms and 750 Mbit/s, and equal segments. Median first token of three prompts, in ms:
+
+| Context | Message | Home alone | One sibling | Two |
+| --- | --- | --- | --- | --- |
+| 2,000 | 500 | 165 | 169 | 168 |
+| 2,000 | 4,000 | 201 | 199 | 204 |
+| 2,000 | 8,000 | 468 | 427 | 269 |
+| 12,000 | 2,000 | 202 | 202 | 204 |
+| 12,000 | 4,000 | 535 | 269 | 239 |
+| 12,000 | 8,000 | 1,040 | 921 | 481 |
+
+Compute hides behind the wait for experts, as the estimate assumes. It ignored that a node has only 16 chunks in flight, and now counts a second wait
+beyond 4,096 tokens per node. A sibling's hop costs about 3 ms.
+
+**Under load.** Three sites of four one-core nodes, with stalls, at 70 dialogues per core, by the [method of rotating variants](node-choice.md#method).
+Work is estimated core-ms; an 8-core node is in the same position with eight times as much. Cells give the median first token, the share over 290 ms, and the count.
+
+| Variant | 200-400 of work | Over 400 | All turns late | KB per token, with the site's own |
+| --- | --- | --- | --- | --- |
+| Other sites only | 279, 35%, 17 | 608, 100%, 18 | 5.5% | 12.0 |
+| Siblings first | 257, 28%, 29 | 334, 77%, 13 | 4.8% | 13.8 |
+| **Siblings, up to an estimate of 400 ms instead of 270** | 229, 14%, 29 | 266, 43%, 7 | 2.4% | 13.4 |
+| Siblings whenever they gain, for seven times the splits | 212, 12%, 26 | 329, 72%, 18 | 3.6% | 24.9 |
+
+Siblings halve the longest prompts' wait. The differences among the last three rows are within the noise. The higher limit was kept for another reason too:
+with passes over 240 ms, no split could meet the lower one. Splitting eagerly doubles the bytes, because each sibling needs the whole context.
+A mirror already holds that context, so using it is the next step.
+
+A prompt's priority now falls with its duration on this node, not with its core-seconds. That is the same on two cores, and was not measured on eight.
+
 ## Wrong guesses
 
 - *A home that is late should always ask peers.* On 8-core machines the wait for experts dominated,

@@ -62,3 +62,6 @@ Each was switched off alone, by the method of [node-choice.md](node-choice.md#me
 
 Fusion gains about 3 ms on one core; a prototype gained 6 on two. The first draft costs about 3 ms of the first token and saves a fifth of the urgent passes.
 Slots this short cannot attribute a turn's slow gaps; the prototype halved them, from 2.6% to 1.2%.
+
+Eight cohorts on eight cores gained 11 ms per pass in the prototype, for 3-11% more CPU time. That was not measured again here. Nor was the end of the
+extra work between 0.7 and 0.9 utilization: these runs stayed below it.

@@ -58,6 +58,14 @@ def test_a_prompt_that_one_node_cannot_have_in_flight_is_split_however_fast_it_i
     assert [len(split_prefill(COSTS, 0, end, home, peers)) for end in (4000, 6000)] == [0, 1]
 
 
+@pytest.mark.parametrize(("work_s", "peer_count"), [(0.05, 0), (0.5, 1)])
+def test_a_site_whose_passes_are_slow_splits_only_a_long_prompt(work_s, peer_count):
+    home = HOME._replace(expert_wait_s=0.26)
+    peers = [PrefillNode(f"near-{index}", 1.0, 0.26, 0.0002, 1e-6) for index in range(3)]
+    end_position = find_end_position(5000, work_s)
+    assert len(split_prefill(COSTS, 5000, end_position, home, peers)) == peer_count
+
+
 def test_far_home_computes_only_the_last_token():
     far_home = HOME._replace(expert_wait_s=0.45)
     assert split_prefill(COSTS, 5000, 5100, far_home, PEERS) == (Segment("peer-0", 5000, 5099),)

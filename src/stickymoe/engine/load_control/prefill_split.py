@@ -19,6 +19,8 @@ MAX_CHUNK_S = 0.025
 _TARGET_LATENCY_S = 0.2
 _MAX_LATENCY_S = 0.27
 """A prompt that misses the SLO anyway must not take the priority of several nodes."""
+_MAX_SIBLING_LATENCY_S = 0.4
+"""Within a site a split loads no link, so it is worth a smaller chance of meeting the SLO."""
 _REMOTE_HOP_DELAY_S, _SIBLING_HOP_DELAY_S = 0.007, 0.003
 _MAX_PASS_TOKENS = MAX_CHUNKS_PER_SEQUENCE * MAX_BATCH_ROWS
 """A node has at most so many tokens of a prompt in flight. The next wait for the experts again."""
@@ -75,7 +77,7 @@ def split_prefill(
         nodes
         for last_nodes, candidates in (([home], siblings), ([home], peers), ([], peers))
         for nodes in _add_peers(last_nodes, candidates, estimate_latency_s)
-        if estimate_latency_s(nodes) <= _MAX_LATENCY_S
+        if estimate_latency_s(nodes) <= _get_max_latency_s(nodes)
     ]
     nodes = min([[home], *options], key=rank_nodes)
     duration_s = work_s / sum(node.speed for node in nodes)
@@ -88,6 +90,10 @@ def split_prefill(
             segments.append(Segment(node.name, start_position, start_position + token_count))
             start_position += token_count
     return tuple(segments)
+
+
+def _get_max_latency_s(nodes: list[PrefillNode]) -> float:
+    return _MAX_LATENCY_S if any(node.is_remote for node in nodes) else _MAX_SIBLING_LATENCY_S
 
 
 def _add_peers(
