@@ -49,7 +49,8 @@ Each row is one 60 s run per API with one seed, dialogue API → chat completion
 The token counts are the evidence; the times follow the machine's other load. With fake engines, a turn cost the event loops of five
 nodes 9.5 and 11.7 ms on the chat API, against 9.7 and 9.4.
 
-The audit found no violation in its plans `conversations` (519 turns), `shared-histories` (581) and `faults` (3,340 turns, 15 faults).
+The audit found no violation in its plans `deletions` (2,170 turns), `conversations` (519),
+`shared-histories` (581) and `faults` (3,340 turns, 15 faults).
 Its checks were adapted together with the code, so they are no independent record.
 
 ## Decisions on the way
@@ -76,3 +77,5 @@ Its checks were adapted together with the code, so they are no independent recor
 - A drained node keeps its cache as the new home's mirror. That copy matched the last checkpoint, so an entry node with a stale
   hint would have kept the conversation on the drained node. Only a primary cache now counts as resident.
 - The cache of a request that is still copying its prefix was a copy source itself, and the newest, so a third request found it empty.
+- A renaming ended the watch of the former key, and left that key in the spill manifest. The audit then found a deleted
+  dialogue in the cache of a stopped request whose id no client had received. Such a cache now checks its source every 10 s.
