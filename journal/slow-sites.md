@@ -104,8 +104,9 @@ ordinary nodes, and a start of 172 nodes ran it 826 times. It is deleted.
 | Steal time from `/proc/stat` | It misses quotas, other processes and stop signals |
 | **The share of randomly timed timers that are late, while usage is under a quarter** | Chosen. It estimates the share of time in which the process cannot run |
 
-Only the last was built. The threshold of 0.72 lies between the audit's two duty cycles, which stop a node for 57% and 90% of the time. The cluster tests of a
-throttled node and of a throttled cluster pass unchanged. **It has not run on virtual machines,** where wakeups of an idle vCPU may also be over 1 ms late.
+Only the last was built. Idle processes that were stopped for 6-46% of the time, as in the noisy scenario, had mean shares of 0.04-0.41. The audit's two
+duty cycles, 57% and 90%, gave 0.53 and 0.82-0.87. Averaged over 25 timers, the first peaked at 0.79 within a minute; over 50, at 0.70 in two. So the threshold
+is 0.75, over 50. The cluster tests of a throttled node and of a throttled cluster pass unchanged. **It has not run on virtual machines,** where wakeups of an idle vCPU may also be over 1 ms late.
 
 A node that loses half of its time is not slow, so it still passes `/health` and spoils the turns that enter there. Shedding and the limiter of a saturated node
 remain, because the audit's checks of a starved node need their refusals.

@@ -23,17 +23,17 @@ def run_samples(detector, duration_s, late_probability, usage=0.1, neighbors=HEA
 
 def test_a_starved_node_is_slow_until_it_has_been_healthy_for_a_while():
     detector = StarvationDetector()
-    run_samples(detector, 6, 0.85)
+    run_samples(detector, 10, 0.85)
     assert run_samples(detector, 60, 0.85) == {True}
     assert run_samples(detector, RECOVERY_DURATION_S, 0) == {True}
-    run_samples(detector, 3, 0)
+    run_samples(detector, 4, 0)
     assert not detector.is_slow
 
 
 @pytest.mark.parametrize(
     ("late_probability", "usage", "neighbors"),
     [
-        pytest.param(0.45, 0.1, HEALTHY_NEIGHBORS, id="moderate steal"),
+        pytest.param(0.55, 0.1, HEALTHY_NEIGHBORS, id="moderate steal"),
         pytest.param(1, 0.9, HEALTHY_NEIGHBORS, id="overload"),
         pytest.param(1, 0.1, (0.9, 0.6, 0.1), id="a shared machine"),
         pytest.param(1, 0.1, (0.0,), id="one neighbor"),

@@ -17,17 +17,17 @@ from stickymoe.transport.membership.service import Membership
 
 logger = logging.getLogger(__name__)
 
-SLOW_FRACTION, HEALTHY_FRACTION = 0.72, 0.4
+SLOW_FRACTION, HEALTHY_FRACTION = 0.75, 0.4
 RECOVERY_DURATION_S = 10.0
 MAX_STARVED_USAGE = 0.25
 """A process that uses more of its cores, or an event loop more of one, is not starved."""
 
 _MIN_LATENESS_S = 0.001
 _MIN_BACKLOG_LATENESS_S = 0.25
-_SAMPLE_WEIGHT, _BACKLOG_SAMPLE_WEIGHT = 0.04, 0.3
+_SAMPLE_WEIGHT, _BACKLOG_SAMPLE_WEIGHT = 0.02, 0.3
 _USAGE_WINDOW_S = 0.5
 _MIN_HEALTHY_NEIGHBOR_COUNT = 2
-_QUIET_INTERVAL_S, _ALERT_INTERVAL_S, _ALERT_FRACTION = 0.25, 0.06, 0.05
+_QUIET_INTERVAL_S, _ALERT_INTERVAL_S, _ALERT_FRACTION = 0.25, 0.06, 0.03
 
 
 class TimerSample(NamedTuple):
