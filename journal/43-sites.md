@@ -59,3 +59,8 @@ build came from one whose event loop lagged by 917 ms.
 - The slow-node detector logged 1,371 checks, each a spin on every core.
 - Mirrors do nothing for a starved *entry* node. Turns that entered at the site of the slowest machine were 4% good.
 - One node's spill files took 10.4 of 12 GiB at 80 per core, so mirrors will compete for space at 145.
+
+## Second set
+
+The first set left the question open. A second one also asks what mirrors and moves gain by themselves, which the simulation
+predicts but one machine with one-core nodes cannot confirm, and whether the new log and streams keep every history at this size.
