@@ -3,8 +3,8 @@
     python -m benchmarks.admission_simulation [--trigger NAME] [--timeout] [--set NAME=VALUE]
 
 Each trigger lasts 60 s. The good fraction from 120 to 180 s after it is compared with a control on
-the same schedule. The nodes are fitted to one metro of one-core nodes (journal/admission.md), so
-this ranks policies and predicts no capacity.
+the same schedule. The nodes are a rough model of one metro of one-core nodes (journal/admission.md),
+so this ranks policies and predicts no capacity.
 """
 
 import argparse
@@ -35,9 +35,9 @@ TRIGGERS = "none", "surge", "noisy-tenant", "straggler", "lost-node", "slow-netw
 HOME_COUNT, BLOCK_COUNT = 12, 2427
 LEAD_IN_S, TRIGGER_S, RECOVERY_S, WINDOW_S = 90, 60, 120, 60
 NETWORK_PASS_S, TOKENS_PER_PASS, PEER_FRACTION = 0.1, 2.3, 0.3
-TOKEN_S, POSITION_S, REFUSAL_S = 0.45e-3, 35e-9, 1e-3
+TOKEN_S, POSITION_S, REFUSAL_S = 0.9e-3, 60e-9, 1e-3
 MAX_INTERACTIVE_PREFILL_S, MIN_PREFILL_SHARE = 0.26, 0.12
-LATE_PROBABILITY_BY_GAP_S = (0.07, 0.09, 0.11, 0.13, 0.16), (0.0, 0.02, 0.1, 0.5, 1.0)
+LATE_PROBABILITY_BY_GAP_S = (0.07, 0.09, 0.11, 0.13, 0.16), (0.0, 0.03, 0.25, 0.6, 1.0)
 COSTS = TurnCosts(load_model("synthetic-small").config)
 
 
@@ -280,8 +280,8 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--trigger", choices=TRIGGERS, action="append")
-    parser.add_argument("--dialogues-per-core", type=int, default=140)
-    parser.add_argument("--load-factor", type=float, default=3.3, help="of a surge")
+    parser.add_argument("--dialogues-per-core", type=int, default=130)
+    parser.add_argument("--load-factor", type=float, default=3.75, help="of a surge")
     parser.add_argument("--timeout", action="store_true", help="clients stop retrying after 10 s")
     parser.add_argument("--set", action="append", default=[], help="a constant of admission.py")
     parser.add_argument("--seeds", type=int, default=3)
