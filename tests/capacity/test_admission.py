@@ -112,6 +112,15 @@ def test_a_tenant_under_its_share_is_admitted_while_the_other_is_refused():
     assert node.request(tenant="quiet") == Admitted()
 
 
+def test_a_large_tenant_leaves_headroom_while_a_small_one_is_active():
+    sample = Sample(pass_s=0.09, worker_utilization=0.9)
+    node = create_loaded_node(sample, tenant="noisy")
+    node.release(node.admit(tenant="quiet"))
+    assert isinstance(node.request(tenant="noisy"), Refused)
+    node.advance_time(30, sample)
+    assert node.request(tenant="noisy") == Admitted()
+
+
 def test_an_end_user_with_many_turns_is_refused_before_the_others():
     node = create_loaded_node(Sample(pass_s=0.09, worker_utilization=0.9), end_user="noisy")
     assert node.request(end_user="quiet") == Admitted()

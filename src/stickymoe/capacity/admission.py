@@ -5,6 +5,7 @@ is committed. It follows from the admitted turns and the last seconds' measureme
 refusal can cause another. A turn's own size does not count, so large turns are not refused more.
 """
 
+import math
 from collections import defaultdict
 
 from stickymoe.capacity.compute_load import ComputeLoad
@@ -17,7 +18,7 @@ from stickymoe.capacity.interface import (
     Sample,
     TurnControl,
 )
-from stickymoe.capacity.refusals import MIN_RETRY_AFTER_S, RefusalQueue
+from stickymoe.capacity.refusals import MAX_RETRY_AFTER_S, MIN_RETRY_AFTER_S, RefusalQueue
 from stickymoe.capacity.shares import Shares
 from stickymoe.capacity.turn_queue import MAX_WAIT_S, Lane, TurnQueue, get_lane
 
@@ -43,6 +44,7 @@ class Admission:
         self._load_refusals = RefusalQueue(_EXEMPT_FRACTION)
         # A background prefill is late in any case, so its retry loses nothing to a first attempt.
         self._lane_refusals = defaultdict[Lane, RefusalQueue](lambda: RefusalQueue(1.0))
+        self._small_tenant_time_s = -math.inf
         self._late_turns: set[Demand] = set()
         self._late_end_times_s: dict[str, float] = {}
 
@@ -82,7 +84,7 @@ class Admission:
             return self._admit_turn(demand, now_s)
         key = demand.key
         is_late = key in self._load_refusals or key in self._late_end_times_s
-        limit = self._get_load_limit(demand, is_late)
+        limit = self._choose_load_limit(demand, is_late, now_s)
         is_saturated = load > limit or self.queue.is_memory_wait_long(demand, now_s)
         is_exempt = self._load_refusals.is_exempt(key)
         if (is_saturated and not is_exempt) or self.turn_count >= self._max_turn_count:
@@ -127,14 +129,17 @@ class Admission:
             (kv_fraction / _MAX_KV_FRACTION, "KV memory"),
         )
 
-    def _get_load_limit(self, demand: Demand, is_late: bool) -> float:
+    def _choose_load_limit(self, demand: Demand, is_late: bool, now_s: float) -> float:
         if demand.is_resumed:  # Its user has read a part, and a refusal would stall the rest.
             return 1 + 2 * _LIMIT_STEP
         users = self._user_costs.get(demand.tenant)
         is_heavy_user = users is not None and users.is_over_share(demand.end_user)
         if self._tenant_costs.is_under_share(demand.tenant):
+            self._small_tenant_time_s = now_s
             return 1 + _LIMIT_STEP * (not is_heavy_user)
-        return 1 - _LIMIT_STEP * (is_late or is_heavy_user)
+        # At a load of 1 many streams have slow gaps, which a tenant must not impose on another.
+        has_small_tenant = now_s - self._small_tenant_time_s < MAX_RETRY_AFTER_S
+        return 1 - _LIMIT_STEP * ((is_late or is_heavy_user) + has_small_tenant)
 
     def _refuse_for_load(
         self, demand: Demand, load_ratio: float, resource: str, now_s: float
