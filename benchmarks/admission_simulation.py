@@ -3,7 +3,7 @@
     python -m benchmarks.admission_simulation [--trigger NAME] [--timeout] [--set NAME=VALUE]
 
 Each trigger lasts 60 s. The good fraction from 120 to 180 s after it is compared with a control on
-the same schedule. The nodes are a rough model of one metro of one-core nodes (journal/admission.md),
+the same schedule. The nodes are a rough model of a metro of one-core nodes (journal/admission.md),
 so this ranks policies and predicts no capacity.
 """
 

@@ -1,5 +1,7 @@
 # Overload
 
+These controllers have been replaced by [one admission model](admission.md).
+
 The first admission rule refused turns while the node was saturated and its token gap was over
 145 ms. The gap follows an admission seconds later, so the gate held nodes at a gap where most
 admitted turns missed the SLO.
