@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import functools
 import logging
+import os
 import time
 from collections.abc import Callable
 
@@ -31,7 +32,12 @@ from stickymoe.engine.parallel_prefill.server import SegmentServer
 from stickymoe.engine.paused_replies import PausedReplies
 from stickymoe.engine.step_loop.allocation import create_scheduler, create_workers
 from stickymoe.engine.step_loop.pacing import choose_buffer_ns
-from stickymoe.engine.watchdog import DECODE_TIMEOUT_S, WORKER_TIMEOUT_S, StallDetector
+from stickymoe.engine.watchdog import (
+    DECODE_TIMEOUT_S,
+    POLL_TIMEOUT_S,
+    WORKER_TIMEOUT_S,
+    StallDetector,
+)
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.kernels.packed_model import PackedModel
@@ -105,6 +111,7 @@ class Engine:
         self._reply_stalls = StallDetector[tuple[EngineGeneration, int | None]](
             DECODE_TIMEOUT_S, SAMPLE_INTERVAL_S
         )
+        self._long_polls = StallDetector[tuple[int, int]](POLL_TIMEOUT_S, SAMPLE_INTERVAL_S)
         self._is_hung = False
         self._node_name = config.name
         self._get_forecast = get_forecast
@@ -235,8 +242,10 @@ class Engine:
             task.exception()  # Nobody awaits an aborted generation.
 
     def _fail_stalled_generations(self) -> None:
-        steps = [(index, worker.step_ns) for index, worker in enumerate(self._workers)]
-        is_hung = bool(self._worker_stalls.find_stalled(step for step in steps if step[1]))
+        steps = [(index, item.step_ns) for index, item in enumerate(self._workers) if item.step_ns]
+        if self._long_polls.find_stalled(steps):
+            os.eventfd_write(self.dispatcher.exchange.wakeup_fd, 1)
+        is_hung = bool(self._worker_stalls.find_stalled(steps))
         if is_hung and not self._is_hung:
             logger.error("a worker thread has hung")
         self._is_hung = is_hung

@@ -8,6 +8,8 @@ StateT = TypeVar("StateT", bound=Hashable)
 
 WORKER_TIMEOUT_S = 5.0
 """A step takes milliseconds, and an idle worker that is not parked wakes every second."""
+POLL_TIMEOUT_S = 1.5
+"""The poller is then woken: its own timeout does not advance while a signal stops the process."""
 DECODE_TIMEOUT_S = 30.0
 """Longer than the expert exchange retries a call, after which the reply fails by itself."""
 

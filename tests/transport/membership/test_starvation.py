@@ -58,3 +58,11 @@ def test_a_backlog_is_found_in_five_samples_and_ends_with_one():
     assert detector.is_slow and detector.is_saturated
     run_samples(detector, 0.06, 1)
     assert detector.is_slow and not detector.is_saturated
+
+
+@pytest.mark.parametrize(("neighbor_usage", "expected"), [(0.28, False), (0.9, True)])
+def test_late_neighbors_are_healthy_only_if_they_get_their_cores(neighbor_usage, expected):
+    neighbor, detector = StarvationDetector(), StarvationDetector()
+    run_samples(neighbor, 20, 0.9, neighbor_usage)
+    run_samples(detector, 20, 0.9, 0.15, [neighbor.reported_fraction] * 3)
+    assert detector.is_slow == expected

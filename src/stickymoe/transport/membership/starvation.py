@@ -21,6 +21,8 @@ SLOW_FRACTION, HEALTHY_FRACTION = 0.75, 0.4
 RECOVERY_DURATION_S = 10.0
 MAX_STARVED_USAGE = 0.25
 """A process that uses more of its cores, or an event loop more of one, is not starved."""
+MIN_BUSY_USAGE = 0.75
+"""Below it, late timers may show a busy shared machine, so the node is no healthy neighbor."""
 
 _MIN_LATENESS_S = 0.001
 _MIN_BACKLOG_LATENESS_S = 0.25
@@ -43,6 +45,8 @@ class StarvationDetector:
 
     def __init__(self) -> None:
         self.starved_fraction = 0.0
+        self.reported_fraction = 0.0
+        """The same with `MIN_BUSY_USAGE`, for the neighbors' comparison."""
         self.is_slow = False
         self.is_saturated = False
         """Whether the node is starved, and its event loop has a backlog."""
@@ -51,12 +55,15 @@ class StarvationDetector:
 
     def record_sample(self, sample: TimerSample, neighbor_fractions: Collection[float]) -> None:
         self._usage += min(1.0, sample.duration_s / _USAGE_WINDOW_S) * (sample.usage - self._usage)
-        is_starved = sample.lateness_s > _MIN_LATENESS_S and self._usage < MAX_STARVED_USAGE
+        is_late = sample.lateness_s > _MIN_LATENESS_S
+        is_starved = is_late and self._usage < MAX_STARVED_USAGE
         has_backlog = is_starved and sample.lateness_s > _MIN_BACKLOG_LATENESS_S
         # A pause makes one timer late. A backlog makes samples rare, so each counts for more.
         is_lasting_backlog, self._had_backlog = has_backlog and self._had_backlog, has_backlog
         weight = _BACKLOG_SAMPLE_WEIGHT if is_lasting_backlog else _SAMPLE_WEIGHT
         self.starved_fraction += weight * (is_starved - self.starved_fraction)
+        is_delayed = is_late and self._usage < MIN_BUSY_USAGE
+        self.reported_fraction += weight * (is_delayed - self.reported_fraction)
         healthy_count = sum(fraction < HEALTHY_FRACTION for fraction in neighbor_fractions)
         is_outlier = healthy_count >= max(_MIN_HEALTHY_NEIGHBOR_COUNT, len(neighbor_fractions) / 2)
         is_healthy = self.starved_fraction < HEALTHY_FRACTION or not is_outlier
@@ -90,7 +97,7 @@ class StarvationMonitor:
         while True:
             sample, was_slow = await self._take_sample(), detector.is_slow
             detector.record_sample(sample, membership.list_starved_fractions())
-            membership.set_starved_fraction(detector.starved_fraction)
+            membership.set_starved_fraction(detector.reported_fraction)
             membership.is_saturated = detector.is_saturated
             membership.timer_error_s = sample.lateness_s
             if detector.is_slow != was_slow:
@@ -101,7 +108,7 @@ class StarvationMonitor:
                     logger.warning("node is slow")
 
     async def _take_sample(self) -> TimerSample:
-        is_alert = self._detector.starved_fraction > _ALERT_FRACTION
+        is_alert = self._detector.reported_fraction > _ALERT_FRACTION
         delay_s = random.uniform(0.5, 1.5) * (_ALERT_INTERVAL_S if is_alert else _QUIET_INTERVAL_S)
         start_s, process_s, loop_s = time.monotonic(), time.process_time(), time.thread_time()
         await self._timer.sleep_until(int((start_s + delay_s) * 1e9))
