@@ -42,7 +42,10 @@ from a member that had the late turn. The loss needs a quorum outside the new ma
 
 8a7cc97 ran on four sites with 16 clients that saved and deleted dialogues. One node was killed under that load, and the others 8 s
 later. `up` then upgraded and recovered the directory without a flag, and was ready after 17 s. All 691 dialogues were as the clients had been
-told, 199 of them deleted. This is one run. Files of format 1 were not checked after a kill, and no large log was timed.
+told, 199 of them deleted. This is one run, and no large log was timed.
+
+The stores of 4ef07f7 and 8a7cc97 also each made 12,000 random appends, purges and erasures, and were killed with their WAL in place
+(4 and 28 MB). After the upgrade, all 2,754 keys were as committed.
 
 ## Page size
 
@@ -87,5 +90,17 @@ A start after a crash still reads every head.
 | Replacing the log with its copy | The copy has every record that verifies. Lost ones make the shard incomplete. |
 | Deleting `turn-log.copy`, zeroing the WAL | Neither holds the only copy of an acknowledged write. |
 | Deleting a quarantined file | Its keys were merged and verified at all members, or the voters have them. |
-| Deleting an original | Only `upgrade --finish`, at a node that has caught up; `up` does so only after an upgrade that needed no flag. |
+| Deleting an original | Only `upgrade --finish`, at a node that has caught up; `up` does so only after an upgrade that needed no flag, and if no node has a second original. |
 | Erasing a moved shard | The map that removes the node follows the seal, or the verification of a recovery. |
+
+## A second reader's review
+
+A reader who had not written the code followed every unlink, overwrite and purge. Each finding now has a test.
+
+| Finding | Fix |
+| --- | --- |
+| `upgrade` skipped the records that did not verify, and still marked its copy complete. With two such files, `recover` served a shorter history without a flag, and `up` then deleted the originals. | The copy counts as salvaged if any head or entry is missing or unused. No file of the three fixtures (36), nor the two above, is marked. |
+| `up` deleted all originals, but `upgrade` converts only a node's last one. | With a second original, `up` leaves all to `upgrade --finish`. |
+| `upgrade --finish PATH` ignored a path that was no directory, and deleted the originals of the default cluster. | The path is used, or refused. |
+| `recover --accept-data-loss` deleted the quarantined files of a dialogue whose copies were all damaged, with its intact turns. The comparison reads only keys that differ, so it had not seen the damage. | The copy phase reports such files, and they are kept. |
+| 4ef07f7 has its identity only in the WAL until the first checkpoint. A kill between the upgrade's two renames separated the file from that WAL, and it was then kept as unreadable. | A WAL that already has the original's name completes the rename. |

@@ -12,8 +12,9 @@ from stickymoe.client import ConnectionFailedError, NodeClient, create_session
 from stickymoe.cluster.process import start_child
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import write_json_file
+from stickymoe.schema import TurnRequest
 from tests.support.cluster import TIMEOUT_S
-from tests.support.configs import create_node_configs, create_topology
+from tests.support.configs import create_nearest_home_topology, create_node_configs
 from tests.support.waiting import wait_until
 
 SERVE_WITH_HOSTS_FILE = """
@@ -34,8 +35,9 @@ def count_accepted_connections(address, port):
     return sum(row[1] == endpoint and row[3] == TCP_ESTABLISHED for row in rows)
 
 
-async def test_peers_leave_a_fenced_process_for_its_replacement(tmp_path):
-    topology, hosts_path = create_topology(emulate_links=False), tmp_path / "hosts.json"
+async def test_fenced_process_loses_its_peers_and_drops_its_spilled_caches(tmp_path):
+    topology = create_nearest_home_topology(emulate_links=False)
+    hosts_path = tmp_path / "hosts.json"
     sites = tuple(replace(site, hosts=(f"{site.name}.test",)) for site in topology.sites)
     configs = create_node_configs(tmp_path, replace(topology, sites=sites))
     hosts = {site.hosts[0]: f"127.0.0.{octet}" for octet, site in enumerate(sites, 11)}
@@ -66,9 +68,17 @@ async def test_peers_leave_a_fenced_process_for_its_replacement(tmp_path):
         await asyncio.gather(*map(wait_until_ready, configs))
         expert_endpoint = old_address, moved.address.expert_port
         await wait_until(lambda: count_accepted_connections(*expert_endpoint), TIMEOUT_S)
+        async with create_session() as session:
+            url = f"http://{old_address}:{moved.address.http_port}"
+            client = NodeClient(session, url, load_cluster_file(tmp_path).api_key)
+            for index in range(8):
+                await client.put_turn(f"d{index}", 0, TurnRequest(message="hello", max_tokens=4))
+        spill_directory = tmp_path / old_address / "data" / "kv-cache"
+        await wait_until(lambda: any(spill_directory.iterdir()), TIMEOUT_S)
 
         hosts[moved.address.host] = "127.0.0.20"
         start_node(moved)
 
         await wait_until_ready(moved)
         await wait_until(lambda: not count_accepted_connections(*expert_endpoint), TIMEOUT_S)
+        await wait_until(lambda: not any(spill_directory.iterdir()), TIMEOUT_S)

@@ -85,7 +85,29 @@ async def test_documented_upgrade_steps(tmp_path):
         await cluster.wait_until_caught_up()
 
         assert "upgrade --finish" in run_admin_command(cluster, "status").stdout
+        other_path = tmp_path / "other-cluster"
+        assert_usage_error(
+            run_admin_command(cluster, "upgrade", "--finish", other_path), "does not exist"
+        )
         run_admin_command(cluster, "upgrade", "--finish").check_returncode()
         assert not [
             path for node in cluster.nodes for path in Path(node.data_dir).glob("*original*")
         ]
+
+
+def test_start_keeps_an_original_that_it_has_not_converted(tmp_path):
+    with tarfile.open(fixture.get_archive_path("5d0fafb")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    data_path, topology = Path("nodes/edge-2-0/data"), fixture.create_site_topology()
+    unconverted_path = tmp_path / "balanced" / data_path / "turn-log.original-1"
+    shutil.copy(tmp_path / "retire-step-1" / data_path / "turn-log.sqlite", unconverted_path)
+    messages = []
+
+    with (
+        lease_ports(count_ports(topology)) as base_port,
+        open_local_cluster(topology, tmp_path / "balanced", base_port) as local,
+    ):
+        local.start_cluster(messages.append)
+
+    assert "Recovered the turn log" in messages and "upgrade --finish" in messages[-1]
+    assert unconverted_path.exists()

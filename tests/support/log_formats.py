@@ -6,6 +6,7 @@ The archives of tests/upgrade have files that those releases wrote.
 import sqlite3
 import zlib
 from contextlib import closing
+from pathlib import Path
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -29,8 +30,11 @@ CREATE TABLE entries (
 """
 
 
-def convert_to_earlier_format(directory, format_version, recovery_epoch=0):
-    """Its `cluster_id` is the same in all clusters, as if it were a hash of their nodes."""
+def convert_to_earlier_format(directory, format_version, recovery_epoch=0, is_killed=False):
+    """Its `cluster_id` is the same in all clusters, as if it were a hash of their nodes.
+
+    With `is_killed`, every row is only in the WAL, as after a kill before the first checkpoint.
+    """
     log_file = LogFile(directory)
     with closing(log_file.open_store()) as store:
         keys = [key for key in store.iterate_keys() if not key.startswith(SHARD_MAP_KEY)]
@@ -50,7 +54,7 @@ def convert_to_earlier_format(directory, format_version, recovery_epoch=0):
     }
     identity = f"format_version={format_version} and model fingerprint={RELEASED_MODEL}".encode()
     encoded_map = msgspec.msgpack.encode([1, recovery_epoch, shard_map.locations, shards])
-    with closing(sqlite3.connect(log_file.path)) as database, database:
+    with closing(sqlite3.connect(log_file.path)) as database:
         database.executescript(_SCHEMA)
         row = zlib.compress(identity), zlib.compress(encoded_map)
         database.execute("INSERT INTO metadata VALUES (?, ?)", row)
@@ -66,3 +70,8 @@ def convert_to_earlier_format(directory, format_version, recovery_epoch=0):
             for entry_id, entry in enumerate(entries, head_id << 16):
                 row = entry_id, entry.parent_digest, entry.digest, entry.payload
                 database.execute("INSERT INTO entries VALUES (?, ?, ?, x'', ?)", row)
+        database.commit()
+        paths = [log_file.path, Path(f"{log_file.path}-wal")] if is_killed else []
+        contents = {path: path.read_bytes() for path in paths}
+    for path, data in contents.items():
+        path.write_bytes(data)

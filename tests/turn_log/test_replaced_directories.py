@@ -7,12 +7,13 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.errors import UnavailableError
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.directory_id import read_directory_id
+from tests.support.bit_flips import flip_bit
 from tests.support.log_cluster import LogNode
 from tests.support.log_histories import recover_cluster, start_joining_nodes
 from tests.support.waiting import wait_until
-from tests.turn_log.test_damage import KEY, save_on_all_replicas
+from tests.turn_log.test_damage import KEY, PAYLOADS, save_on_all_replicas
 
 TIMEOUT_S = 120
 
@@ -121,6 +122,24 @@ async def test_recovery_keeps_the_turns_that_only_the_moved_directories_have(clu
     await recover_cluster(cluster)
 
     assert (await survivor.read_dialogue(KEY)).payloads == [b"first", b"second"]
+
+
+async def test_recovery_keeps_the_quarantined_files_of_a_damaged_dialogue(cluster):
+    replicas = await save_on_all_replicas(cluster, KEY, PAYLOADS)
+    await cluster.stop()
+    await move_directories(cluster.nodes)
+    await cluster.stop()
+    paths = [node.config.data_dir / "turn-log.quarantined-1" for node in replicas]
+    for path in paths:
+        flip_bit(path, 8 * path.read_bytes().index(b"<second>"))
+    await start_joining_nodes(cluster.nodes)
+
+    with pytest.raises(UsageError, match="every copy of some turns is damaged"):
+        await recover_cluster(cluster)
+    findings = await recover_cluster(cluster, accept_data_loss=True)
+
+    assert all(b"<first>" in path.read_bytes() for path in paths)
+    assert "every copy of some turns is damaged" in findings[-1]
 
 
 @pytest.mark.parametrize("is_together", [False, True])

@@ -9,11 +9,12 @@ from pathlib import Path
 import pytest
 
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log.data_directory import LOG_FILE_NAME, ORIGINAL_FILE_PREFIX
+from stickymoe.turn_log.data_directory import FILE_SUFFIXES, LOG_FILE_NAME, ORIGINAL_FILE_PREFIX
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import LogIdentity, encode_identity, read_authority_id
 from stickymoe.turn_log.sqlite_pages import PageReader
 from stickymoe.turn_log.upgrade import upgrade_log
+from tests.support.bit_flips import flip_bit
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.disks import limit_file_size
 from tests.support.log_cluster import LogCluster
@@ -30,6 +31,7 @@ from tests.support.log_stores import write_payload
 
 KEYS = [f"tenant/{index}" for index in range(8)]
 OWN_TEXT, FOREIGN_TEXT = b"<production>", b"<staging>"
+SECOND_TEXT = b"<second>"
 ORIGINAL_NAME = f"{ORIGINAL_FILE_PREFIX}1"
 for_both_formats = pytest.mark.parametrize("format_version", [1, 2])
 
@@ -50,10 +52,10 @@ async def create_cluster(tmp_path):
         await cluster.stop()
 
 
-async def convert_cluster(cluster, *arguments):
+async def convert_cluster(cluster, format_version, **options):
     await cluster.stop()
     for node in cluster.nodes:
-        convert_to_earlier_format(node.config.data_dir, *arguments)
+        convert_to_earlier_format(node.config.data_dir, format_version, **options)
 
 
 def upgrade_node(node):
@@ -69,6 +71,11 @@ async def upgrade_and_start(cluster):
 async def assert_payloads(cluster, expected, keys=KEYS):
     for node, key in itertools.product(cluster.nodes, keys):
         assert (await node.read_dialogue(key)).payloads == expected
+
+
+def read_database(path):
+    paths = {suffix: Path(f"{path}{suffix}") for suffix in FILE_SUFFIXES}
+    return {suffix: item.read_bytes() for suffix, item in paths.items() if item.exists()}
 
 
 async def copy_logs(cluster, output_directory):
@@ -113,6 +120,62 @@ async def test_undecided_turn_needs_no_flag(create_cluster, format_version):
     await upgrade_and_start(cluster)
 
     assert await recover_cluster(cluster) == []
+
+
+@pytest.mark.parametrize("is_started_first", [False, True])
+async def test_turns_that_are_only_in_the_wal_are_upgraded(create_cluster, is_started_first):
+    cluster = await create_cluster(OWN_TEXT)
+    await delete_at_all_replicas(cluster, KEYS[:1])
+    await convert_cluster(cluster, 1, is_killed=True)
+    directory = cluster.nodes[0].config.data_dir
+    original = read_database(directory / LOG_FILE_NAME)
+    assert OWN_TEXT in original["-wal"] and OWN_TEXT not in original[""]
+    if is_started_first:
+        await start_joining_nodes(cluster.nodes)
+        await cluster.stop()
+
+    await upgrade_and_start(cluster)
+
+    assert await recover_cluster(cluster) == []
+    await assert_payloads(cluster, [OWN_TEXT], KEYS[1:])
+    assert (await cluster.nodes[0].read_dialogue(KEYS[0])).is_deleted
+    assert read_database(directory / ORIGINAL_NAME) == original
+    await cluster.nodes[0].log.recovery.finish_upgrade()
+    assert not list(directory.glob(f"{ORIGINAL_FILE_PREFIX}*"))
+
+
+def damage_original(node, target):
+    path, key = node.config.data_dir / LOG_FILE_NAME, KEYS[0].encode()
+    data = path.read_bytes()
+    offset = data.index(SECOND_TEXT if target == "entry" else key)
+    if target == "page of heads":
+        start = offset // 1024 * 1024
+        path.write_bytes(data[:start] + bytes(1024) + data[start + 1024 :])
+    else:
+        flip_bit(path, 8 * offset)
+
+
+@pytest.mark.parametrize("target", ["entry", "head", "purged head", "page of heads"])
+@pytest.mark.parametrize("damaged_count", [1, 2])
+async def test_damaged_original_does_not_count_as_complete(create_cluster, target, damaged_count):
+    """The two damaged files may have been the only ones with a saved turn or deletion."""
+    cluster = await create_cluster(OWN_TEXT)
+    await append_to_all_replicas(cluster, SECOND_TEXT, KEYS[:1])
+    if target == "purged head":
+        await delete_at_all_replicas(cluster, KEYS[:1])
+    await convert_cluster(cluster, 1)
+    for node in cluster.nodes[:damaged_count]:
+        damage_original(node, target)
+    await upgrade_and_start(cluster)
+
+    if damaged_count > 1:
+        with pytest.raises(UsageError, match=r"lack a quorum.*--accept-data-loss"):
+            await recover_cluster(cluster)
+    await recover_cluster(cluster, accept_data_loss=damaged_count > 1)
+
+    expected = [] if target == "purged head" else [OWN_TEXT, SECOND_TEXT]
+    await assert_payloads(cluster, expected, KEYS[:1])
+    await assert_payloads(cluster, [OWN_TEXT], KEYS[1:])
 
 
 async def test_nodes_that_started_before_the_upgrade_create_no_empty_log(create_cluster):
@@ -264,12 +327,12 @@ async def test_recovery_names_and_awaits_a_late_node(create_cluster):
 
 
 @pytest.fixture
-def earlier_log(tmp_path):
+def earlier_log(tmp_path, request):
     log_file = LogFile(tmp_path / "data", LogIdentity("authority", "node"))
     with closing(log_file.open_store()) as store:
         write_payload(store, "key", OWN_TEXT)
         store.commit()
-    convert_to_earlier_format(log_file.path.parent, 2)
+    convert_to_earlier_format(log_file.path.parent, *getattr(request, "param", [2]))
     return log_file
 
 
@@ -280,10 +343,13 @@ def finish_and_read(directory):
         return [entry.payload for entry in store.get_entries("key", 0)]
 
 
+@pytest.mark.parametrize(
+    "earlier_log", [(2,), (1, 0, True)], ids=["format 2", "format 1 with a WAL"], indirect=True
+)
 def test_upgrade_can_be_killed_at_any_step(earlier_log, tmp_path, monkeypatch):
     """Each image is the directory as a kill just before one of these calls would leave it."""
     directory, images = earlier_log.path.parent, []
-    original = earlier_log.path.read_bytes()
+    original = read_database(earlier_log.path)
 
     def record_images(function):
         def copy_and_call(*arguments, **options):
@@ -300,7 +366,7 @@ def test_upgrade_can_be_killed_at_any_step(earlier_log, tmp_path, monkeypatch):
     assert len(images) > 10
     for image in [*images, directory]:
         assert finish_and_read(image) == [OWN_TEXT]
-        assert (image / ORIGINAL_NAME).read_bytes() == original
+        assert read_database(image / ORIGINAL_NAME) == original
 
 
 @pytest.mark.parametrize("is_predicted", [False, True])

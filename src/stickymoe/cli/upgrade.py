@@ -26,7 +26,7 @@ def run_upgrade(
     from stickymoe.cluster.upgrade import upgrade_node
 
     if finish:
-        is_path_given = path != options.DEFAULT_DATA_DIRECTORY and path.is_dir()
+        is_path_given = path != options.DEFAULT_DATA_DIRECTORY
         asyncio.run(finish_upgrade(load_cluster_file(path if is_path_given else cluster_file)))
         typer.echo("The original logs are deleted")
         return

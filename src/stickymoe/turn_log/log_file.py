@@ -112,9 +112,12 @@ class LogFile:
             return
         if not self.path.exists():
             self._rename_corrupt_wal()  # A crash may have interrupted `rename_corrupt_file`.
-        if (identity := read_identity(self._corrupt_path)) is None:
+        identity = read_identity(self._corrupt_path)
+        # Format 1 may have its identity only in the WAL, which `rename_database` renames first.
+        renamed_wal_path = Path(f"{get_next_path(self._directory, ORIGINAL_FILE_PREFIX)}-wal")
+        if identity is None and not renamed_wal_path.exists():
             self._keep_unreadable_file(self._corrupt_path, "no page identifies it as a turn log")
-        elif identity.format_version < FORMAT_VERSION:
+        elif identity is None or identity.format_version < FORMAT_VERSION:
             path = rename_database(self._corrupt_path, ORIGINAL_FILE_PREFIX)
             logger.info("turn log of an earlier format is kept", extra={"path": str(path)})
         else:

@@ -127,11 +127,15 @@ def _decode_intact_head(row: Row) -> tuple[str, Head] | None:
     return None
 
 
-def copy_dialogue(key: str, head: Head, index: RowIndex, destination: SqliteStore) -> None:
-    """A shortened log has only decided entries, which are valid under any ballot."""
+def copy_dialogue(key: str, head: Head, index: RowIndex, destination: SqliteStore) -> int:
+    """Return the count of intact entries.
+
+    A shortened log has only decided entries, which are valid under any ballot.
+    """
     entries = index.read_intact_prefix(head)
     if len(entries) < head.length:
         if not entries:
-            return
+            return 0
         head = replace(head, length=len(entries), digest=entries[-1].digest)
     merge_suffix(destination, LogSuffix(key, head, 0, entries))
+    return len(entries)

@@ -93,10 +93,17 @@ def _convert_pages(
     shard_map, origin_ids = _read_metadata(log_file.path, pages, index, identity)
     _check_free_space(source_path, len(index.entry_positions))
     with log_file.open_copy(used_bytes=0) as copy:
+        intact_row_count, has_missing_entries = 0, False
         for key, head in _iterate_heads(pages, index):
             origin_ids.update((head.promised.incarnation, head.accepted.incarnation))
-            copy_dialogue(key, head, index, copy)
+            entry_count = copy_dialogue(key, head, index, copy)
+            intact_row_count += 1 + entry_count
+            has_missing_entries |= entry_count < head.length
         _freeze_copy(copy, shard_map, origin_ids - {0})
+        row_count = len(index.head_positions) + len(index.entry_positions)
+        if has_missing_entries or intact_row_count < row_count:
+            log_file.report_damage("the upgrade has copied only the records that verify")
+            copy.commit_metadata(copy.metadata.mark_salvaged())
         if source_path == log_file.path:
             log_file.rename_corrupt_file()
             log_file.classify_corrupt_file()

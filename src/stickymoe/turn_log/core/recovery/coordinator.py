@@ -15,7 +15,11 @@ from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.recovery import messages
 from stickymoe.turn_log.core.recovery.inventory import Inventory, SourceFile
 from stickymoe.turn_log.core.recovery.messages import MAIN_FILE, SEGMENT_COUNT, DiskSummary
-from stickymoe.turn_log.core.recovery.segments import RecoveryEnvironment, SegmentMerger
+from stickymoe.turn_log.core.recovery.segments import (
+    RecoveryEnvironment,
+    SegmentMerger,
+    describe_damage,
+)
 from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, Location, ShardMap
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 
@@ -94,7 +98,10 @@ class Recovery:
         self.progress.is_upgrade = inventory.is_upgrade
         kept_files = {*inventory.excluded_files, *comparison.unmerged, *comparison.damaged}
         await self._quarantine_files(attempt, inventory, kept_files)
-        await self._copy_merge(inventory, self._create_map(inventory, attempt))
+        damaged_files = await self._copy_merge(inventory, self._create_map(inventory, attempt))
+        if damaged_files - comparison.damaged:
+            self.progress.findings.append(describe_damage(damaged_files))
+        kept_files |= damaged_files
         merged_files = [file for file in inventory.files if file not in kept_files]
         await self._commit_timeline(attempt, merged_files)
 
@@ -205,8 +212,7 @@ class Recovery:
                 f"or another cluster: {_describe_counts(comparison.unconfirmed)}"
             )
         if comparison.damaged:
-            labels = ", ".join(sorted(file.label for file in comparison.damaged))
-            losses.append(f"every copy of some turns is damaged, in {labels}")
+            losses.append(describe_damage(comparison.damaged))
         self.progress.findings = conflicts + losses
         flags = ["--accept-conflicts"] if conflicts and not self._goal.accept_conflicts else []
         flags += ["--accept-data-loss"] if losses and not self._goal.accept_data_loss else []
@@ -226,7 +232,9 @@ class Recovery:
                 request = messages.Quarantine(attempt, names)
                 file.name = await self._environment.call(file.node, request)
 
-    async def _copy_merge(self, inventory: Inventory, shard_map: ShardMap) -> None:
+    async def _copy_merge(self, inventory: Inventory, shard_map: ShardMap) -> set[SourceFile]:
+        """Return the files with unreadable turns. The comparison reads only those that differ."""
+        damaged_files = set[SourceFile]()
         attempt, segments_per_shard = shard_map.timeline, SEGMENT_COUNT // shard_map.shard_count
         digests = {node: dict[int, int]() for node in self._goal.targets}
         for shard, replicas in shard_map.shards.items():
@@ -238,6 +246,7 @@ class Recovery:
             members = shard_map.shards[segment // segments_per_shard].members
             merger = SegmentMerger(self._environment, inventory, segment)
             digest = await merger.copy_keys(attempt, members, self._goal.accept_data_loss)
+            damaged_files.update(merger.damaged_files)
             for node in members:
                 digests[node][segment] = digest
 
@@ -245,6 +254,7 @@ class Recovery:
         await self._call_nodes(
             {node: messages.Verify(attempt, shard_map, digests[node]) for node in digests}
         )
+        return damaged_files
 
     async def _commit_timeline(self, attempt: int, merged_files: list[SourceFile]) -> None:
         self.progress.phase = "committing"

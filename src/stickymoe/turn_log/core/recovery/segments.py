@@ -150,10 +150,8 @@ class SegmentMerger:
                     [LogSuffix(log.key, merges[log.key].head, 0, log.entries) for _, log in page]
                 )
             if self.damaged_files and not may_lose_keys:
-                labels = ", ".join(sorted(file.label for file in self.damaged_files))
                 raise UsageError(
-                    f"every copy of some turns is damaged, in {labels}; "
-                    "give them up with --accept-data-loss"
+                    f"{describe_damage(self.damaged_files)}; give them up with --accept-data-loss"
                 )
             merges = self._merge_versions(merges)
         heads = dict.fromkeys(set[str]().union(*stored.values()), EMPTY_HEAD)
@@ -164,6 +162,11 @@ class SegmentMerger:
         return reduce(
             xor, (compute_head_checksum(key, item.head) for key, item in merges.items()), 0
         )
+
+
+def describe_damage(files: Iterable[SourceFile]) -> str:
+    labels = ", ".join(sorted(file.label for file in files))
+    return f"every copy of some turns is damaged, in {labels}"
 
 
 def _select_writes(stored: dict[str, Head], logs: list[LogSuffix]) -> list[LogSuffix]:
