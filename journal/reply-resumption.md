@@ -34,6 +34,15 @@ Single runs on three small sites.
 | The home is killed after 500 tokens | All are decoded again | 0.4 s without text; 49 tokens decoded |
 | A worker thread is stopped | Silent and healthy | The stream completes elsewhere; `/health` is 503 |
 
+On six one-core nodes with 400 dialogues, in one run of 45-60 s per case, with no violation:
+
+| Case | 8a7cc97, with 560 dialogues on another machine | Now |
+| --- | --- | --- |
+| One site's links drop for 0.1 s in every 10 | 73-87% good, against 95-99% | 98.7%, against 97.0% |
+| 30% of the turns disconnect, and retry from the start after 1 s | New text after 9-10 s at the median | 1.35 s; 1.49 at p95 |
+
+The aim was 1.3 s at p95. By reading, the entry node paced the repeated tokens, which takes three or four releases. It now sends them at once; that was not measured.
+
 ## What I missed
 
 In an overloaded run ([token-pacing.md](token-pacing.md#on-a-cluster)), the median wait for new text after a disconnect was 0.15-0.26 s in three of six runs, and 11-17 s

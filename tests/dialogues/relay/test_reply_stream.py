@@ -54,6 +54,12 @@ def test_the_first_token_and_the_end_are_not_paced():
     assert writes == [("a", 1), ("b", 1), ("cd", 2)]
 
 
+def test_the_tokens_of_a_paused_reply_are_not_paced_again():
+    stream, writes, _ = create_stream()
+    stream.handle_event(Tokens(0, list(b"a" * 100), is_paced=True))
+    assert writes == [("a" * 100, 100)]
+
+
 def test_a_saved_reply_replaces_the_buffer():
     stream, writes, timer = create_stream()
     stream.handle_event(Tokens(0, list(b"abc"), is_paced=True))

@@ -11,6 +11,7 @@ from stickymoe.dialogues.relay.pacer import ReleaseSchedule, SlotTimer, get_near
 from stickymoe.errors import InvalidRequestError, ServiceError, TurnConflictError, UnavailableError
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import ChatTokenizer
+from stickymoe.ticks import MAX_BUFFERED_TOKENS
 
 
 class ReplyStream:
@@ -101,7 +102,9 @@ class ReplyStream:
             self._decode_tokens(self.token_ids[self._decoded_count : self._skipped_count])
 
     def _release_or_buffer(self, is_paced: bool) -> None:
-        if not is_paced or self._timer is None:
+        # A client that retries from the start has read most of a long first batch already.
+        is_repeated = not self._decoded_count and len(self.token_ids) > MAX_BUFFERED_TOKENS
+        if not is_paced or is_repeated or self._timer is None:
             self._flush_tokens()
         elif not self._is_scheduled:
             slot = get_nearest_slot(time.monotonic_ns())
