@@ -108,8 +108,9 @@ Only the last was built. Idle processes that were stopped for 6-46% of the time,
 duty cycles, 57% and 90%, gave 0.53 and 0.82-0.87. Averaged over 25 timers, the first peaked at 0.79 within a minute; over 50, at 0.70 in two. So the threshold
 is 0.75, over 50. The cluster tests of a throttled node and of a throttled cluster pass unchanged. **It has not run on virtual machines,** where wakeups of an idle vCPU may also be over 1 ms late.
 
-Two faults followed. With eight nodes on two CPUs, the four that used under a quarter of a core became slow: the others, at 21-28%, reported no starvation
-and counted as healthy. A neighbor's report now ignores late timers only above a usage of three quarters. And the slower detection exposed a false alarm of
+Three faults followed. With eight nodes on two CPUs, the four that used under a quarter of a core became slow: the others, at 21-28%, reported no starvation
+and counted as healthy. A neighbor's report now ignores late timers only above a usage of three quarters. With 600 clients on seven such nodes, 49 requests then got 503
+from a saturated node, so only a slow node can now be saturated. And the slower detection exposed a false alarm of
 the engine's watchdog: stop signals stretch the idle poller's timeout of 1 s to 10, so it is now woken before it is judged.
 
 A node that loses half of its time is not slow, so it still passes `/health` and spoils the turns that enter there. Shedding and the limiter of a saturated node

@@ -66,3 +66,10 @@ def test_late_neighbors_are_healthy_only_if_they_get_their_cores(neighbor_usage,
     run_samples(neighbor, 20, 0.9, neighbor_usage)
     run_samples(detector, 20, 0.9, 0.15, [neighbor.reported_fraction] * 3)
     assert detector.is_slow == expected
+
+
+def test_a_backlog_on_a_shared_machine_refuses_no_request():
+    detector = StarvationDetector()
+    for _ in range(20):
+        detector.record_sample(TimerSample(2, 2, 0.1), (0.9, 0.9, 0.9))
+    assert not (detector.is_slow or detector.is_saturated)

@@ -49,7 +49,7 @@ class StarvationDetector:
         """The same with `MIN_BUSY_USAGE`, for the neighbors' comparison."""
         self.is_slow = False
         self.is_saturated = False
-        """Whether the node is starved, and its event loop has a backlog."""
+        """Whether the node is slow, and its event loop has a backlog."""
         self._usage = self._healthy_s = 0.0
         self._had_backlog = False
 
@@ -72,7 +72,7 @@ class StarvationDetector:
             self.is_slow = True
         elif self._healthy_s >= RECOVERY_DURATION_S:
             self.is_slow = False
-        self.is_saturated = has_backlog and (self.is_slow or self.starved_fraction > SLOW_FRACTION)
+        self.is_saturated = has_backlog and self.is_slow
 
 
 class StarvationMonitor:
