@@ -6,6 +6,7 @@ import os
 import pytest
 
 from stickymoe.cluster.process import limit_blas_threads
+from tests.support.cpus import lease_cpus
 from tests.support.file_order import compute_sort_key
 from tests.support.ports import open_port_scope
 
@@ -17,6 +18,13 @@ limit_blas_threads()
 @pytest.fixture(autouse=True)
 def port_scope():
     with open_port_scope():
+        yield
+
+
+@pytest.fixture
+def leased_cpus():
+    """For tests of a command that pins its nodes."""
+    with lease_cpus():
         yield
 
 

@@ -80,6 +80,7 @@ def test_capacity_search_reports_every_measure(tmp_path, cluster):
     assert "nodes are not confined to their cores" in report["run"]["contract_deviations"]
 
 
+@pytest.mark.usefixtures("leased_cpus")
 def test_the_short_run_starts_its_own_cluster(tmp_path):
     topology = create_topology(3)
     _, *bench_arguments = build_arguments(tmp_path, cluster_file=None)

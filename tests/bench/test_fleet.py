@@ -116,6 +116,7 @@ def run_step(tmp_path):
         machine.Machine(index, tmp_path / f"root-{index}", tmp_path, 60).stop_processes()
 
 
+@pytest.mark.usefixtures("leased_cpus")
 def test_two_builds_alternate_and_run_loads_and_a_fault(run_step, tmp_path):
     (tmp_path / "flat.toml").write_text(WORKLOAD)
     (tmp_path / "loss.toml").write_text(WORKLOAD + FAULT)

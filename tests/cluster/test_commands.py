@@ -136,6 +136,7 @@ async def test_running_nodes_apply_added_and_revoked_keys(cluster):
         assert (await client.put_turn("rotated", 1, request)).index == 1
 
 
+@pytest.mark.usefixtures("leased_cpus")
 def test_demo_verifies_its_replies_and_removes_its_files(tmp_path):
     environment = os.environ | {"TMPDIR": str(tmp_path)}
     result = run_command("demo", "--base-port", reserve_ports(21), cwd=tmp_path, env=environment)

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from tests.support.cluster import TIMEOUT_S
 from tests.support.commands import run_command, write_topology_file
 from tests.support.configs import count_ports, create_topology
@@ -14,6 +16,7 @@ del connection._TCP_NOTSENT_LOWAT
 """
 
 
+@pytest.mark.usefixtures("leased_cpus")
 def test_up_names_an_exception_that_prevents_peer_connections(tmp_path):
     topology = create_topology()
     (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)

@@ -123,6 +123,7 @@ async def test_a_site_change_is_checked_and_its_cluster_can_start_empty(tmp_path
         assert_usage_error(run_rebalance("--retire=edge-3"), "retired site edge-4")
 
 
+@pytest.mark.usefixtures("leased_cpus")
 async def test_up_keeps_its_nodes_when_its_output_is_closed(tmp_path):
     options = create_options(tmp_path, create_topology(), reserve_ports(9))
     process = start_child(build_command("up", *options), subprocess.PIPE, subprocess.STDOUT)

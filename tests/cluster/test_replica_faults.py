@@ -153,6 +153,7 @@ done
 """
 
 
+@pytest.mark.usefixtures("leased_cpus")
 def test_up_reopens_a_cluster_on_a_file_system_without_free_blocks(tmp_path):
     unshare = ["env", "unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "mount", "-t", "tmpfs", "tmpfs", tmp_path]).returncode:

@@ -65,6 +65,7 @@ def find_processes(root):
     return pids
 
 
+@pytest.mark.usefixtures("leased_cpus")
 async def test_up_serves_stops_and_reopens_its_data(arguments, root):
     async with create_session() as session:
         async with run_up(arguments, root) as (process, cluster):
@@ -96,6 +97,7 @@ async def test_up_serves_stops_and_reopens_its_data(arguments, root):
             assert (await client.get_dialogue("saved")).turns[0].reply == turn.reply
 
 
+@pytest.mark.usefixtures("leased_cpus")
 async def test_dead_node_is_reported_and_its_manual_restart_stops_with_up(arguments, root):
     async with run_up(arguments, root) as (process, cluster):
         killed_node, paused_node, _ = cluster.nodes
@@ -114,6 +116,7 @@ async def test_dead_node_is_reported_and_its_manual_restart_stops_with_up(argume
         assert not find_processes(root)
 
 
+@pytest.mark.usefixtures("leased_cpus")
 async def test_killing_up_kills_its_nodes(arguments, root):
     async with run_up(arguments, root) as (process, cluster):
         assert len(find_processes(root)) == len(cluster.nodes) + 1
