@@ -47,7 +47,7 @@ def _is_healthy(status: NodeStatus, required_names: set[str]) -> bool:
         and status["forecast"] is not None
         and not status.get("unconnected_expert_nodes")
         and not status.get("key_reload_error")
-        and not status["turn_log"].get("needs_recovery")
+        and not status.get("turn_log", {}).get("needs_recovery")
         and not _find_unknown_holders(status)
     )
 
