@@ -104,3 +104,23 @@ A reader who had not written the code followed every unlink, overwrite and purge
 | `upgrade --finish PATH` ignored a path that was no directory, and deleted the originals of the default cluster. | The path is used, or refused. |
 | `recover --accept-data-loss` deleted the quarantined files of a dialogue whose copies were all damaged, with its intact turns. The comparison reads only keys that differ, so it had not seen the damage. | The copy phase reports such files, and they are kept. |
 | 4ef07f7 has its identity only in the WAL until the first checkpoint. A kill between the upgrade's two renames separated the file from that WAL, and it was then kept as unreadable. | A WAL that already has the original's name completes the rename. |
+
+An audit with 8 nodes on 2 CPUs also showed that 1.6 s of silence from one node failed a recovery, in that case after its commit was
+decided. The message then asked for a second outage. The requests were already idempotent, so the coordinator now repeats them.
+
+## Reproductions after the redesign
+
+Each ran once, without its control, two at a time on two CPUs. None shows its bug.
+
+| Script | Result |
+| --- | --- |
+| `delayed_registration_fences_node` | The only process stays ready, and saves a turn. |
+| `fenced_process_sweeps` | 0 of 30 dialogues deleted. |
+| `interrupted_delete_keeps_text` | 0 of 12 deleted dialogues keep text. The script itself no longer finds even live text, which is now compressed. A copy that searches with `append_decompressed_text` finds three copies of each live dialogue, and none of a deleted one. |
+| `transient_read_error_erases_log` | 0 of 40 lost (default mode only). |
+| `data_directory_of_other_cluster` | The node refuses both backups; 0 of 60 lost. |
+| `unlinked_log_is_counted` | `disk failed`, and the turn gets 503. |
+| `stalled_disk_hangs_turns` | 4 of 4 turns complete. `status` still exited with 0 afterwards, so the run does not show that a stall is reported. |
+| `home_without_quorum` | 0 of 8 turns fail. |
+| `readers_livelock_dialogue` | 85 turns in 190 s against 86 without readers; longest stall 3 s, no 503. |
+| `read_burst_never_recovers` | 0 of 200 reads fail. |

@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.transport.rpc.methods import ConnectionLostError
+from stickymoe.turn_log.core.recovery import messages
 from stickymoe.turn_log.directory_id import read_directory_id
 from tests.support.bit_flips import flip_bit
 from tests.support.log_cluster import LogNode
@@ -140,6 +142,31 @@ async def test_recovery_keeps_the_quarantined_files_of_a_damaged_dialogue(cluste
 
     assert all(b"<first>" in path.read_bytes() for path in paths)
     assert "every copy of some turns is damaged" in findings[-1]
+
+
+async def test_recovery_repeats_the_requests_whose_responses_are_lost(cluster, monkeypatch):
+    replicas = await save_on_all_replicas(cluster, KEY, [b"first"])
+    await cluster.stop()
+    await move_directories(cluster.nodes)
+    transport, lost_calls = cluster.nodes[0].transport, set()
+    call_stream = transport.call_stream
+
+    async def lose_first_response(node, method, request, on_item):
+        response = await call_stream(node, method, request, on_item)
+        call = node, type(request)
+        is_repeatable = type(request) in messages.RESPONSE_TYPES.keys() - {messages.ListFiles}
+        if is_repeatable and call not in lost_calls:
+            lost_calls.add(call)
+            raise ConnectionLostError("the response was lost")
+        return response
+
+    monkeypatch.setattr(transport, "call_stream", lose_first_response)
+
+    await recover_cluster(cluster)
+
+    lost_types = {request_type for _, request_type in lost_calls}
+    assert lost_types >= {messages.Freeze, messages.WriteLogs, messages.Verify, messages.Commit}
+    assert (await replicas[0].read_dialogue(KEY)).payloads == [b"first"]
 
 
 @pytest.mark.parametrize("is_together", [False, True])

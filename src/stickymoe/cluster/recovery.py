@@ -40,7 +40,7 @@ async def recover_cluster(
             progress = status.progress
             if status.error is not None:
                 outcome = (
-                    "The log is frozen until this command succeeds"
+                    "Run this command again if `stickymoe status` shows a frozen log"
                     if progress.is_frozen
                     else "Nothing was changed"
                 )

@@ -12,7 +12,7 @@ from typing import Any, cast
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import ServiceError, UnavailableError, UsageError
-from stickymoe.transport.rpc.methods import Method
+from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import ResponseT
 from stickymoe.turn_log.core.recovery import messages
@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.25
 COMMIT_POLL_INTERVAL_S = 2.0
+RECONNECT_TIMEOUT_S = 15.0
 SALVAGE_TIMEOUT_S = 600.0
 POLLED_NODE_COUNT = 4
 
@@ -177,10 +178,24 @@ class RecoveryService:
         try:
             if node == self._name:
                 return cast(ResponseT, await self._serve_request(node, request))
-            method: Method[Any, ResponseT] = _METHODS[type(request)]
-            return await self._transport.call_stream(node, method, request, lambda _item: None)
+            return await self._call_peer(node, request)
         except ServiceError as error:
             raise UnavailableError(f"node {node} failed: {error.message}") from None
+
+    async def _call_peer(
+        self, node: str, request: messages.RecoveryRequest[ResponseT]
+    ) -> ResponseT:
+        """Repeat `request` after a lost connection. `ListFiles` reports a node that is down."""
+        method: Method[Any, ResponseT] = _METHODS[type(request)]
+        deadline_s = None
+        while True:
+            try:
+                return await self._transport.call_stream(node, method, request, lambda _item: None)
+            except PeerUnavailableError:
+                deadline_s = deadline_s or time.monotonic() + RECONNECT_TIMEOUT_S
+                if isinstance(request, messages.ListFiles) or time.monotonic() > deadline_s:
+                    raise
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def gather(self, awaitables: Iterable[Awaitable[ResultT]]) -> list[ResultT]:
         tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
