@@ -143,6 +143,8 @@ async def test_a_warm_home_streams_only_if_two_replicas_have_space(
         await home.put_turn("d", 0)
         full_stores = [node.log._worker.store for node in cluster.nodes[:full_count]]
         monkeypatch.setattr(SqliteStore, "is_full", property(lambda store: store in full_stores))
+        for node in cluster.nodes[:full_count]:  # A real `is_full` changes only during a batch.
+            await node.log._worker.run_job(lambda _replica: None)
         turn = home.put_turn("d", 1)
         if full_count == 1:
             await turn
