@@ -36,5 +36,6 @@ two candidates 0-10%, by sharing fewer writes, and copies 2%. Eight cohorts send
 
 On 129 machines, urgent passes were 2.6% of the passes but an estimated third of the frames, and only 12 ms faster than a cohort. With eight
 cohorts a new reply would wait about 11 ms for the next one. Replacing urgent passes by that is the next thing to measure; it needs a run large enough to resolve slow gaps.
+On slower cores, urgent passes were 35 ms faster than eight cohorts, so it may not pay.
 
 The emulator's fixed share of a link was left as it is. For Poisson arrivals it overstates a shared link's queue by the site's node count.

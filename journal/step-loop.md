@@ -63,5 +63,11 @@ Each was switched off alone, by the method of [node-choice.md](node-choice.md#me
 Fusion gains about 3 ms on one core; a prototype gained 6 on two. The first draft costs about 3 ms of the first token and saves a fifth of the urgent passes.
 Slots this short cannot attribute a turn's slow gaps; the prototype halved them, from 2.6% to 1.2%.
 
-Eight cohorts on eight cores gained 11 ms per pass in the prototype, for 3-11% more CPU time. That was not measured again here. Nor was the end of the
-extra work between 0.7 and 0.9 utilization: these runs stayed below it.
+**Eight cohorts** were timed on a machine of their own: three 8-core sites at 45 dialogues per core, with half the scenario's stalls, in alternating runs of 40 s.
+
+| Cohorts | Pass, ms | Median ms per token | CPU ms per token | Good |
+| --- | --- | --- | --- | --- |
+| Four | 193 (the host was busy), 168, 166 | 83, 70, 69 | 4.34, 4.04, 3.89 | 99.0-99.2% |
+| Eight | 150, 160, 154 | 61, 73, 64 | 3.93, 4.09, 4.22 | 99.0-99.5% |
+
+The end of the extra work between 0.7 and 0.9 utilization was not measured: every run stayed below it.
