@@ -19,6 +19,8 @@ SLOWEST_FILES = (
     "tests/upgrade/test_release_5d0fafb.py",
     "tests/upgrade/test_release_8a7cc97.py",
     "tests/faults/test_pitfalls.py",
+    "tests/placement/runtime/test_rebalancing.py",
+    "tests/cluster/test_cluster_reset.py",
     "tests/cluster/test_commands.py",
     "tests/cluster/test_deletion.py",
     "tests/cluster/test_replica_faults.py",
