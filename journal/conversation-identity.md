@@ -68,6 +68,7 @@ Its checks were adapted together with the code, so they are no independent recor
 | Confirming a `previous_response_id` | During the stream, before the append | Before the stream: three round trips and an fsync in the first token, and a flag that had to travel with each failover |
 | Key types | `DialogueKey` alone | A `CacheKey` too: a cache has its dialogue's name, so each engine call would only convert one to the other |
 | A running turn on a leaving node | Moves after 10 s, by a redirect that its entry node follows with the tokens so far | Failing it with `unavailable`: the entry node then excludes the whole site, and with it the mirror |
+| The id of a keyed request | The key's log, plus a tag of the request that reads and deletions check | The log's name alone: a stopped request's id reached the next request with its key. The end user in the name: no 409 across users, and no help without `user`. A claim in a second log: a second shard and an append per request |
 | Released keys | The rebuild after `recover` writes an alias under the derived id. Until it ends, a request converts its own key | 503 until the rebuild ends, or a hook in `upgrade`, which sees one node's shards |
 
 4ef07f7 stored only a request's digest under its key, and found the turn through the history index. Those keys get 409.

@@ -42,7 +42,7 @@ class SiteDisk:
     def has_turn(self, operation: Operation) -> bool:
         event = operation.event
         assert event is not None
-        turn = operation.dialogue_key, event.index, event.reply
+        turn = operation.log_key, event.index, event.reply
         if operation.method in OPENAI_METHODS:  # Their responses have no state digest.
             return turn in self._turns_without_digests
         return (*turn, event.state_digest) in self.turns
@@ -123,9 +123,7 @@ def list_completions(operations: Sequence[Operation]) -> list[Operation]:
 
 
 def list_deleted_keys(operations: Iterable[Operation]) -> set[str]:
-    return {
-        item.dialogue_key for item in operations if (item.method, item.outcome) == ("DELETE", "ok")
-    }
+    return {item.log_key for item in operations if (item.method, item.outcome) == ("DELETE", "ok")}
 
 
 def check_site_disk(
@@ -142,8 +140,8 @@ def check_site_disk(
     for item in completions:
         if not item.event or site not in item.event.saved_on or disk.has_turn(item):
             continue
-        is_damaged = was_corrupted and item.dialogue_key in disk.damaged_keys
-        has_moved = item.start_s < rebalance_end_s and disk.has_shard_moved(site, item.dialogue_key)
+        is_damaged = was_corrupted and item.log_key in disk.damaged_keys
+        has_moved = item.start_s < rebalance_end_s and disk.has_shard_moved(site, item.log_key)
         if not (is_damaged or has_moved):
             detail = f"index={item.index} has saved_on={item.event.saved_on}, but is not at {site}"
             yield Finding("not_durable", item.dialogue_key, detail)

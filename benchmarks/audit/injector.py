@@ -115,7 +115,7 @@ class FaultInjector:
         fault.end_s = time.monotonic()
 
     def read_disk(self, site: str, completions: list[Operation]) -> SiteDisk:
-        dialogue_keys = {item.dialogue_key for item in completions}
+        dialogue_keys = {item.log_key for item in completions}
         return read_site_disk(
             self.list_data_directories(site),
             dialogue_keys,

@@ -8,6 +8,7 @@ import msgspec
 
 from stickymoe.bench.history import Violation
 from stickymoe.cluster.keys import DEFAULT_TENANT
+from stickymoe.dialogues.storage.request_ids import parse_public_id
 from stickymoe.schema import CompleteEvent, Turn, TurnRequest
 
 FRESH_SEED = -1
@@ -62,6 +63,11 @@ class Operation(msgspec.Struct, omit_defaults=True):
     def dialogue_key(self) -> str:
         """The dialogue's key in the turn log. Tenants use the same ids on purpose."""
         return f"{self.tenant}/{self.dialogue_id}"
+
+    @property
+    def log_key(self) -> str:
+        """The dialogue's name on disk, which lacks the request tag of a keyed request's id."""
+        return f"{self.tenant}/{parse_public_id(self.dialogue_id)[0]}"
 
 
 class Fault(msgspec.Struct):

@@ -29,6 +29,7 @@ from stickymoe.dialogues.keys import (
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.records import count_content_bytes
+from stickymoe.dialogues.storage.request_ids import get_request_tag, parse_public_id
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.model.chat_input import to_chat_input
@@ -79,7 +80,7 @@ class DialogueRoutes:
 
     async def _put_turn(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
-        key, index = _parse_turn_path(request, tenant)
+        key, index, _ = await self._resolve_turn_path(request, tenant)
         body = decode_request(await read_body(request), TurnRequest)
         call = _create_call(tenant, key, index, body)
         if body.stream and body.resumable:
@@ -95,9 +96,11 @@ class DialogueRoutes:
 
     async def _get_turn(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
-        key, index = _parse_turn_path(request, tenant)
+        key, index, request_tag = await self._resolve_turn_path(request, tenant, True)
         query = decode_query(request.rel_url.raw_query_string, TurnQuery)
         call, complete = turn = await self._control.find_turn(key, index)
+        if index == 0 and request_tag not in (None, get_request_tag(call.origin.request_id)):
+            raise NotFoundError("turn 0 is neither saved nor running")
         if not query.stream:
             if complete is None:
                 raise NotFoundError(f"turn {index} is not saved yet: follow it with stream=true")
@@ -109,7 +112,7 @@ class DialogueRoutes:
 
     async def _cancel_turn(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
-        key, index = _parse_turn_path(request, tenant)
+        key, index, _ = await self._resolve_turn_path(request, tenant)
         body = decode_request(await read_body(request), CancelRequest)
         call = _create_call(tenant, key, index, body.request)
         call = replace(call, is_streamed=False, kept_token_count=body.keep_tokens)
@@ -151,18 +154,27 @@ class DialogueRoutes:
         await self._service.end_users.erase_dialogues(tenant, query.user)
         return web.Response(status=204)
 
+    async def _resolve_turn_path(
+        self, request: web.Request, tenant: Tenant, may_be_running: bool = False
+    ) -> tuple[DialogueKey, int, str | None]:
+        """Return the key, the index and the request tag. Raises NotFoundError for a wrong tag.
+
+        With `may_be_running`, the caller checks the tag for index 0.
+        """
+        public_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
+        index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
+        dialogue_id, request_tag = parse_public_id(public_id)
+        is_exempt = request_tag is None or (index == 0 and (may_be_running or not request_tag))
+        if not is_exempt and not await self._service.read_payloads(tenant, public_id):
+            raise NotFoundError(f"dialogue {public_id!r} does not exist")
+        return build_dialogue_key(tenant.name, dialogue_id), index, request_tag
+
 
 def _get_path_parameter(request: web.Request, name: str, pattern: re.Pattern[str]) -> str:
     value = request.match_info[name]
     if not pattern.fullmatch(value):
         raise InvalidRequestError(f"{name}={reprlib.repr(value)} must match {pattern.pattern}")
     return value
-
-
-def _parse_turn_path(request: web.Request, tenant: Tenant) -> tuple[DialogueKey, int]:
-    dialogue_id = _get_path_parameter(request, "id", DIALOGUE_ID_PATTERN)
-    index = int(_get_path_parameter(request, "index", INDEX_PATTERN))
-    return build_dialogue_key(tenant.name, dialogue_id), index
 
 
 def _create_call(tenant: Tenant, key: DialogueKey, index: int, body: TurnRequest) -> TurnCall:

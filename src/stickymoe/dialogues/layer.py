@@ -20,6 +20,7 @@ from stickymoe.dialogues.home.copy_names import CopyNames
 from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.standby import StandbyCaches
+from stickymoe.dialogues.home.turn_finder import RunningTurnFinder
 from stickymoe.dialogues.keys import (
     DialogueKey,
 )
@@ -101,12 +102,13 @@ class DialogueLayer:
         self._router = TurnRouter(
             self.home, self.balancer, self._hints, mirror_switch, self.shedder, turn_log, transport
         )
-        self._deleter = DialogueDeleter(self.home, transport)
+        finder = RunningTurnFinder(self.home, transport)
+        self._deleter = DialogueDeleter(self.home, finder, transport)
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
         self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
         self.chat_service = ChatService(self.service, codec, self._rebuilder)
-        self.turn_control = TurnControl(self.service, self.home, transport, tasks)
+        self.turn_control = TurnControl(self.service, self.home, finder, tasks)
         self.drainer = Drainer(
             self.home,
             self.balancer,

@@ -10,6 +10,7 @@ import pytest
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
 from stickymoe.dialogues.erasure.end_users import EndUserService
+from stickymoe.dialogues.home.turn_saver import TurnSaver
 from stickymoe.errors import UnavailableError
 from stickymoe.schema import Exchange, PageQuery
 from stickymoe.turn_log.service import DialogueLog
@@ -82,13 +83,18 @@ async def test_erasure_reaches_a_branch_of_one_that_was_saved_and_deleted_during
     node, sender = cluster.nodes[0], TurnSender("responses", is_streamed=False)
     first, branches = await sender.send(node, "secret", user="ann"), []
     delete, delete_if_length = DialogueDeleter.delete, DialogueLog.delete_if_length
+    index_dialogue, is_source_confirmed = TurnSaver._index_dialogue, asyncio.Event()
+
+    async def report_confirmation(*arguments):
+        await index_dialogue(*arguments)
+        is_source_confirmed.set()
 
     async def delete_after_start(deleter, key):
         if not branches:
             cluster.configure_engines(token_limit=1, forced_reply=b"yes")
             fields = {"previous_response_id": first.id, "instructions": "1"}
             branches.append(asyncio.create_task(sender.send(node, "next", **fields)))
-            await wait_until(lambda: find_streaming_turns(cluster))
+            await is_source_confirmed.wait()
         await delete(deleter, key)
 
     async def write_late_tombstone(view, length):
@@ -101,6 +107,7 @@ async def test_erasure_reaches_a_branch_of_one_that_was_saved_and_deleted_during
         return await delete_if_length(view, length)
 
     await cluster.wait_until_idle()
+    monkeypatch.setattr(TurnSaver, "_index_dialogue", report_confirmation)
     monkeypatch.setattr(DialogueDeleter, "delete", delete_after_start)
     monkeypatch.setattr(DialogueLog, "delete_if_length", write_late_tombstone)
     await cluster.nodes[2].client.erase_dialogues("ann")  # The home would know the saved turn.

@@ -6,6 +6,7 @@ import random
 import openai
 import pytest
 
+from stickymoe.dialogues.storage.request_ids import parse_public_id
 from stickymoe.errors import BusyError, NotFoundError, UnavailableError
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.dialogue_cluster import MODEL, verify_history
@@ -30,7 +31,8 @@ def encode_context(*texts, system=None):
 
 def get_last_context(cluster, reply):
     requests = [request for node in cluster.nodes for request in node.engine.requests]
-    requests = [request for request in requests if request.cache_key.endswith(reply.dialogue_id)]
+    dialogue_id, _ = parse_public_id(reply.dialogue_id)
+    requests = [request for request in requests if request.cache_key.endswith(dialogue_id)]
     return max((request.prompt_token_ids.tolist() for request in requests), key=len)
 
 

@@ -40,8 +40,8 @@ async def test_alias_is_no_dialogue(cluster):
     await convert_claim(node, (await SENDER.send(node, HELLO)).dialogue_id)
     with pytest.raises(NotFoundError):
         await node.client.get_dialogue(alias_id)
-    for index in range(2):
-        with pytest.raises(TurnConflictError):
+    for index, error_type in enumerate((TurnConflictError, NotFoundError)):
+        with pytest.raises(error_type):
             await node.put_turn(alias_id, index)
     await node.dialogues._rebuilder._index_key(f"alice/{alias_id}")
     await node.dialogues.retention.delete_idle_dialogues(3600)
@@ -51,4 +51,4 @@ async def test_alias_is_no_dialogue(cluster):
 async def test_key_of_an_unsaved_request_is_free(cluster, is_released):
     await convert_claim(cluster.nodes[0], "ot" + "0" * 30, is_released)
     reply = await SENDER.send(cluster.nodes[1], HELLO, headers=KEY)
-    assert reply.dialogue_id == derive_dialogue_id(CLAIM_KEY)
+    assert reply.dialogue_id.startswith(derive_dialogue_id(CLAIM_KEY))

@@ -2,6 +2,7 @@
 
 import pytest
 
+from stickymoe.dialogues.storage.request_ids import parse_public_id
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import build_messages
 
@@ -31,7 +32,7 @@ async def test_request_takes_two_operations_on_its_own_log(cluster, sender, oper
 async def test_keyed_request_needs_only_its_own_log(cluster, sender, operations):
     headers = {"Idempotency-Key": "key"}
     reply = await sender.send(cluster.nodes[0], build_messages("hello"), headers=headers)
-    assert operations == [f"alice/{reply.dialogue_id}"] * 3
+    assert operations == [f"alice/{parse_public_id(reply.dialogue_id)[0]}"] * 3
 
 
 async def test_dialogue_api_writes_no_index_record(cluster, operations):

@@ -14,7 +14,7 @@ from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.entry.chat_service import ChatCall
 from stickymoe.dialogues.home.running_turn import KEEP_ALIVE_INTERVAL_S
 from stickymoe.dialogues.messages import TextSink
-from stickymoe.dialogues.storage.request_ids import Position
+from stickymoe.dialogues.storage.request_ids import Position, build_public_id
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent, ErrorDetail
 
@@ -42,8 +42,9 @@ class ReplyEncoder(Protocol):
     def encode_error(self, detail: ErrorDetail) -> bytes: ...
 
 
-def build_position_headers(position: Position) -> dict[str, str]:
-    return {"X-Dialogue-Id": position.dialogue_id, "X-Turn-Index": str(position.turn_index)}
+def build_position_headers(position: Position, request_tag: str) -> dict[str, str]:
+    public_id = build_public_id(position.dialogue_id, request_tag)
+    return {"X-Dialogue-Id": public_id, "X-Turn-Index": str(position.turn_index)}
 
 
 class ReplyWriter:
@@ -132,7 +133,7 @@ class ReplyWriter:
         return await stream.finish(text_events + self._encoder.encode_end(event))
 
     def _build_headers(self) -> dict[str, str]:
-        return build_position_headers(self._call.position)
+        return build_position_headers(self._call.position, self._call.request_tag)
 
     def _encode_text(self, text: str, token_count: int) -> bytes:
         if self._encoder is not None:

@@ -31,6 +31,7 @@ class ResponseEncoder:
         request_tag: str,
         starting_after: int = -1,
     ) -> None:
+        self.position, self.request_tag = position, request_tag
         turn_id = f"{position.dialogue_id}{request_tag}_{position.turn_index}"
         self._sequence_number = -1
         self._starting_after = starting_after

@@ -37,7 +37,7 @@ from stickymoe.dialogues.keys import (
 from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.dialogues.messages import TextSink
 from stickymoe.dialogues.storage.record_keys import compute_digest
-from stickymoe.dialogues.storage.request_ids import Position, get_request_tag
+from stickymoe.dialogues.storage.request_ids import build_public_id, get_request_tag
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import NotFoundError
 from stickymoe.lru import LruCache
@@ -108,9 +108,7 @@ class OpenAiRoutes:
         run_turn = partial(self._run_response, parameters)
         if parameters.background and not parameters.stream:
             event = await self._control.start_in_background(partial(run_turn, call))
-            return _create_json_response(
-                create_encoder(call.position, call.request_tag), call.position, event
-            )
+            return _create_json_response(create_encoder(call.position, call.request_tag), event)
         writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
         if not parameters.background:
             return await writer.send_reply(run_turn, parameters.stream)
@@ -132,24 +130,24 @@ class OpenAiRoutes:
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         tenant = authenticate_tenant(request, self._key_store)
         query = convert_fields(dict(request.query), ResponseQuery, is_strict=False)
-        position, turn, encoder = await self._find_response(request, tenant, query.starting_after)
+        turn, encoder = await self._find_response(request, tenant, query.starting_after)
         if not query.stream:
-            return _create_json_response(encoder, position, turn.complete)
+            return _create_json_response(encoder, turn.complete)
         follow_turn = partial(self._control.follow_turn, turn)
-        headers = build_position_headers(position)
+        headers = build_position_headers(encoder.position, encoder.request_tag)
         return await send_response_stream(request, headers, encoder, follow_turn)
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
         """Save the response with the tokens that it has now."""
         tenant = authenticate_tenant(request, self._key_store)
-        position, turn, encoder = await self._find_response(request, tenant)
+        turn, encoder = await self._find_response(request, tenant)
         call = replace(turn.call, is_streamed=False, kept_token_count=0)
         event = turn.complete or await self._control.follow_turn(turn._replace(call=call), None)
-        return _create_json_response(encoder, position, event)
+        return _create_json_response(encoder, event)
 
     async def _find_response(
         self, request: web.Request, tenant: Tenant, starting_after: int = -1
-    ) -> tuple[Position, FoundTurn, ResponseEncoder]:
+    ) -> tuple[FoundTurn, ResponseEncoder]:
         response_id = request.match_info["id"]
         position, request_tag, tag = parse_response_id("id", response_id)
         key = build_dialogue_key(tenant.name, position.dialogue_id)
@@ -166,12 +164,13 @@ class OpenAiRoutes:
             request_tag,
             starting_after,
         )
-        return position, turn, encoder
+        return turn, encoder
 
     async def _delete_response(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
-        position, _, _ = await self._find_response(request, tenant)
-        await self._dialogue_service.delete_dialogue(tenant, position.dialogue_id)
+        _, encoder = await self._find_response(request, tenant)
+        public_id = build_public_id(encoder.position.dialogue_id, encoder.request_tag)
+        await self._dialogue_service.delete_dialogue(tenant, public_id)
         body = {"id": request.match_info["id"], "object": "response", "deleted": True}
         return create_json_response(body)
 
@@ -182,12 +181,10 @@ class OpenAiRoutes:
             )
 
 
-def _create_json_response(
-    encoder: ResponseEncoder, position: Position, event: CompleteEvent | None
-) -> web.Response:
+def _create_json_response(encoder: ResponseEncoder, event: CompleteEvent | None) -> web.Response:
     body = encoder.build_running_body() if event is None else encoder.build_body(event)
     response = create_json_response(body)
-    response.headers.update(build_position_headers(position))
+    response.headers.update(build_position_headers(encoder.position, encoder.request_tag))
     return response
 
 

@@ -21,7 +21,8 @@ from stickymoe.dialogues.keys import (
 )
 from stickymoe.dialogues.messages import TextSink, TurnCall
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
-from stickymoe.dialogues.storage.key_aliases import is_alias
+from stickymoe.dialogues.storage.key_aliases import has_first_turn
+from stickymoe.dialogues.storage.request_ids import parse_public_id
 from stickymoe.errors import BusyError, RetryableError, ServiceError
 from stickymoe.schema import CompleteEvent, Turn
 from stickymoe.turn_log.service import DialogueLog
@@ -96,26 +97,31 @@ class DialogueService:
         await view.read()
         return view
 
-    async def read_payloads(self, tenant: Tenant, dialogue_id: str) -> list[bytes]:
+    async def read_payloads(self, tenant: Tenant, public_id: str) -> list[bytes]:
         """Read linearizably. An unknown or deleted dialogue has no payloads."""
+        dialogue_id, request_tag = parse_public_id(public_id)
         payloads = (await self.read_view(tenant, dialogue_id)).payloads
-        return [] if is_alias(payloads) else payloads
+        return payloads if has_first_turn(payloads, request_tag) else []
 
     async def decode_turns(self, payloads: Sequence[bytes], start_index: int = 0) -> list[Turn]:
         # Decoding tokenizes every reply, which would stall the token streams on a long history.
         turns = itertools.starmap(self._home.codec.decode_turn, enumerate(payloads, start_index))
         return await asyncio.to_thread(list, turns)
 
-    async def delete_dialogue(self, tenant: Tenant, dialogue_id: str) -> None:
+    async def delete_dialogue(self, tenant: Tenant, public_id: str) -> None:
+        dialogue_id, request_tag = parse_public_id(public_id)
         key = build_dialogue_key(tenant.name, dialogue_id)
         # A client's disconnect must not separate the tombstone from the purge.
-        if (error := await asyncio.shield(self._try_delete(key))) is not None:
+        if (error := await asyncio.shield(self._try_delete(key, request_tag))) is not None:
             raise error
 
-    async def _try_delete(self, key: DialogueKey) -> ServiceError | None:
+    async def _try_delete(self, key: DialogueKey, request_tag: str | None) -> ServiceError | None:
         """Return an expected error, since the caller may leave without retrieving it."""
         try:
-            await self._deleter.delete(key)
+            if request_tag is None:
+                await self._deleter.delete(key)
+            else:
+                await self._deleter.delete_request(key, request_tag)
         except ServiceError as error:
             return error
         return None

@@ -4,11 +4,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-import msgspec
-
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.turn_finder import RunningTurnFinder
 from stickymoe.dialogues.keys import (
     DialogueKey,
 )
@@ -18,23 +17,7 @@ from stickymoe.dialogues.storage.records import decode_record
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.schema import CompleteEvent
 from stickymoe.tasks import TaskSet
-from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
-from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog
-
-FIND_TIMEOUT_S = 3.0
-
-
-class _TurnQuery(msgspec.Struct, frozen=True, array_like=True):
-    key: DialogueKey
-    index: int
-
-
-class _RunningCall(msgspec.Struct, frozen=True, array_like=True):
-    call: TurnCall | None
-
-
-FIND_RUNNING_TURN = Method("dialogues.find_running_turn", _TurnQuery, _RunningCall)
 
 
 class FoundTurn(NamedTuple):
@@ -46,13 +29,12 @@ class FoundTurn(NamedTuple):
 
 class TurnControl:
     def __init__(
-        self, dialogues: DialogueService, home: Home, transport: Transport, tasks: TaskSet
+        self, dialogues: DialogueService, home: Home, finder: RunningTurnFinder, tasks: TaskSet
     ) -> None:
         self._dialogues = dialogues
         self._home = home
-        self._transport = transport
+        self._finder = finder
         self._tasks = tasks
-        transport.register(FIND_RUNNING_TURN, self._serve_query)
 
     async def run_in_background(
         self, run: Callable[[TextSink], Awaitable[CompleteEvent]], sink: TextSink | None
@@ -97,8 +79,8 @@ class TurnControl:
         """Find a saved or running turn. Raises NotFoundError, also if its home is lost."""
         view = self._home.open_view(key)
         await view.read()
-        if index == len(view.payloads) and view.home is not None and not view.is_deleted:
-            if (call := await self._fetch_running_call(view.home, key, index)) is not None:
+        if index == len(view.payloads) and view.home is not None:
+            if (call := await self._finder.fetch_call(key, view)) is not None:
                 return FoundTurn(call, None)
             await view.read()  # The turn may have been saved meanwhile.
         return _find_saved_turn(view, key, index)
@@ -121,27 +103,6 @@ class TurnControl:
         except NotFoundError:
             return await self._dialogues.run_turn(tenant, call, None, busy_message)
         return await self.follow_turn(turn._replace(call=call), None)
-
-    async def _fetch_running_call(self, node: str, key: DialogueKey, index: int) -> TurnCall | None:
-        if node == self._transport.config.name:
-            return self._get_running_call(key, index)
-        try:
-            query = _TurnQuery(key, index)
-            return (await self._transport.call(node, FIND_RUNNING_TURN, query, FIND_TIMEOUT_S)).call
-        except PeerUnavailableError:
-            return None
-
-    async def _serve_query(self, _peer: str, query: _TurnQuery) -> _RunningCall:
-        return _RunningCall(self._get_running_call(query.key, query.index))
-
-    def _get_running_call(self, key: DialogueKey, index: int) -> TurnCall | None:
-        call = self._home.get_running_call(key)
-        if call is None or call.index != index:
-            return None
-        # A follower may be the only client when a background turn moves to another home.
-        return TurnCall(
-            key, index, call.turn_input, True, call.origin, is_background=call.is_background
-        )
 
 
 def _find_saved_turn(view: DialogueLog, key: DialogueKey, index: int) -> FoundTurn:

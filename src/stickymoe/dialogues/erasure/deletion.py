@@ -5,11 +5,14 @@ import contextlib
 
 from stickymoe.dialogues.home.cache_copies import LocalCaches
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.turn_finder import RunningTurnFinder
 from stickymoe.dialogues.keys import (
     DialogueKey,
     parse_dialogue_key,
     parse_dialogue_keys,
 )
+from stickymoe.dialogues.storage.key_aliases import has_first_turn
+from stickymoe.dialogues.storage.request_ids import get_request_tag
 from stickymoe.errors import RetryableError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
@@ -25,7 +28,8 @@ DISCARD_PAUSED_TURN: Method[DialogueKey, None] = Method(
 
 
 class DialogueDeleter:
-    def __init__(self, home: Home, transport: Transport) -> None:
+    def __init__(self, home: Home, finder: RunningTurnFinder, transport: Transport) -> None:
+        self.finder = finder
         self._home = home
         self._transport = transport
         transport.register(DISCARD_PAUSED_TURN, self._discard_paused_turn)
@@ -42,6 +46,18 @@ class DialogueDeleter:
         view = self._home.open_view(key)
         if not view.is_deleted:
             await view.delete()
+
+    async def delete_request(self, key: DialogueKey, request_tag: str) -> None:
+        """Like `delete`, but has no effect if another request is saved or running as turn 0."""
+        view = self._home.open_view(key)
+        await view.read()
+        if not view.payloads:
+            call = await self.finder.fetch_call(key, view)
+            if call is not None and get_request_tag(call.origin.request_id) != request_tag:
+                return
+            await view.delete_if_length(0)
+        if has_first_turn(view.payloads, request_tag):
+            await self.delete(key)
 
     async def _discard_paused_turn(self, _peer: str, key: DialogueKey) -> None:
         self._home.discard_paused_turn(key)

@@ -6,7 +6,6 @@ confirms a dialogue by reading it.
 
 import asyncio
 import contextlib
-import itertools
 import re
 import reprlib
 from collections.abc import AsyncGenerator
@@ -18,8 +17,9 @@ from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.keys import (
     build_dialogue_key,
 )
+from stickymoe.dialogues.storage.key_aliases import get_first_request_tag
 from stickymoe.dialogues.storage.records import collect_user_keys
-from stickymoe.dialogues.storage.request_ids import OPENAI_DIALOGUE_ID_PATTERN
+from stickymoe.dialogues.storage.request_ids import OPENAI_DIALOGUE_ID_PATTERN, build_public_id
 from stickymoe.dialogues.storage.user_index import (
     PATH_DIGITS,
     Bucket,
@@ -76,7 +76,7 @@ class EndUserService:
     async def _iterate_dialogues(
         self, tenant: Tenant, user: str, after: str | None
     ) -> AsyncGenerator[tuple[str, str], None]:
-        """Yield the id and cursor of each saved dialogue that follows the cursor `after`."""
+        """Yield the public id and cursor of each saved dialogue that follows the cursor `after`."""
         (user_key,) = build_user_keys(tenant.name, [user])
         start_path, start_index = _parse_cursor(after)
         start = get_bucket_order(start_path), start_index
@@ -92,14 +92,18 @@ class EndUserService:
             earlier_ids.update(*(bucket.list_dialogue_ids() for bucket in buckets))
             for offset in range(0, len(entries), MAX_CONCURRENT_DIALOGUES):
                 batch = entries[offset : offset + MAX_CONCURRENT_DIALOGUES]
-                checks = (self._has_user(tenant, user_key, dialogue_id) for dialogue_id, _ in batch)
-                for entry in itertools.compress(batch, await asyncio.gather(*checks)):
-                    yield entry
+                reads = (self._read_public_id(tenant, user_key, item) for item, _ in batch)
+                for public_id, (_, cursor) in zip(await asyncio.gather(*reads), batch, strict=True):
+                    if public_id is not None:
+                        yield public_id, cursor
 
-    async def _has_user(self, tenant: Tenant, user_key: str, dialogue_id: str) -> bool:
+    async def _read_public_id(self, tenant: Tenant, user_key: str, dialogue_id: str) -> str | None:
+        """Return None unless the dialogue has a saved turn of `user_key`."""
         view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
         await view.read()
-        return user_key in collect_user_keys(view.payloads)
+        if user_key not in collect_user_keys(view.payloads):
+            return None
+        return build_public_id(dialogue_id, get_first_request_tag(view.payloads))
 
     async def _erase_buckets(self, tenant: Tenant, user_key: str, buckets: list[Bucket]) -> None:
         deleted_ids: set[str] = set()
@@ -131,6 +135,13 @@ class EndUserService:
         view = self._home.open_view(key)
         await view.read()
         if not view.payloads and OPENAI_DIALOGUE_ID_PATTERN.fullmatch(dialogue_id):
+            call = await self._deleter.finder.fetch_call(key, view)
+            if call is not None and user_key not in call.origin.user_keys:
+                # Until it is saved, an attempt of `user_key` at a former home can win the slot.
+                raise UnavailableError(
+                    "another end user's request is running with an Idempotency-Key that this "
+                    "end user has sent: retry after it ends"
+                )
             # A running request may hold a copy of erased turns.
             await view.delete_if_length(0)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):

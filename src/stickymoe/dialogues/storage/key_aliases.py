@@ -13,7 +13,7 @@ from stickymoe.dialogues.keys import (
     get_tenant_name,
 )
 from stickymoe.dialogues.storage.records import decode_record
-from stickymoe.dialogues.storage.request_ids import Position, derive_dialogue_id
+from stickymoe.dialogues.storage.request_ids import Position, derive_dialogue_id, get_request_tag
 from stickymoe.turn_log.service import TurnLog
 
 # A turn's payload begins with a MessagePack array header, which is never this byte.
@@ -42,6 +42,17 @@ class _Claim(msgspec.Struct, array_like=True, tag=1):
 
 def is_alias(payloads: Sequence[bytes]) -> bool:
     return bool(payloads) and payloads[0].startswith(_ALIAS_PREFIX)
+
+
+def has_first_turn(payloads: Sequence[bytes], request_tag: str | None) -> bool:
+    """Return whether slot 0 holds a turn, and that has `request_tag` unless this is None."""
+    if not payloads or is_alias(payloads):
+        return False
+    return request_tag is None or request_tag == get_first_request_tag(payloads)
+
+
+def get_first_request_tag(payloads: Sequence[bytes]) -> str:
+    return get_request_tag(decode_record(payloads[0]).origin.request_id)
 
 
 def decode_alias(payloads: Sequence[bytes]) -> KeyAlias:

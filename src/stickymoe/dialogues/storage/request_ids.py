@@ -4,6 +4,8 @@
     Idempotency-Key:      dialogue id = "ok" + hash(key), request id = "ot" + hash(key, request)
 
 So all attempts with one key compete for one log slot, and equal request ids identify a retry.
+A stopped request leaves that slot to the next one. So the public id, which clients see, appends
+the request's tag to such a dialogue id, and names nothing once another request holds the slot.
 """
 
 import re
@@ -18,6 +20,7 @@ _ID_HEX_DIGITS = 30
 # 5d0fafb continued with a hexadecimal digit, and put no request tag in a response's id.
 OPENAI_DIALOGUE_ID_PATTERN = re.compile("o[0-9a-fkt][0-9a-f]{30}")
 _REQUEST_TAG_LENGTH = 12
+_KEYED_PUBLIC_ID_PATTERN = re.compile("(ok[0-9a-f]{30})([0-9a-f]{12})?")
 # A JSON parser that reads numbers as doubles keeps 52 bits exactly.
 _SEED_HEX_DIGITS = 13
 
@@ -48,6 +51,18 @@ def derive_dialogue_id(claim_key: str) -> str:
 
 def derive_seed(request_id: str) -> int:
     return int(compute_digest(request_id)[:_SEED_HEX_DIGITS], 16)
+
+
+def build_public_id(dialogue_id: str, request_tag: str) -> str:
+    is_keyed = _KEYED_PUBLIC_ID_PATTERN.fullmatch(dialogue_id) is not None
+    return dialogue_id + request_tag if is_keyed else dialogue_id
+
+
+def parse_public_id(public_id: str) -> tuple[str, str | None]:
+    """Return the dialogue id, and the request tag that turn 0 must have, or None for any."""
+    if (match := _KEYED_PUBLIC_ID_PATTERN.fullmatch(public_id)) is None:
+        return public_id, None
+    return match[1], match[2] or ""
 
 
 def get_request_tag(request_id: str) -> str:
