@@ -53,6 +53,14 @@ async def test_retrieved_and_repeated_response_equals_the_created_one(
         assert getattr(created, name) == fields[name]
 
 
+async def test_key_with_other_metadata_is_a_different_request(clients):
+    fields = FIELDS | {"extra_headers": {"Idempotency-Key": "key"}}
+    created = await clients[0].create(**fields, metadata={"a": "1", "b": "2"})
+    assert await clients[1].create(**fields, metadata={"b": "2", "a": "1"}) == created
+    with pytest.raises(openai.ConflictError):
+        await clients[1].create(**fields, metadata={"a": "other"})
+
+
 async def test_background_response_is_polled_and_resumed(cluster, clients):
     cluster.configure_engines(token_limit=0)
     created = await clients[0].create(**FIELDS, background=True)

@@ -8,7 +8,7 @@ import pytest
 from stickymoe.dialogues.home import lifecycle
 from stickymoe.errors import BusyError
 from tests.support.dialogue_cluster import verify_history
-from tests.support.openai_clients import TurnSender, build_messages
+from tests.support.openai_clients import MODEL_NAME, TurnSender, build_messages, create_client
 from tests.support.waiting import wait_until
 
 
@@ -63,6 +63,34 @@ async def test_openai_request_moves_with_its_cache(cluster):
     assert sum(node.dialogues.home.saver.cached_token_count for node in cluster.nodes) > 1000
     await verify_history(cluster.nodes[1], reply.dialogue_id, 1)
     await wait_until(lambda: not home.engine.caches)
+
+
+@pytest.mark.parametrize("paused_method", ["run_turn", "_complete_turn"])
+async def test_background_response_is_found_while_it_moves(cluster, monkeypatch, paused_method):
+    home, is_paused, may_continue = cluster.nodes[0], asyncio.Event(), asyncio.Event()
+    original = getattr(lifecycle.Home, paused_method)
+
+    async def run_later(new_home, *arguments):
+        if paused_method == "_complete_turn":
+            await arguments[2].take_over()
+        is_paused.set()
+        await may_continue.wait()
+        return await original(new_home, *arguments)
+
+    monkeypatch.setattr(lifecycle, "MOVING_CALL_TTL_S", 600)
+    home.engine.token_limit = 5
+    async with create_client(home.url) as client:
+        created = await client.responses.create(
+            model=MODEL_NAME, input="hello", max_output_tokens=12, background=True
+        )
+        await wait_until_generated(home, 5)
+        monkeypatch.setattr(lifecycle.Home, paused_method, run_later)
+        home.dialogues.drainer.set_draining(True)
+        await is_paused.wait()
+        assert await client.responses.retrieve(created.id) == created
+        may_continue.set()
+        events = [event async for event in await client.responses.retrieve(created.id, stream=True)]
+    assert events[-1].response.usage.output_tokens == 12
 
 
 async def test_turn_stays_while_no_other_node_admits_it(cluster):

@@ -108,8 +108,12 @@ class ResponseEncoder:
         return b"".join(events) + self._encode_event("completed", response=self.build_body(event))
 
     def encode_error(self, detail: ErrorDetail) -> bytes:
-        """The SDK's schema has flat fields, but the SDK raises only for a nested `error`."""
-        fields = {"type": "error", "sequence_number": self._sequence_number + 1, "error": detail}
+        """The SDK's schema has flat fields, but the SDK raises only for a nested `error`.
+
+        It repeats the number of the client's last event, so resuming after it loses no text.
+        """
+        sequence_number = max(self._sequence_number, self._starting_after)
+        fields = {"type": "error", "sequence_number": sequence_number, "error": detail}
         return encode_event(b"error", msgspec.structs.asdict(detail) | fields)
 
     def _list_message_items(self, event: CompleteEvent, output: Output) -> list[dict[str, object]]:

@@ -36,7 +36,7 @@ from stickymoe.dialogues.storage.request_ids import (
 )
 from stickymoe.dialogues.storage.turn_record import TurnRecord
 from stickymoe.errors import NotFoundError, TurnConflictError
-from stickymoe.model.chat_input import ChatInput, insert_tools, merge_messages
+from stickymoe.model.chat_input import ChatInput, ResponseFields, insert_tools, merge_messages
 from stickymoe.schema import CompleteEvent, Message
 
 FRESH_SEED = -1
@@ -74,7 +74,8 @@ class ChatCall:
     def __post_init__(self) -> None:
         messages = tuple(merge_messages(self.turn_input.messages))
         turn_input = replace(self.turn_input, messages=messages, response_fields=None)
-        request = turn_input, self.previous, self.user_keys, self.needs_fresh_seed
+        metadata_json = (self.turn_input.response_fields or ResponseFields()).metadata_json
+        request = turn_input, self.previous, self.user_keys, self.needs_fresh_seed, metadata_json
         self.request_digest = compute_digest(self.tenant.name, *request)
         if self.idempotency_key:
             dialogue_id = derive_dialogue_id(self.build_claim_key())
