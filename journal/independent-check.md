@@ -1,0 +1,97 @@
+# Independent check of 0.2.0
+
+The log, the OpenAI storage, mirrors, admission and streams were redesigned at the same time. A reader who wrote none of that code
+listed the promises, recorded what clients sent and received while nodes failed, and checked the record against each promise.
+That reader is a model, like the authors, so they may share blind spots. The checker imports nothing from the package: it uses
+HTTP, the commands, and the nodes' files.
+
+## Promises
+
+From the public contract, `docs/guarantees.md`, `docs/api.md` and `docs/openai.md`. Counts are over all recordings.
+
+| Promise | Check | Checks | Violations |
+| --- | --- | ---: | ---: |
+| 1. A completed turn is saved at a quorum | `saved_on`; three sites' files; no 404 or shorter GET without a deletion | 34,398 | 0 |
+| 2. Once, in order, and a retry returns the same reply | A saved turn never changes, and was sent; a key has one position; conflicts have a cause | 167,878 | 0 |
+| 3. Replies equal the reference | Every saved reply and digest, and all provisional text | 30,837 | 6 |
+| 4. A dialogue resumes on its saved history | No request fails for 180 s; `prompt_tokens`; the saved context was sent | 22,914 | 0 |
+| 5. Refusals are explicit | `Retry-After`; a refused request is not saved; no replay is refused; the context limit | 46,329 | 0 |
+| Streams, also resumed and followed ones, have no missing or repeated text | Events add up to the reply; ids count tokens | 135,074 | 44 |
+| A cancellation keeps the requested text | The cut is a requested one; a response keeps what its client saw | 2,542 | 1 |
+| A background turn needs no client | No 404 without a fault | 409 | 0 |
+| Tenants and conversations are isolated | Ids, listings, keys and `cached_tokens` | 86,281 | 0 |
+| Deletion, listing and erasure | Deleted stays deleted; listings are complete; no text in logs | 27,856 | 0 |
+| Deleted text leaves every disk | The search of files | 1,700 | 0 |
+| Service continues | No 503 without a fault, or at other nodes 10 s into one; nodes recover; commands succeed | 11,773 | 796 |
+| Nodes stay sound | No exit, logged error or leftover turn; SIGTERM gives 0 | 7,120 | 0 |
+
+## Method
+
+Eight nodes at six sites, so five log replicas; two sites have two nodes, so mirrors. The model is `synthetic-small`, and caches
+spill. Every link between nodes passes a TCP proxy that blocks or resets it. Clients use all three APIs under three tenants, and
+send each attempt to a random node. They duplicate, compete, disconnect, delete and erase. Further clients break streams and
+resume them with `Last-Event-ID` or `starting_after`, run turns in the background, follow them, and cancel them. After the load,
+every dialogue is read, every node's files are searched, all nodes are killed and restarted, and every dialogue is read again.
+
+The checker of 8a7cc97 was changed only where the contract changed:
+
+- The search of files inflates zlib streams. The same search must find every live message at three sites, so it cannot pass by
+  finding nothing. It now covers deleted OpenAI text too.
+- `saved_on` must name three sites, and two lost sites no longer excuse a 503.
+- Each OpenAI request must have a dialogue of one turn, and `cached_tokens` may show only its own history.
+- A cancelled turn is compared with the reference at `max_tokens` = `keep_tokens`, so the reference's own cut is not trusted.
+- Another request with a deleted turn's `Idempotency-Key` may get 404 instead of 409, and so may a repeated `DELETE /v1/responses/{id}`.
+
+It detected all 26 corruptions of recording 2: the earlier 17, and 9 for the new checks.
+
+| Recording | Commit | Experts | Attempts | Saved turns | Streams open at a fault | Faults |
+| --- | --- | --- | ---: | ---: | ---: | --- |
+| 1 | e013fb7 | local | 15,872 | 3,256 | 1 | Wipes of one and two sites |
+| 2 | 1c76860 | local | 13,148 | 2,368 | 15 | Kill, SIGTERM, pause, wipe, old disk, drain, reset, partial partition; two sites killed and paused |
+| 3 | 073c63a | remote | 9,973 | 1,620 | 114 | Full, partial, one-way and flapping partitions, pause, drain, reset, `recover`, a restart during an outage; two sites cut off and on old disks |
+| 4 | d3c2eea | remote | 11,801 | 1,554 | 298 | Those partitions, kill, SIGTERM, pause, starvation, drain, reset; two sites cut off, paused and wiped |
+| 5 | 457414d | remote | 9,917 | 1,666 | 148 | Full, partial and flapping partitions, pause, drain, reset, old disk, `recover`; two sites killed and cut off |
+
+Recording 1 was stopped before the final reads and the search of files. Recording 2 had few streams open at its faults, because
+local experts make replies short in time. Later ones use remote experts and more stream clients.
+
+## Violations
+
+No saved turn was lost, doubled, reordered or wrong, no text reached another conversation, and no deleted text was found, in
+60,711 attempts, 10,464 saved turns and 52 faults. The faults include four kills of the whole cluster.
+
+| Finding | Seen | State |
+| --- | --- | --- |
+| A Responses stream's `error` event took the `sequence_number` of a later character. A client that resumed after it lost or repeated text. | 43 completed and 6 provisional streams, in recordings 1 to 3. They are all 6 violations of promise 3. | Fixed in 457414d, with a test. Recording 5 had only one such error event, so it says little about the fix. |
+| On a shared machine, the nodes that used least CPU were marked slow, shed their turns, and so stayed slow. Busier neighbors counted as healthy although their timers were late too. | 794 of the 796 service violations, in recordings 1 to 3 | Fixed in 680aa2f and 12f12be. Recording 5 had no such refusal. Recording 4 had 52, 52 of them at the node that it starved on purpose. |
+| A 503 for an unreachable expert, at another node, while two sites restarted on old disks. | Once, in recording 3 | Not investigated. Half of the nodes were restarting, and two more had been marked slow. |
+| `recover` exited with 2 and said that the log was frozen, after one node was silent for 1.6 s during the commit. The cluster served without a second run. | Once, in recording 3 | 9e0965e repeats the requests. The command succeeded in recording 5. |
+| `POST /v1/responses/{id}/cancel`, at a node whose links were flapping, saved 1 token although the client had received 20. From the code: if the cancellation moves the turn, the new home has no tokens, and keeps one. | 1 of 138 in recording 4 | Open at 457414d |
+| Two `token` events shared an id. The first held back a possible stop string, and a cancellation at that token then released it. A client that resumes between them gets that text only in `complete`. | Once, in recording 4 | Open at 457414d |
+| A follower gets 404 for a background turn that still runs, while its home is unreachable or being replaced. Sending the request again gives the right reply. | In recording 5: once during a kill, and probably once during a reset. The table counts only turns without a fault. | Open at 457414d |
+
+## Adapted reproductions
+
+Nine earlier reproductions were adapted to format 3 by an author of the change, and read again here.
+
+- `accept_data_loss_erases_learner_copy` was not as strict: it searched for uncompressed text, and chose its dialogues for three
+  replicas in a topology that now has five. It was run with inflation, `log_replicas = 3`, and an assertion that survivors hold copies.
+- `damaged_head_keeps_deleted_text`, `live_backup_keeps_deleted_text` and `former_holder_keeps_deleted_text` got an assertion that the
+  search finds the text before its deletion.
+- `lost_node_at_new_address_unblocks_nothing` now tests another remedy, `recover --lost`. It does not show that a node can return at a new address.
+- `erasure_misses_turns_after_accept_data_loss`, `stale_history_after_accept_data_loss`, `failed_copy_stops_voting` and
+  `salvage_drops_intact_dialogues` are as strict as before.
+
+All nine passed, in one run each, at 0ff2589 or b0aa909.
+
+## Not covered
+
+- Load and latency. The nodes shared two CPUs, with about 30 clients, so `busy` was rare and no SLO was judged.
+- Contexts over 8,192 tokens, standby copies, and moves that saturation causes. Mirrors were on, but no check shows that one was used.
+- Real checkpoints, and so replies whose characters span tokens. Tools. HTTPS.
+- A different request that takes the `Idempotency-Key` of a stopped one. d84637d fixed a leak there, which these clients could not find.
+- Commits after 457414d.
+- Under load: power loss, full or damaged disks, clones, upgrades, `rebalance`, three replicas, and three sites lost at once.
+- The search of files runs once, 30 s after the load. It finds no KV, and no compressed fragment that has lost its start.
+- The contract names features that do not exist yet: client secrets, `backup` and `restore`, `tombstone_days`, `replace_after_s`, and
+  a tenant's fresh seeds. It also wants 503 from a draining node's `/health`, where `docs/api.md` says 200.
