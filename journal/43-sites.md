@@ -64,3 +64,57 @@ build came from one whose event loop lagged by 917 ms.
 
 The first set left the question open. A second one also asks what mirrors and moves gain by themselves, which the simulation
 predicts but one machine with one-core nodes cannot confirm, and whether the new log and streams keep every history at this size.
+
+**At 80 per core the new build was 22% and 64% good in two runs, and 8a7cc97 22% right after the second. At 145 it was 0.1% good.**
+The method is the first set's, with 1717f50. The runs are in this order, about six minutes apart, each on a fresh population but the second.
+This set was noisy too, and **it drifted by more than any change gained,** so compare only the last three columns, whose steal and round trips are alike.
+
+| | Limit | New | New, 145 per core | No mirrors or moves | **New** | Control |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steal, % of a machine: half / 90% / last | | 21 / 43 / 61 | 16 / 41 / 62 | 14 / 48 / 66 | 13 / 43 / 59 | 12 / 40 / 64 |
+| Bare round trip, ms: mean / p99 | | 11.7 / 61 | 12.7 / 57 | 9.6 / 48 | 8.4 / 39 | 8.8 / 47 |
+| Generators' steal, % | | 9-39 | 2-24 | 6-25 | 2-31 | 5-29 |
+| **Good turns** | | **22.0%** | **0.1%** | **53.3%** | **63.9%** | **22.4%** |
+| On time | | 1.5% | 0 | 14.3% | 15.2% | 0.1% |
+| First failure: late; gaps or stalls; refused or held up | | 49; 29; 0% | 85; 6; 8% | 28; 18; 1.0% | 23; 13; 0.7% | 47; 24; 6.7% |
+| First token, ms: half / 90% / 99% | 108 | 297 / 581 / 1,465 | 665 / 1,656 / 4,330 | 224 / 509 / 1,261 | 221 / 412 / 882 | 300 / 806 / 3,180 |
+| ms per token: the same | 50 | 118 / 184 / 296 | 174 / 236 / 335 | 100 / 179 / 351 | 98 / 133 / 212 | 118 / 158 / 290 |
+| Last token to saved, mean ms | About 20 | 74 | 441 | 53 | 56 | 88 |
+| Time to a refusal, median ms | About 20 | | 2,171 | 153 | 563 | 411 |
+| Turns after a move between sites, good | | 24% | 0 | | 65% | 1% |
+| CPU ms per token | | 2.05 | 2.14 | 2.02 | 1.96 | 2.20 |
+| **A decode pass, mean ms** | **108** | **259** | **378** | **231** | **211** | **272** |
+| - configured round trips | 94 | 101 | 111 | 95 | 94 | 104 |
+| - link queue, serialization, jitter, loss | | 17 | 31 | 14 | 14 | 25 |
+| - real path, beyond the emulated delay | | 77 | 114 | 68 | 53 | 72 |
+| - computing, at the home and the peer | 14 | 31 | 49 | 28 | 25 | 42 |
+| - waiting for a worker or a cohort | | 33 | 73 | 25 | 24 | 27 |
+| Pass by machine: half / 90% / last | | 258 / 419 / 700 | 367 / 543 / 874 | 199 / 442 / 903 | 203 / 357 / 568 | 254 / 434 / 1,038 |
+| **A machine's 8 vCPUs:** workers; spinning | | 2.6; 0.2 | 3.5; 0.1 | 2.6; 0.2 | 2.7; 0.2 | 2.7; 0.2 |
+| - event loop (and runnable, without a CPU) | | 0.41 (0.15) | 0.57 (0.29) | 0.33 (0.13) | 0.39 (0.14) | 0.47 (0.17) |
+| - tunnel and kernel; stolen; idle | | 0.8; 1.8; 2.2 | 0.9; 1.5; 1.5 | 0.7; 1.6; 2.4 | 0.8; 1.5; 2.4 | 0.8; 1.4; 2.5 |
+| Until ready, s: half / 90% / last | | 18 / 18 / 19 | | 19 / 19 / 20 | 22 / 22 / 23 | 16 / 18 / 19 |
+| Loading the histories, s | | 196 | 171 more | 153 | 200 | 105 |
+
+Waiting for the disk took 0.02 of a vCPU at most. **Correctness:** the first population's 111,486 histories with 193,326 turns were checked, and 701
+turns recomputed, without a violation. No node exited. The other populations were not audited, and no fault was injected.
+
+**Why the last were last.** In every run the three slowest nodes had lost about half of their CPU time or more. Mirrors took most of their work, and cut the slowest machine's
+pass from 903 to 568 ms. They leave the median alone, and cost 0.06 of the event loop's core. Their 10 points are one pair of windows.
+
+**Wrong guess.** After the first and third columns, mirrors seemed to cost 31 points, by evening out a cluster until every node just missed the SLO.
+Repeating the first run showed that it was the machines. One window per variant decides nothing here.
+
+## What stands in the way
+
+1. **The real path.** A pass is twice its limit, and half of the excess is 53 ms of stalls on machines and tunnels. The median first token has 80 ms to spare,
+   and the tail has none. The choice between two nodes helps against one straggler, not when most machines stall. Each set here lost 12-21% of its time at the median,
+   against 9% in full-size.md. Not tried: sites of a metro on shared machines, so that their links are only emulated.
+2. **The event loop, at 145.** It ran or was runnable 86% of the time. A save took 441 ms, the ballot's confirmation 306, and a refusal over 2 s. That is
+   the same failure as before. Five replicas [add a third](turn-log-five-replicas.md) to the log's share, and mirror copies run there too. The next step is to
+   move relaying and copies to [other processes](event-loop.md). This window began 45 s after a history load, so copies may still have been catching up.
+3. **Disk space, at 145.** Nearly every node's spill files were at their 12 GiB limit, and 45% of turns reloaded, in 175 ms. Only 34 turns were rebuilt.
+4. **Loading histories takes twice as long,** and half of that difference remains without mirrors. Not traced; five replicas are the suspect.
+5. **7,500 liveness changes per run** were logged by the 86 nodes together, starts included. Not traced.
+
+`patches/control-rig.patch` turns 1cf85eb into the control of these runs.

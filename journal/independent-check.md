@@ -95,3 +95,5 @@ All nine passed, in one run each, at 0ff2589 or b0aa909.
 - The search of files runs once, 30 s after the load. It finds no KV, and no compressed fragment that has lost its start.
 - The contract names features that do not exist yet: client secrets, `backup` and `restore`, `tombstone_days`, `replace_after_s`, and
   a tenant's fresh seeds. It also wants 503 from a draining node's `/health`, where `docs/api.md` says 200.
+
+`patches/independent-check-kit.patch` has the changes to the load script and the checker.

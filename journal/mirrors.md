@@ -57,6 +57,8 @@ its source by one turn among 275.
 - `moved_dialogues.py` is deleted: any node's return caused a lookup of every dialogue. A home that was cut off now overstates its load
   for up to five minutes.
 
+On [real machines](43-sites.md#second-set), mirrors and moves together raised good turns from 53% to 64%, in one pair of windows.
+
 ## What failed
 
 - Three chunks in flight. The fragments of concurrent calls alternate, so a short last chunk arrived first and was refused. The unit tests

@@ -11,6 +11,8 @@ come from reading: no test was run against a deliberately broken build.
 | The audits, `test_quorum`, `test_site_changes`, `test_first_start` | The test topology's default fell from 1,024 log shards to 16, which shortens every catch-up and rebalance step that a fault can hit | They name 1,024 |
 | `test_superseded_process_stays_up…` | Its replacement fences a process that has no caches, so nothing checked that a fenced process drops them | `test_a_fenced_process_drops_its_caches` |
 | `test_claim_checker.py` | Its cases of a rival request that excuses no 409, because it began later or was never sent | In `test_conversation_checker.py` |
+| `test_recovery`: deleted text after a disk fault | It could remain for 30 s after the catch-up, for every fault | Only an old disk waits for its quarantine |
+| Random schedules with five replicas | They could need a recovery after a minority had lost writes | They assert that none ran |
 
 ## Weaker because the promise changed
 
@@ -20,15 +22,12 @@ come from reading: no test was run against a deliberately broken build.
 | `tests/upgrade`, keyed retries of 4ef07f7 | The saved reply, or 404 after a deletion | 409 |
 | `test_replaced_directories`: a moved cluster, a returned original directory | Caught up without an operator | Need `recover`, the latter with `--accept-data-loss` although no turn is lost. The turns are still compared |
 | `test_bootstrap`: two empty disks beside one map | Caught up without an operator | The same |
-| `test_recovery`: deleted text after a disk fault | Gone once the node had caught up | Gone within 30 s, for every fault, although only an old disk is quarantined |
 | `test_old_process_does_not_fence_a_successor…` | The old process was fenced while its successor was silent | Only after the successor answers. The successor is still never fenced |
 | A restart during an outage, two clones, two in-place restores | Expected failures with three replicas | Pass with five. With three they are stated limits, and only the last has a test |
 | `test_log_of_another_model_is_refused…` | The log refused another model | Deleted. `init`, `up` and the fingerprint in `node.json` refuse it |
 
 ## Limits of the checks
 
-Random schedules with three replicas must need no recovery. Those with five may need one, although
-only a minority has lost writes, so they would miss a loss of availability that an operator repairs.
 Half of all schedules run with marks ignored, which is not the product's behaviour.
 
 The searches for deleted text inflate each zlib stream that they find. They cannot see the part of a

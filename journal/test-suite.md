@@ -7,6 +7,7 @@ The suite took 17 minutes on 8 workers, and flaky tests had twice failed finishe
 | Before, in directory order | 3,139 | 6 | 12 | 1,168 s |
 | During the rewrites | 3,163 | 5 | 4 | 1,782 s |
 | Slowest files first, 16 log shards by default | 3,329 | 9 | 18 | 695 s |
+| The same, and the first run without a failure | 3,348 | 11 | about 22 | 556 s |
 
 These are single runs of different code on a shared machine. The second bounds the CPU time at
 7,100 s, so the limit on 32 cores is under 225 s. The slowest file takes about 200 s. The third run
