@@ -115,3 +115,11 @@ the engine's watchdog: stop signals stretch the idle poller's timeout of 1 s to 
 
 A node that loses half of its time is not slow, so it still passes `/health` and spoils the turns that enter there. Shedding and the limiter of a saturated node
 remain, because the audit's checks of a starved node need their refusals.
+
+## The passive detector's margins are thin
+
+In one of two full test runs with 16 workers, a node that was stopped for 9 ms of every 10 was not found in 120 s. The cause was not
+observed. Eight copies of that test beside 22 busy loops all passed, but each figure was near its limit: the node's late timers
+levelled off at about 0.78 (limit 0.75), its usage was 0.12-0.34 (0.25), and its idle neighbors' late timers reached 0.41 (0.4). A lateness of 1 ms is
+ordinary on a busy machine. The test is unchanged, and now runs after the others. The detector is not fixed: comparing the mean lateness with the
+neighbors', instead of counting late timers, would have a wider margin.
