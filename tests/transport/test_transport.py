@@ -1,15 +1,17 @@
 import asyncio
+import os
 import random
 import time
 
 import pytest
 
 from stickymoe.errors import BusyError, NotFoundError, UsageError
+from stickymoe.transport.emulation.site_link import SharedLinkStates
 from stickymoe.transport.rpc import frames, incoming, outgoing
 from stickymoe.transport.rpc.connection import SILENCE_TIMEOUT_S, TICK_INTERVAL_S
 from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport
-from tests.support.configs import create_topology
+from tests.support.configs import create_node_configs, create_topology
 from tests.support.transports import FINGERPRINT, start_services, start_transports
 from tests.support.waiting import wait_until
 
@@ -227,6 +229,28 @@ async def test_idle_connections_close_and_reopen(transports, monkeypatch):
 async def test_port_in_use_is_a_usage_error(transports):
     with pytest.raises(UsageError, match="cannot listen for peers"):
         await Transport(transports[0].config, FINGERPRINT).start()
+
+
+async def test_second_transport_of_a_node_makes_calls_on_the_shared_link(transports):
+    config = transports[0].config
+    link_states = SharedLinkStates(config)
+    caller = Transport(config, FINGERPRINT, link_states)
+    await caller.start(is_listening=False)
+    try:
+        assert await caller.call(SERVER, ECHO, b"x", TIMEOUT_S) == b"x"
+    finally:
+        await caller.close()
+    assert link_states.get_state("edge-2").busy_until_ns > 0
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_process_shares_the_link_states(tmp_path):
+    link_states = SharedLinkStates(create_node_configs(tmp_path)[0])
+    if (pid := os.fork()) == 0:
+        link_states.get_state("edge-2").busy_until_ns = 7
+        os._exit(0)
+    os.waitpid(pid, 0)
+    assert link_states.get_state("edge-2").busy_until_ns == 7
 
 
 @pytest.mark.parametrize("transports", [{"rtt_ms": 2.6}], indirect=True)

@@ -12,7 +12,7 @@ from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import UsageError
 from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
-from stickymoe.transport.emulation.site_link import SiteLink, create_link_state
+from stickymoe.transport.emulation.site_link import SharedLinkStates, SiteLink
 from stickymoe.transport.emulation.timer import PreciseTimer
 from stickymoe.transport.rpc.acceptor import Acceptor
 from stickymoe.transport.rpc.connection import TICK_INTERVAL_S, ConnectionContext
@@ -41,8 +41,11 @@ MIN_CONGESTED_CALL_COUNT = 2
 class Transport:
     """Used from one event loop. Concurrent calls may reach their handlers in any order."""
 
-    def __init__(self, node_config: NodeConfig, fingerprint: str) -> None:
+    def __init__(
+        self, node_config: NodeConfig, fingerprint: str, link_states: SharedLinkStates | None = None
+    ) -> None:
         self.config = node_config
+        self._link_states = link_states or SharedLinkStates(node_config)
         self.resolver = Resolver(node.host for node in node_config.nodes)
         self.loop_delay = LoopDelay()
         self._fingerprint = fingerprint
@@ -55,21 +58,17 @@ class Transport:
         self._incoming_close_callbacks: list[Callable[[], None]] = []
         self._is_running = False
 
-    async def start(self) -> None:
-        """Listen on the peer port. Raises UsageError if it cannot be bound."""
+    async def start(self, is_listening: bool = True) -> None:
+        """Without `is_listening`, only make calls. Raises UsageError if the peer port is in use."""
         if self.config.topology.emulate_links:
             schedule_frame(LinkState(), 0, 0, 0)  # compile before any timeout is running
-        address = self.config.address
-        tls_context = create_tls_context(self.config, is_server=True)
-        try:
-            listeners = create_listeners(address.host, address.peer_port)
-        except OSError as error:
-            endpoint = f"{address.host}:{address.peer_port}"
-            raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
+        serve_socket = partial(
+            self._attach_connection, create_tls_context(self.config, is_server=True)
+        )
+        listeners = self._create_listeners() if is_listening else []
         self._context = ConnectionContext(
             self._fingerprint, PreciseTimer(), self.loop_delay, HandshakeLimiter(self.loop_delay)
         )
-        serve_socket = partial(self._attach_connection, tls_context)
         self._server = Acceptor(listeners, _LISTEN_BACKLOG, serve_socket, self._context.tasks)
         self._is_running = True
         self._context.tasks.spawn_essential_task(self._check_timeouts())
@@ -229,6 +228,14 @@ class Transport:
             if connection.has_dropped_frames and not connection.peer.link.is_blocked:
                 connection.close("frames were dropped while the site was blocked")
 
+    def _create_listeners(self) -> list[socket.socket]:
+        address = self.config.address
+        try:
+            return create_listeners(address.host, address.peer_port)
+        except OSError as error:
+            endpoint = f"{address.host}:{address.peer_port}"
+            raise UsageError(f"cannot listen for peers on {endpoint}: {error}") from None
+
     async def _attach_connection(self, tls_context: ssl.SSLContext, client: socket.socket) -> None:
         with contextlib.suppress(OSError):
             await asyncio.get_running_loop().connect_accepted_socket(
@@ -241,8 +248,7 @@ class Transport:
 
     def _get_link(self, site: str) -> SiteLink:
         if site not in self._links:
-            state = create_link_state(self.config.topology, self.config.address.site, site)
-            self._links[site] = SiteLink(state)
+            self._links[site] = SiteLink(self._link_states.get_state(site))
         return self._links[site]
 
     def _get_peer(self, node: str) -> Peer:

@@ -1,11 +1,17 @@
 """The event loop's view of the link to one site: emulator state and pacing of fragments."""
 
 import asyncio
+import ctypes
+import mmap
 import random
 import time
 
+import numpy as np
+
+from stickymoe.config.node_config import NodeConfig
 from stickymoe.config.topology import Topology
 from stickymoe.native.atomic import create_lock
+from stickymoe.native.pointer import Pointer
 from stickymoe.transport.emulation.link_emulator import PACKET_BYTES, LinkState
 from stickymoe.transport.emulation.timer import PreciseTimer
 
@@ -29,6 +35,31 @@ def create_link_state(topology: Topology, local_site: str, remote_site: str) -> 
         random_state=random.getrandbits(64),
         lock=create_lock(),
     )
+
+
+class SharedLinkStates:
+    """A node's `LinkState` for each site, in memory that its forked processes share.
+
+    The locks are not shared, so a process that is killed blocks no other. Two processes that
+    schedule frames within the same microsecond may then occupy the link only once.
+    """
+
+    def __init__(self, config: NodeConfig) -> None:
+        sites = config.topology.sites
+        memory = mmap.mmap(-1, len(sites) * LinkState.size_bytes)
+        base_address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+        self._states: dict[str, LinkState] = {}
+        for index, site in enumerate(sites):
+            state = create_link_state(config.topology, config.address.site, site.name)
+            address = base_address + index * LinkState.size_bytes
+            ctypes.memmove(address, state.address, LinkState.size_bytes)
+            state.address = address
+            # A struct keeps the owners of its pointers alive, and so the mapping too.
+            state.lock = Pointer(state.lock.address, np.int64, owner=memory)
+            self._states[site.name] = state
+
+    def get_state(self, site: str) -> LinkState:
+        return self._states[site]
 
 
 class SiteLink:
