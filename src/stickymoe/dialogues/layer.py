@@ -99,10 +99,17 @@ class DialogueLayer:
         self.shedder = TurnShedder(config.name, membership, turn_log)
         self._hints = HomeHints(transport)
         mirror_switch = MirrorSwitch(self.home, standby, transport)
+        finder = RunningTurnFinder(self.home, transport, membership)
         self._router = TurnRouter(
-            self.home, self.balancer, self._hints, mirror_switch, self.shedder, turn_log, transport
+            self.home,
+            self.balancer,
+            self._hints,
+            mirror_switch,
+            self.shedder,
+            finder,
+            turn_log,
+            transport,
         )
-        finder = RunningTurnFinder(self.home, transport)
         self._deleter = DialogueDeleter(self.home, finder, transport)
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)

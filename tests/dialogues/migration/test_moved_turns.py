@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.home import lifecycle
+from stickymoe.dialogues.home import lifecycle, turn_finder
 from stickymoe.errors import BusyError
 from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import MODEL_NAME, TurnSender, build_messages, create_client
@@ -77,7 +77,7 @@ async def test_background_response_is_found_while_it_moves(cluster, monkeypatch,
         await may_continue.wait()
         return await original(new_home, *arguments)
 
-    monkeypatch.setattr(lifecycle, "MOVING_CALL_TTL_S", 600)
+    monkeypatch.setattr(turn_finder, "MOVE_TTL_S", 600)
     home.engine.token_limit = 5
     async with create_client(home.url) as client:
         created = await client.responses.create(

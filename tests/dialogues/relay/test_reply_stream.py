@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
@@ -37,10 +38,10 @@ def create_stream(starting_after=0, stop=(), is_resumable=False, **fields):
     return stream, writes, timer
 
 
-def create_saved(sampled, reply=None):
+def create_saved(sampled, reply=None, finish_reason="stop"):
     reply = sampled.decode() if reply is None else reply
     usage = Usage(1, 0, len(sampled))
-    return Saved(CompleteEvent(0, reply, "stop", "", "a", [], usage), list(sampled))
+    return Saved(CompleteEvent(0, reply, finish_reason, "", "a", [], usage), list(sampled))
 
 
 def test_the_first_token_and_the_end_are_not_paced():
@@ -120,10 +121,32 @@ def test_a_resumed_stream_continues_exactly_after_any_token(is_saved):
 def test_no_text_follows_the_last_token_of_a_resumable_stream(fields):
     stream, writes, _ = create_stream(is_resumable=True, **fields)
     stream.handle_event(Tokens(0, list(b"a\xf0")))
-    assert writes == ([("a", 2)] if fields else [("a", 1)])
     stream.handle_event(Tokens(2, list(b"\xf0")))
     stream.finish(create_saved(b"a\xf0\xf0", "a\ufffd\ufffd"))
-    assert writes[-1] == ("\ufffd\ufffd", 1) and sum(count for _, count in writes) == 3
+    assert writes == [("a", 1), ("", 0), ("\ufffd\ufffd", 2)]
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 3])
+@pytest.mark.parametrize("fields", [{}, {"ignore_eos": True, "max_tokens": 100}])
+def test_a_stream_that_is_cancelled_at_any_token_resumes_after_any_event(fields, batch_size):
+    sampled = "aé ENx🙂EEN".encode()
+    for kept_count, received_count in itertools.product(range(1, len(sampled) + 1), repeat=2):
+        reply = sampled[:kept_count].decode(errors="replace")
+        saved = create_saved(sampled[:kept_count], reply, "cancelled")
+        stream, writes, _ = create_stream(0, ("END",), True, **fields)
+        for offset in range(0, received_count, batch_size):
+            stream.handle_event(
+                Tokens(offset, list(sampled[:received_count][offset:][:batch_size]))
+            )
+        if sum(count for _, count in writes) > kept_count:
+            continue
+        stream.finish(saved)
+        texts, counts = zip(*filter(any, writes), strict=True)
+        assert ("".join(texts), sum(counts)) == (reply, kept_count) and all(counts)
+        for index, event_id in enumerate(itertools.accumulate(counts)):
+            resumed, resumed_writes, _ = create_stream(event_id, ("END",), True, **fields)
+            resumed.finish(saved)
+            assert "".join(text for text, _ in resumed_writes) == "".join(texts[index + 1 :])
 
 
 def test_an_offset_beyond_the_reply_is_invalid():

@@ -11,6 +11,7 @@ from stickymoe.dialogues.entry.home_resolver import HomeResolver
 from stickymoe.dialogues.entry.shedding import TurnShedder
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.turn_finder import RunningTurnFinder
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall
 from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
 from stickymoe.dialogues.relay.reply_backups import ReplyBackups
@@ -33,6 +34,7 @@ class TurnRouter:
         hints: HomeHints,
         mirror_switch: MirrorSwitch,
         shedder: TurnShedder,
+        finder: RunningTurnFinder,
         turn_log: TurnLog,
         transport: Transport,
     ) -> None:
@@ -44,6 +46,7 @@ class TurnRouter:
         self._balancer = balancer
         self._mirror_switch = mirror_switch
         self._shedder = shedder
+        self._finder = finder
         self._turn_log = turn_log
         self._transport = transport
         self._home_hints = hints
@@ -51,7 +54,10 @@ class TurnRouter:
         self._relay = TurnRelay(transport, home.codec.tokenizer, self._serve_turn, backups)
 
     async def run_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
-        with self._relay.open_stream(call, sink) as stream:
+        with (
+            self._relay.open_stream(call, sink) as stream,
+            self._finder.track_routed_turn(call, stream.token_ids),
+        ):
             return await self._stream_turn(call, stream)
 
     async def _stream_turn(self, call: TurnCall, stream: ReplyStream) -> CompleteEvent:
@@ -135,5 +141,10 @@ class TurnRouter:
         if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.
             return Redirect(None)
         self._home_hints.record_entry_site(call.key, call.entry_site)
+        return await self._finder.track_served_turn(call.key, self._run_at_home(call, sink))
+
+    async def _run_at_home(self, call: TurnCall, sink: EventSink) -> TurnOutcome:
         async with self._shedder.guard_turn():
+            if call.kept_token_count == 0 and call.excluded_nodes:  # They may have sent more.
+                call = await self._finder.add_sent_tokens(call)
             return await self._mirror_switch.run_turn(call, sink)

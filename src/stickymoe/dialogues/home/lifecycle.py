@@ -58,8 +58,6 @@ CACHED_TOKEN_BYTES = 2
 RELAY_DELIVERY_TIME_S = 0.1
 # A move stalls its stream for a prefill, so a leaving node first lets most replies end.
 MOVE_DELAY_S = 10.0
-# How long both homes of a moved background turn report it as running without running it.
-MOVING_CALL_TTL_S = 10.0
 # Lets another node finish a takeover, and a retry return, before the log is read.
 RELEASE_DELAY_S = 2.0
 # The client of an unsaved first turn may retry it, but may have no id with which to delete it.
@@ -115,7 +113,6 @@ class Home:
         self._release_tasks: dict[DialogueKey, asyncio.Task[None]] = {}
         self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES_PER_CORE * config.site.cores_per_node)
         self._running: dict[DialogueKey, RunningTurn] = {}
-        self._moving_calls: dict[DialogueKey, TurnCall] = {}
         self._is_stopping = False
 
     @property
@@ -133,12 +130,8 @@ class Home:
     def has_running_turn(self, key: DialogueKey) -> bool:
         return key in self._running
 
-    def get_running_call(self, key: DialogueKey) -> TurnCall | None:
-        """Return the request of the turn that is admitted and confirmed, or that is moving."""
-        turn = self._running.get(key)
-        if turn is not None and turn.has_started and turn.was_admitted:
-            return turn.call
-        return self._moving_calls.get(key)
+    def get_running_turn(self, key: DialogueKey) -> RunningTurn | None:
+        return self._running.get(key)
 
     def open_view(self, key: DialogueKey) -> DialogueLog:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
@@ -148,8 +141,6 @@ class Home:
     ) -> TurnOutcome:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
         arrival_ns = time.monotonic_ns()
-        if call.sent_token_ids:
-            self._record_moving_call(call)
         try:
             prompt_ids = await self._encode_prompt(call)
         except (InvalidRequestError, ContextLengthExceededError):
@@ -189,7 +180,6 @@ class Home:
         while turn is not None and not turn.outcome.done():
             await asyncio.wait([turn.outcome], timeout=MOVE_DELAY_S)
             if self._balancer.has_admitting_node({self._node_name}) and turn.redirect_clients():
-                self._record_moving_call(turn.call)
                 return True
         return False
 
@@ -252,12 +242,6 @@ class Home:
             if not turn.outcome.done():
                 turn.outcome.set_exception(UnavailableError("the home node is shutting down"))
         await asyncio.sleep(RELAY_DELIVERY_TIME_S)
-
-    def _record_moving_call(self, call: TurnCall) -> None:
-        if call.is_background and call.key not in self._moving_calls:
-            self._moving_calls[call.key] = call
-            loop = asyncio.get_running_loop()
-            loop.call_later(MOVING_CALL_TTL_S, self._moving_calls.pop, call.key)
 
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
         # At the OpenAI endpoints, the token ids in a history come from saved turns only.

@@ -6,7 +6,7 @@ import copy
 import dataclasses
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from stickymoe.dialogues.events import EventSink, KeepAlive, Tokens, TurnEvent, TurnOutcome
 from stickymoe.dialogues.messages import Redirect, TurnCall
@@ -63,6 +63,7 @@ class RunningTurn:
         self._kept_token_count: int | None = None
         self._text_parts: list[str] = []
         self._token_ids: list[int] = []
+        self._sent_token_ids: Sequence[int] = ()
         self._client_count = 0
         self._waiter_count = 0
         self._streaming_sinks: list[EventSink] = []
@@ -85,6 +86,10 @@ class RunningTurn:
     @property
     def has_stop_match(self) -> bool:
         return self._decoder.stop_token_count is not None
+
+    def get_known_token_ids(self) -> Sequence[int]:
+        """Return the reply so far, which a former home may have sent before this one has it."""
+        return max(self._token_ids, self._sent_token_ids, key=len)
 
     async def resolve_with(self, complete: Callable[[], Awaitable[TurnOutcome]]) -> None:
         """Set `outcome` to the result of `complete`, unless the turn has ended meanwhile."""
@@ -151,11 +156,12 @@ class RunningTurn:
         """Stream the reply from its start. Cancelling the last call cancels `outcome`."""
         self._check_attached_requests()
         self._client_count += 1
+        self._sent_token_ids = max(self._sent_token_ids, call.sent_token_ids, key=len)
         if call.is_background and not self._is_background:
             self._is_background = True
             self.outcome.add_done_callback(_retrieve_exception)
         if call.kept_token_count is not None:
-            self._keep_tokens(call.kept_token_count or max(1, len(self._token_ids)))
+            self._keep_tokens(call.kept_token_count or max(1, len(self.get_known_token_ids())))
         if sink is not None and call.is_streamed:
             self._streaming_sinks.append(sink)
             # An entry node that rejoins still has tokens in its jitter buffer.

@@ -1,15 +1,30 @@
-"""Asks a dialogue's home for the request of its running turn."""
+"""Finds the request of a dialogue's running turn, and the tokens that its clients may have.
+
+The home knows both. Between two homes only the turn's entry nodes do, and no record names them,
+so every node is asked.
+"""
+
+import asyncio
+import contextlib
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Iterable, Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
+from stickymoe.dialogues.events import TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.keys import DialogueKey
-from stickymoe.dialogues.messages import TurnCall
+from stickymoe.dialogues.messages import Redirect, TurnCall
+from stickymoe.errors import UnavailableError
+from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import DialogueLog
 
 FIND_TIMEOUT_S = 3.0
+MOVE_TTL_S = 10.0
+"""How long a home that has failed or redirected a turn expects it to continue elsewhere."""
 
 
 class _TurnQuery(msgspec.Struct, frozen=True, array_like=True):
@@ -17,40 +32,119 @@ class _TurnQuery(msgspec.Struct, frozen=True, array_like=True):
     index: int
 
 
-class _RunningCall(msgspec.Struct, frozen=True, array_like=True):
-    call: TurnCall | None
+class _TurnReport(msgspec.Struct, frozen=True, array_like=True):
+    running_call: TurnCall | None = None
+    """The request that the node runs as a home."""
+    routed_call: TurnCall | None = None
+    """The request that it routes as an entry node."""
+    may_be_moving: bool = True
+    """Whether the turn may be arriving at the node as a home, or leaving it."""
 
 
-FIND_RUNNING_TURN = Method("dialogues.find_running_turn", _TurnQuery, _RunningCall)
+FIND_RUNNING_TURN = Method("dialogues.find_running_turn", _TurnQuery, _TurnReport)
 
 
 class RunningTurnFinder:
-    def __init__(self, home: Home, transport: Transport) -> None:
+    def __init__(self, home: Home, transport: Transport, membership: Membership) -> None:
         self._home = home
         self._transport = transport
+        self._membership = membership
+        self._routed_turns = defaultdict[DialogueKey, dict[object, tuple[TurnCall, list[int]]]](
+            dict
+        )
+        self._served_counts = Counter[DialogueKey]()
         transport.register(FIND_RUNNING_TURN, self._serve_query)
 
-    async def fetch_call(self, key: DialogueKey, view: DialogueLog) -> TurnCall | None:
-        """Return a duplicate of the request that follows `view`, unless its home is unreachable."""
-        node, index = view.home, len(view.payloads)
-        if node is None or view.is_deleted:
-            return None
-        if node == self._transport.config.name:
-            return self._get_running_call(key, index)
+    @contextlib.contextmanager
+    def track_routed_turn(self, call: TurnCall, token_ids: list[int]) -> Iterator[None]:
+        """Report this entry node's `call`, with the `token_ids` that it appends in the block."""
+        turns, handle = self._routed_turns[call.key], object()
+        turns[handle] = call, token_ids
         try:
-            query = _TurnQuery(key, index)
-            return (await self._transport.call(node, FIND_RUNNING_TURN, query, FIND_TIMEOUT_S)).call
-        except PeerUnavailableError:
-            return None
+            yield
+        finally:
+            del turns[handle]
+            if not turns:
+                del self._routed_turns[call.key]
 
-    async def _serve_query(self, _peer: str, query: _TurnQuery) -> _RunningCall:
-        return _RunningCall(self._get_running_call(query.key, query.index))
+    async def track_served_turn(self, key: DialogueKey, run: Awaitable[TurnOutcome]) -> TurnOutcome:
+        """Await `run`, which serves a turn of `key` at this node as its home."""
+        self._served_counts[key] += 1
+        may_move = False
+        try:
+            outcome = await run
+            may_move = isinstance(outcome, Redirect)
+            return outcome
+        except UnavailableError:
+            may_move = True
+            raise
+        finally:
+            if may_move:
+                asyncio.get_running_loop().call_later(MOVE_TTL_S, self._forget_served_turn, key)
+            else:
+                self._forget_served_turn(key)
 
-    def _get_running_call(self, key: DialogueKey, index: int) -> TurnCall | None:
-        call = self._home.get_running_call(key)
-        if call is None or call.index != index:
+    async def fetch_call(self, key: DialogueKey, view: DialogueLog) -> TurnCall | None:
+        """Return a duplicate of the request that follows `view`, with its `sent_token_ids`."""
+        if view.home is None or view.is_deleted:
             return None
-        # A follower may be the only client when a background turn moves to another home.
-        return TurnCall(
-            key, index, call.turn_input, True, call.origin, is_background=call.is_background
+        query = _TurnQuery(key, len(view.payloads))
+        report = await self._fetch_report(view.home, query)
+        if report.running_call is not None or not report.may_be_moving:
+            return report.running_call
+        calls = await self._fetch_all_calls(query, excluded_node=view.home)
+        return _select_longest_call([report.routed_call, *calls])
+
+    async def add_sent_tokens(self, call: TurnCall) -> TurnCall:
+        """Return `call` with the most tokens of its reply that any reachable node has."""
+        calls = await self._fetch_all_calls(_TurnQuery(call.key, call.index))
+        duplicates = (item for item in calls if item.origin.is_same_request(call.origin))
+        longest_call = _select_longest_call([call, *duplicates]) or call
+        return replace(call, sent_token_ids=longest_call.sent_token_ids)
+
+    def _forget_served_turn(self, key: DialogueKey) -> None:
+        self._served_counts[key] -= 1
+        if not self._served_counts[key]:
+            del self._served_counts[key]
+
+    async def _fetch_all_calls(
+        self, query: _TurnQuery, excluded_node: str | None = None
+    ) -> list[TurnCall]:
+        nodes = (node.name for node in self._transport.config.nodes if node.name != excluded_node)
+        reports = await asyncio.gather(
+            *(self._fetch_report(node, query) for node in filter(self._membership.is_alive, nodes))
         )
+        return [call for item in reports for call in (item.running_call, item.routed_call) if call]
+
+    async def _fetch_report(self, node: str, query: _TurnQuery) -> _TurnReport:
+        if node == self._transport.config.name:
+            return await self._serve_query(node, query)
+        try:
+            return await self._transport.call(node, FIND_RUNNING_TURN, query, FIND_TIMEOUT_S)
+        except PeerUnavailableError:
+            return _TurnReport()
+
+    async def _serve_query(self, _peer: str, query: _TurnQuery) -> _TurnReport:
+        turn = self._home.get_running_turn(query.key)
+        if turn and turn.call.index == query.index and turn.has_started and turn.was_admitted:
+            return _TurnReport(_create_duplicate(turn.call, turn.get_known_token_ids()))
+        # Without tokens, a foreground call may not be admitted. Without `may_start`, a call lacks
+        # the messages of its previous response.
+        routed_call = _select_longest_call(
+            _create_duplicate(call, token_ids)
+            for call, token_ids in self._routed_turns.get(query.key, {}).values()
+            if call.index == query.index and call.may_start and (token_ids or call.is_background)
+        )
+        return _TurnReport(None, routed_call, query.key in self._served_counts)
+
+
+def _create_duplicate(call: TurnCall, token_ids: Sequence[int]) -> TurnCall:
+    # A follower may be the only client when a background turn moves to another home.
+    duplicate = TurnCall(
+        call.key, call.index, call.turn_input, True, call.origin, is_background=call.is_background
+    )
+    return replace(duplicate, sent_token_ids=max(tuple(token_ids), call.sent_token_ids, key=len))
+
+
+def _select_longest_call(calls: Iterable[TurnCall | None]) -> TurnCall | None:
+    return max(filter(None, calls), key=lambda call: len(call.sent_token_ids), default=None)

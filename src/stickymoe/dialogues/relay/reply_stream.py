@@ -1,6 +1,5 @@
 """The entry node's copy of one reply, which outlives every attempt at a home."""
 
-import math
 import time
 from collections.abc import Callable
 from typing import Self
@@ -40,7 +39,7 @@ class ReplyStream:
         self._text_parts: list[str] = []
         self._has_diverged = self._is_scheduled = False
         self._held_text, self._held_count = "", 0
-        self._min_held_length = _get_min_reply_length(call) if call.is_resumable else math.inf
+        self._is_resumable = call.is_resumable
         self._may_keep_alive: Callable[[], bool] = lambda: True
 
     def __enter__(self) -> Self:
@@ -131,28 +130,25 @@ class ReplyStream:
             self._send_tokens(token_ids)
 
     def _send_tokens(self, token_ids: list[int]) -> None:
-        """Hold a token that may be the last and leaves pending text: event ids must be unique."""
-        text, count = self._held_text, self._held_count + len(token_ids)
-        self._held_text, self._held_count = "", 0
-        if self._min_held_length <= self._decoded_count + len(token_ids) == len(self.token_ids):
-            text += self._decode_tokens(token_ids[:-1])
-            last_text = self._decode_tokens(token_ids[-1:])
-            if self._decoder.has_pending_text:
-                self._held_text, self._held_count, count = last_text, 1, count - 1
-            else:
-                text += last_text
-        else:
-            text += self._decode_tokens(token_ids)
-        if count:
-            self._sink(text, count)
+        """A resumable event never ends at a token that leaves pending text.
+
+        A cancellation can make any token the last, and its pending text would repeat its event id.
+        """
+        if not self._is_resumable:
+            self._sink(self._decode_tokens(token_ids), len(token_ids))
+            return
+        text, count = "", 0
+        for token_id in token_ids:
+            self._held_text += self._decode_tokens([token_id])
+            self._held_count += 1
+            if not self._decoder.has_pending_text:
+                text += self._held_text
+                count += self._held_count
+                self._held_text, self._held_count = "", 0
+        self._sink(text, count)  # A keep-alive if every token is held.
 
     def _decode_tokens(self, token_ids: list[int]) -> str:
         text = self._decoder.decode(token_ids)
         self._text_parts.append(text)
         self._decoded_count += len(token_ids)
         return text
-
-
-def _get_min_reply_length(call: TurnCall) -> int:
-    """Return the fewest tokens with which a reply can end, other than by a stop string."""
-    return (call.turn_input.max_tokens or 0) if call.turn_input.ignore_eos else 0
