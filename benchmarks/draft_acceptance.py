@@ -16,8 +16,9 @@ from stickymoe.kernels.experts import add_expert_sums, run_experts
 from stickymoe.kernels.projections import embed_tokens, project_qkv
 from stickymoe.kernels.routing import route_rows
 from stickymoe.kernels.workspace import allocate_aligned
+from stickymoe.model.noise import generate_noise
 from stickymoe.model.registry import load_model
-from stickymoe.model.sampling import SamplingParams, generate_noise
+from stickymoe.model.sampling import SamplingParams
 from stickymoe.native.pointer import get_pointer
 
 GREEDY = SamplingParams(temperature=0)

@@ -256,6 +256,9 @@ class ClusterClient:
     async def delete_dialogue(self, dialogue_id: str) -> None:
         await self._call_with_retries(lambda node: node.delete_dialogue(dialogue_id))
 
+    async def list_dialogues(self, query: PageQuery) -> DialoguePage:
+        return await self._call_with_retries(lambda node: node.list_dialogues(query))
+
     async def _call_with_retries(
         self,
         operation: Callable[[NodeClient], Awaitable[T]],

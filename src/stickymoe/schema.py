@@ -21,6 +21,9 @@ FinishReason = Literal["stop", "length", "cancelled"]
 MaxTokens = Annotated[int, Meta(ge=1, le=(1 << 63) - 1)]
 StopString = Annotated[str, Meta(min_length=1, max_length=256)]
 TokenId = Annotated[int, Meta(ge=0, lt=1 << 31)]
+Penalty = Annotated[float, Meta(ge=-2, le=2)]
+# Per reply token: its id and log probability, and then those of the most probable tokens.
+Logprobs = list[list[tuple[int, float]]]
 # The percent-encoded form of 512 characters fits in a request line. Empty means no end user.
 EndUser = Annotated[str, Meta(max_length=512)]
 RequestT = TypeVar("RequestT", bound=Struct)
@@ -47,6 +50,21 @@ class Message(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     refusal: str | None = None
     token_ids: list[int] | UnsetType = UNSET
     """The ids of an assistant's `content`, if encoding it would give different ones."""
+
+
+class Decoding(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The options of a `Sampler`. Saved turns hold them, so no limit may become stricter."""
+
+    logit_bias: tuple[tuple[TokenId, Annotated[float, Meta(ge=-100, le=100)]], ...] = ()
+    repetition_penalty: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
+    frequency_penalty: Penalty = 0.0
+    presence_penalty: Penalty = 0.0
+    grammar: str = ""
+    """In llguidance's Lark syntax."""
+    top_k: Annotated[int, Meta(ge=0, lt=1 << 31)] = 0
+    min_p: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    top_logprobs: Annotated[int, Meta(ge=0, le=20)] | None = None
+    """None records no log probabilities."""
 
 
 class TurnInput(Struct, frozen=True, kw_only=True):
@@ -120,12 +138,14 @@ class Turn(TurnInput, frozen=True, kw_only=True):
     """
 
     messages: tuple[Message, ...] | UnsetType = UNSET
+    decoding: Decoding | UnsetType = UNSET
     keep_tokens: MaxTokens | UnsetType = UNSET
     index: int | None = None
     reply: str | None = None
     finish_reason: FinishReason | None = None
     state_digest: str | None = None
     reply_token_ids: list[int] | UnsetType = UNSET
+    logprobs: Logprobs | UnsetType = UNSET
     chat_format: ChatFormat | UnsetType = UNSET
 
     def __post_init__(self) -> None:
@@ -210,6 +230,7 @@ class CompleteEvent(Struct, frozen=True):
     expert_sites: tuple[str, ...] = ()
     created_at: int = 0
     """Unix time at which the saved request arrived."""
+    logprobs: Logprobs | UnsetType = UNSET
 
 
 class ShardAssignment(Struct, frozen=True):

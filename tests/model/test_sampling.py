@@ -3,7 +3,8 @@ import pytest
 from numpy.testing import assert_allclose
 
 from stickymoe.model.hashing import generate_hashes, hash_uint64
-from stickymoe.model.sampling import SamplingParams, generate_noise, sample_token
+from stickymoe.model.noise import generate_noise
+from stickymoe.model.sampling import SamplingParams, sample_token
 
 LOGITS = np.array([*np.log2([0.1, 0.5, 0.1, 0.3]), -np.inf], np.float32)
 EOS_TOKEN_ID = 1

@@ -13,6 +13,7 @@ from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.numpy_backend import NumpyBackend
 from stickymoe.model.registry import load_model
+from stickymoe.model.sampler import Sampler
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.transport.transport import Transport
 from tests.support.configs import create_topology
@@ -103,6 +104,9 @@ def assert_matches_reference(request, result):
     else:
         assert len(sampled_ids) == request.sampling.max_tokens
     input_ids = np.concatenate([request.prompt_token_ids, sampled_ids[:-1]]).astype(np.int32)
-    expected = get_reference_backend().run_tokens(input_ids, 0, len(sampled_ids), request.sampling)
+    sampling = request.sampling
+    sampler = Sampler(MODEL, sampling, request.prompt_token_ids) if sampling.decoding else None
+    expected = get_reference_backend().run_tokens(input_ids, 0, len(sampled_ids), sampling, sampler)
+    assert result.logprobs == (sampler and sampler.logprobs[: len(result.output_token_ids)])
     assert sampled_ids == expected.token_ids.tolist()
     assert result.state_digest == compute_state_digest(expected.state_hashes)

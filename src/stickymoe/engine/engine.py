@@ -105,6 +105,7 @@ class Engine:
             self.segment_client,
             self.dispatcher.list_sites,
             PausedReplies(),
+            model.source,
         )
         self._workers = workers
         self._worker_stalls = StallDetector[tuple[int, int]](WORKER_TIMEOUT_S, SAMPLE_INTERVAL_S)

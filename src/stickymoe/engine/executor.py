@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from stickymoe.engine.interface import GenerationRequest, TokenCallback
 from stickymoe.engine.load_control.prefill_planning import PrefillSchedule
+from stickymoe.engine.sampler_thread import SamplerTask, SamplerThread
 from stickymoe.engine.speculation.draft_pool import DraftPool
 from stickymoe.engine.step_loop.allocation import MAX_NUM_SEQS
 from stickymoe.engine.step_loop.control import abort_sequence, add_sequence, set_kv_stream_open
@@ -95,6 +96,7 @@ class Executor:
             threading.Thread(target=self._run_worker, args=[worker], name=thread_name, daemon=True)
             for worker in workers
         ]
+        self._sampler_thread = SamplerThread(scheduler)
         self._running: dict[int, RunningSequence] = {}
         self._free_indices = list(reversed(range(MAX_NUM_SEQS)))
         self._updates = np.zeros((MAX_NUM_SEQS, UPDATE_FIELD_COUNT), np.int64)
@@ -104,6 +106,7 @@ class Executor:
 
     def start(self) -> None:
         asyncio.get_running_loop().add_reader(self._update_fd, self._publish_updates)
+        self._sampler_thread.start()
         for thread in self._threads:
             thread.start()
 
@@ -116,6 +119,7 @@ class Executor:
         os.eventfd_write(self.scheduler.exchange.wakeup_fd, 1)
         for thread in filter(threading.Thread.is_alive, self._threads):
             thread.join()
+        self._sampler_thread.close()
         asyncio.get_running_loop().remove_reader(self._update_fd)
         os.close(self._update_fd)
 
@@ -127,6 +131,7 @@ class Executor:
         on_tokens: TokenCallback,
         sampled_ids: abc.Sequence[int] = (),
         resident_count: int = 0,
+        sampler_task: SamplerTask | None = None,
     ) -> RunningSequence:
         """Continue the reply after `sampled_ids`, as far as `block_table` reaches.
 
@@ -137,7 +142,7 @@ class Executor:
         prompt_length, forced_row_count = len(context_ids), 0
         max_length = min(request.max_length, len(block_table) * BLOCK_SIZE)
         output_count = request.max_length - prompt_length
-        if request.forced_token_ids and not sampled_ids:
+        if request.prefilled_token_ids and not sampled_ids:
             output_count = forced_row_count = prompt_length - len(request.prompt_token_ids) + 1
             max_length = prompt_length
         leased_block_ids = block_table
@@ -177,6 +182,7 @@ class Executor:
             max_length=max_length,
             forced_row_count=forced_row_count,
             sampled_row_count=0,
+            has_sampler=sampler_task is not None,
             length=prompt_length,
             released_length=prompt_length,
             release_ns=0,
@@ -184,6 +190,9 @@ class Executor:
             kv_lengths=sequence.kv_lengths,
             **schedule._asdict(),
         )
+        if sampler_task is not None:
+            sampler_task.attach_sequence(self.scheduler, sequence.state)
+            self._sampler_thread.tasks[index] = sampler_task
         add_sequence(self.scheduler, sequence.state)
         return sequence
 
@@ -248,6 +257,7 @@ class Executor:
             if status != RUNNING:
                 sequence.used_peers = sequence.state.used_peers
                 del self._running[index]
+                self._sampler_thread.tasks.pop(index, None)
                 self._free_indices.append(index)
                 sequence.status.set_result(status)
             if len(token_ids):

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
 from stickymoe.model.sampling import SamplingParams
-from stickymoe.schema import FinishReason
+from stickymoe.schema import FinishReason, Logprobs
 
 TokenCallback = Callable[[list[int]], None]
 
@@ -42,6 +42,11 @@ class GenerationRequest:
         return len(self.prompt_token_ids) + self.sampling.max_tokens
 
     @property
+    def prefilled_token_ids(self) -> Sequence[int]:
+        """A `Sampler` needs the logits of every row, so it takes forced tokens as drafts."""
+        return () if self.sampling.decoding else self.forced_token_ids
+
+    @property
     def waiter_key(self) -> str:
         """Identifies the request's earlier refusals."""
         return self.retry_key or self.cache_key
@@ -53,7 +58,7 @@ class GenerationRequest:
 
     def get_context_ids(self, sampled_ids: Sequence[int]) -> NDArray[np.int32]:
         """Return the prompt and `sampled_ids`, or until there are any, the forced tokens' rows."""
-        reply_ids = sampled_ids or self.forced_token_ids[: self.sampling.max_tokens - 1]
+        reply_ids = sampled_ids or self.prefilled_token_ids[: self.sampling.max_tokens - 1]
         return np.concatenate([self.prompt_token_ids, np.array(reply_ids, np.int32)])
 
     def get_parent_prompt(self) -> NDArray[np.int32]:
@@ -90,6 +95,7 @@ class GenerationResult:
     num_cached_tokens: int
     expert_sites: tuple[str, ...] = ()
     """The sites whose expert outputs were used, in prefill or decode."""
+    logprobs: Logprobs | None = None
 
 
 @dataclass(frozen=True)

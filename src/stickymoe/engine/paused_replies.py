@@ -12,6 +12,7 @@ import numpy as np
 from xxhash import xxh3_128_digest
 
 from stickymoe.engine.interface import GenerationRequest
+from stickymoe.model.sampler import Sampler
 
 PAUSED_REPLY_TTL_S = 60.0
 
@@ -26,6 +27,7 @@ class ReplyProgress:
     expert_sites: set[str] = field(default_factory=set)
     cached_count: int = 0
     has_end_token: bool = False
+    sampler: Sampler | None = None
     is_paused: bool = False
     """Set when the reply was aborted, and everything above is consistent."""
 

@@ -12,6 +12,10 @@ from stickymoe.engine.step_loop.control import (
     set_kv_stream_open,
 )
 from stickymoe.engine.step_loop.pacing import collect_updates
+from stickymoe.engine.step_loop.sampler_control import (
+    collect_sampler_sequences,
+    return_sampled_sequence,
+)
 from stickymoe.engine.step_loop.state import Scheduler, Sequence, Worker
 from stickymoe.engine.step_loop.worker import run_worker
 from stickymoe.errors import UsageError
@@ -19,6 +23,8 @@ from stickymoe.experts.exchange.channel import Channel
 from stickymoe.experts.exchange.state import Exchange
 from stickymoe.experts.wire.sockets import attach_channel, detach_channel
 from stickymoe.kernels.packed_model import PackedModel, open_packed_model
+from stickymoe.kernels.sampling import select_token
+from stickymoe.kernels.structs import Decoder, Row
 from stickymoe.kv_cache.block_io import compute_checksums, serve_block_reads
 from stickymoe.model.registry import Model
 from stickymoe.native.pointer import get_pointer
@@ -45,6 +51,9 @@ def prepare_engine(model: Model) -> PackedModel:
         compute_checksums: (get_pointer(np.zeros(1, np.uint8)), 0, 0, checksums),
         set_kv_stream_open: (Scheduler(), 0, True),
         collect_updates: (Scheduler(), integers),
+        collect_sampler_sequences: (Scheduler(), integers),
+        return_sampled_sequence: (Scheduler(), Sequence(), True),
+        select_token: (Decoder(), Row(), get_pointer(np.zeros(1, np.float32))),
         attach_channel: (Exchange(), Channel()),
         detach_channel: (Exchange(), Channel()),
         register_reader: (Poller(), 0, 0),

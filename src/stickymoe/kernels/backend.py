@@ -5,13 +5,14 @@ import numpy as np
 from stickymoe.kernels.forward import create_activations, run_layers
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kernels.packed_model import open_packed_model
-from stickymoe.kernels.sampling import sample_tokens
+from stickymoe.kernels.sampling import allocate_logits, sample_tokens
 from stickymoe.kernels.structs import MAX_BATCH_ROWS, Row
 from stickymoe.kernels.workspace import allocate_aligned
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.backend import Samples
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
 from stickymoe.model.registry import Model
+from stickymoe.model.sampler import Sampler
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
@@ -35,7 +36,9 @@ class FastBackend:
         self.kv_blocks = kv_pool.reshape(config.num_layers, len(block_table), -1)
         self._row_array = allocate_array(Row, MAX_BATCH_ROWS)
         self._rows: list[Row] = [self._row_array[index] for index in range(MAX_BATCH_ROWS)]
+        self._logits, self._logits_pointer = allocate_logits(config.vocab_size, MAX_BATCH_ROWS)
         for row in self._rows:
+            row.logits = self._logits_pointer
             row.block_table = get_pointer(block_table)
 
     def run_tokens(
@@ -44,6 +47,7 @@ class FastBackend:
         start_position: int,
         sample_count: int,
         sampling: SamplingParams,
+        sampler: Sampler | None = None,
     ) -> Samples:
         self._check_bounds(token_ids, start_position)
         first_sampled = len(token_ids) - sample_count
@@ -51,8 +55,11 @@ class FastBackend:
         for start in range(0, len(token_ids), MAX_BATCH_ROWS):
             chunk = token_ids[start : start + MAX_BATCH_ROWS]
             self._run_chunk(chunk, start_position + start)
-            for row in self._sample_rows(max(first_sampled - start, 0), len(chunk), sampling):
-                sampled_ids.append(row.sampled_token_id)
+            rows = self._sample_rows(max(first_sampled - start, 0), len(chunk), sampling)
+            for row, logits in zip(rows, self._logits, strict=False):
+                sampled_ids.append(
+                    sampler.sample_token(logits) if sampler else row.sampled_token_id
+                )
                 state_hashes.append(row.state_hash)
         return Samples(np.array(sampled_ids, np.int32), np.array(state_hashes, np.uint64))
 
@@ -90,6 +97,8 @@ class FastBackend:
                 top_p=sampling.top_p,
                 seed=sampling.seed % 2**64,
                 ignore_eos=sampling.ignore_eos,
+                exports_logits=sampling.decoding is not None,
+                first_position=rows[0].position,
             )
         states = self._activations.hidden_states + start * self.config.hidden_size
         sample_tokens(self._decoder, self._workspace, self._row_array + start, len(rows), states)

@@ -55,8 +55,9 @@ def _raise_integrity_error(reason: str) -> NoReturn:
 class PackedModel:
     """A read-only mapping of a packed model file. Processes on one machine share its pages."""
 
-    def __init__(self, config: ModelConfig, file: MappedFile) -> None:
-        self.config = config
+    def __init__(self, model: Model, file: MappedFile) -> None:
+        self.source = model
+        self.config = config = model.config
         self.on_damage: Callable[[str], NoReturn] = _raise_integrity_error
         self.path, self._mapping, self._chunks = file
         self.checksum = compute_file_checksum(file.path, file.chunks).hex()
@@ -154,7 +155,7 @@ def open_packed_model(model: Model) -> PackedModel:
     path = get_cache_directory() / "models" / f"{model.fingerprint}-v{FORMAT_VERSION}.bin"
     try:
         file = map_packed_model(model.config, path) or _pack_once(model, path)
-        return PackedModel(model.config, file)
+        return PackedModel(model, file)
     except OSError as error:
         raise UsageError(
             f"cannot pack model {model.config.name} into {path}: {error}. "

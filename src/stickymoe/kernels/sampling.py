@@ -19,13 +19,21 @@ from stickymoe.kernels.tile_math import (
 )
 from stickymoe.kernels.tile_memory import fill_tile, get_lane_indices, load_vector, store_vector
 from stickymoe.model.arithmetic import MASS_SCALE
+from stickymoe.model.arrays import Float32Array
 from stickymoe.model.hashing import GOLDEN_GAMMA, MIX_MULTIPLIERS
-from stickymoe.model.sampling import LN_2, LOG_COEFFICIENTS, UNIFORM_SCALE
+from stickymoe.model.noise import LN_2, LOG_COEFFICIENTS, UNIFORM_SCALE
 from stickymoe.native.compiler import inline_kernel, kernel
-from stickymoe.native.pointer import Pointer, cast_pointer
+from stickymoe.native.libc import copy_elements
+from stickymoe.native.pointer import Pointer, cast_pointer, get_pointer
 
 # Bounds the memory for logits.
 MAX_LOGIT_ROWS = 32
+
+
+def allocate_logits(vocab_size: int, row_count: int) -> tuple[Float32Array, Pointer[np.float32]]:
+    """Return the memory for `Row.logits`, and a view of it without each row's padding."""
+    padded = np.empty((row_count, vocab_size + -vocab_size % LANES), np.float32)
+    return padded[:, :vocab_size], get_pointer(padded)
 
 
 @inline_kernel
@@ -116,10 +124,9 @@ def _perturb_logits(row: Row, logits: Pointer[np.float32], size: int) -> None:
         store_vector(logits + start, retained)
 
 
-@inline_kernel
-def _sample_token(decoder: Decoder, row: Row, logits: Pointer[np.float32]) -> int:
-    """Return the sampled id, or `eos_token_id` if it is any end token."""
-    add_vectors(logits, decoder.logit_bias, decoder.vocab_size)
+@kernel
+def select_token(decoder: Decoder, row: Row, logits: Pointer[np.float32]) -> int:
+    """Return the sampled id, or `eos_token_id` if it is any end token. Overwrites `logits`."""
     if row.ignore_eos:
         logits[decoder.eos_token_id] = -np.inf
         for index in range(decoder.extra_end_token_count):
@@ -153,11 +160,16 @@ def sample_tokens(
     hidden_states: Pointer[np.float32],
 ) -> None:
     """Set `sampled_token_id` and `state_hash` of each row from its final hidden state."""
-    size = decoder.hidden_size
+    size, padded_size = decoder.hidden_size, decoder.vocab_size + -decoder.vocab_size % LANES
     for start in range(0, row_count, MAX_LOGIT_ROWS):
         count, states = min(MAX_LOGIT_ROWS, row_count - start), hidden_states + start * size
         stride = compute_logits(decoder, workspace, count, states)
         for index in range(count):
             row, logits = rows[start + index], workspace.float_rows + index * stride
-            row.sampled_token_id = _sample_token(decoder, row, logits)
+            add_vectors(logits, decoder.logit_bias, decoder.vocab_size)
+            if row.exports_logits:
+                offset = (row.position - row.first_position) * padded_size
+                copy_elements(row.logits + offset, logits, padded_size)
+            else:
+                row.sampled_token_id = select_token(decoder, row, logits)
             row.state_hash = get_scalar(_hash_hidden_state(states + index * size, size))

@@ -18,6 +18,10 @@ class Row(Struct):
     top_p: np.float32
     seed: np.uint64
     ignore_eos: bool
+    exports_logits: bool
+    """Instead of sampling, write row `position - first_position` of `logits`."""
+    first_position: np.int32
+    logits: Pointer[np.float32]
     sampled_token_id: int
     state_hash: np.uint64
 

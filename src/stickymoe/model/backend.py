@@ -3,6 +3,7 @@
 from typing import NamedTuple, Protocol
 
 from stickymoe.model.arrays import Int32Array, UInt64Array
+from stickymoe.model.sampler import Sampler
 from stickymoe.model.sampling import SamplingParams
 
 
@@ -26,10 +27,12 @@ class Backend(Protocol):
         start_position: int,
         sample_count: int,
         sampling: SamplingParams,
+        sampler: Sampler | None = None,
     ) -> Samples:
         """Run one or more tokens, and sample a successor for each of the last `sample_count` >= 1.
 
         The KV cache is kept below `start_position` and overwritten from there, so position 0
         starts a new sequence. The caller keeps positions below `MAX_CONTEXT_TOKENS`.
+        `sampler` is required if `sampling.decoding` is set.
         """
         ...

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import UNSET, Struct
 
-from stickymoe.schema import Exchange, Message, Turn, TurnInput
+from stickymoe.schema import Decoding, Exchange, Message, Turn, TurnInput
 
 PARAGRAPH_SEPARATOR = "\n\n"
 
@@ -20,6 +20,8 @@ class ResponseFields(Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     max_output_tokens: int | None = None
     metadata_json: str = "{}"
     is_background: bool = False
+    options_json: str = "{}"
+    """The options for tools and the output format that the request has set."""
 
 
 class ChatInput(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -37,6 +39,7 @@ class ChatInput(Struct, frozen=True, array_like=True, forbid_unknown_fields=True
     ignore_eos: bool = False
     stop: tuple[str, ...] = ()
     response_fields: ResponseFields | None = None
+    decoding: Decoding | None = None
 
     def count_characters(self) -> int:
         return sum(len(render_text(message)) for message in self.messages)
@@ -81,6 +84,7 @@ def to_chat_input(fields: TurnInput) -> ChatInput:
         fields.seed,
         fields.ignore_eos,
         fields.stop or (),
+        decoding=(isinstance(fields, Turn) and fields.decoding) or None,
     )
 
 
@@ -109,6 +113,7 @@ def to_turn(chat_input: ChatInput) -> Turn:
         seed=chat_input.seed,
         ignore_eos=chat_input.ignore_eos,
         stop=chat_input.stop,
+        decoding=chat_input.decoding or UNSET,
     )
 
 

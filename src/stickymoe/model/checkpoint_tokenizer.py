@@ -15,7 +15,7 @@ from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_framing import MIXTRAL_MARKERS, ChatFraming, Piece
 from stickymoe.model.chat_template import probe_tools, select_framing
 from stickymoe.model.checkpoint_files import read_json_file
-from stickymoe.model.tokenizer import ChatTokenizer, IncrementalDecoder, decode_reply
+from stickymoe.model.tokenizer import ChatTokenizer, decode_reply
 from stickymoe.model.tokenizer_settings import read_tokenizer_settings
 from stickymoe.schema import Message
 
@@ -45,7 +45,7 @@ class CheckpointTokenizer(ChatTokenizer):
         if (max_id := max(vocabulary.values())) >= vocab_size:
             raise UsageError(f"{path}: token id {max_id} is not below vocab_size={vocab_size}")
         is_byte_level = isinstance(definition.decoder, decoders.ByteLevel)
-        self._token_bytes = _list_token_bytes(self._tokenizer, vocab_size, is_byte_level)
+        self.token_bytes = _list_token_bytes(self._tokenizer, vocab_size, is_byte_level)
         for token in filter(self._is_encoded_from_text, framings["default"].special_tokens):
             raise UsageError(f"{path}: {token} is not a special token, so text could forge it")
         self._check_decoder(path)
@@ -68,6 +68,8 @@ class CheckpointTokenizer(ChatTokenizer):
         )
 
     def replace_framing(self, name: str) -> Self:
+        if name == self.framing_name:
+            return self
         tokenizer = copy.copy(self)
         tokenizer._set_framing(name)
         return tokenizer
@@ -92,9 +94,6 @@ class CheckpointTokenizer(ChatTokenizer):
         )
         return np.array(encoding.ids, np.int32)
 
-    def create_decoder(self) -> IncrementalDecoder:
-        return IncrementalDecoder(self._token_bytes)
-
     def _set_framing(self, name: str) -> None:
         framing = self._framings[name]
         self.framing_name = name
@@ -118,7 +117,7 @@ class CheckpointTokenizer(ChatTokenizer):
         token_ids = sorted(
             token_id
             for token, token_id in self._vocabulary.items()
-            if "\ufffd" not in self._token_bytes[token_id].decode(errors="replace")
+            if "\ufffd" not in self.token_bytes[token_id].decode(errors="replace")
             and not token.startswith("<0x")
         )
         if decode_reply(self, token_ids).lstrip() != self._tokenizer.decode(token_ids).lstrip():

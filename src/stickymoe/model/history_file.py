@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from stickymoe.documents import parse_json_lines
-from stickymoe.model.reference import OUTPUT_FIELDS
+from stickymoe.model.reference import OPTIONAL_OUTPUT_FIELDS, OUTPUT_FIELDS
 from stickymoe.schema import Turn
 
 
@@ -52,10 +52,11 @@ class HistoryLine:
         turns = []
         for fields, turn in zip(self.fields["turns"], completed_turns, strict=True):
             merged = fields | {field: getattr(turn, field) for field in OUTPUT_FIELDS}
-            if turn.reply_token_ids is not msgspec.UNSET:
-                merged["reply_token_ids"] = turn.reply_token_ids
-            elif fields.get("reply") is None:
-                merged.pop("reply_token_ids", None)  # They belong to a reply that was removed.
+            for field in OPTIONAL_OUTPUT_FIELDS:
+                if (value := getattr(turn, field)) is not msgspec.UNSET:
+                    merged[field] = value
+                elif fields.get("reply") is None:
+                    merged.pop(field, None)  # It belongs to a reply that was removed.
             turns.append(merged)
         return msgspec.json.encode(self.fields | {"turns": turns})
 

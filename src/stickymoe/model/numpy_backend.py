@@ -11,6 +11,7 @@ from stickymoe.model.backend import Samples
 from stickymoe.model.digest import hash_hidden_states
 from stickymoe.model.model import Model
 from stickymoe.model.moe import select_experts, sum_experts
+from stickymoe.model.sampler import Sampler
 from stickymoe.model.sampling import SamplingParams, sample_token
 from stickymoe.model.tables import build_rotary_tables
 from stickymoe.model.weights import EXPERT_SUM_SCALE
@@ -54,11 +55,14 @@ class NumpyBackend:
         start_position: int,
         sample_count: int,
         sampling: SamplingParams,
+        sampler: Sampler | None = None,
     ) -> Samples:
         hidden_states = self.compute_hidden_states(token_ids, start_position)[-sample_count:]
         first_position = start_position + len(token_ids) - sample_count
         sampled_ids = [
-            sample_token(logits, sampling, first_position + row, *self._end_token_ids)
+            sampler.sample_token(logits)
+            if sampler
+            else sample_token(logits, sampling, first_position + row, *self._end_token_ids)
             for start in range(0, sample_count, _CHUNK_ROWS)
             for row, logits in enumerate(
                 self.compute_logits(hidden_states[start : start + _CHUNK_ROWS]), start

@@ -18,12 +18,14 @@ from stickymoe.model.chat_input import to_chat_input
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.model import Model
 from stickymoe.model.prompt import check_messages, check_reply_ids, encode_messages
+from stickymoe.model.sampler import Sampler
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import decode_reply
 from stickymoe.schema import FinishReason, Turn, resolve_max_tokens
 
 OUTPUT_FIELDS = ("reply", "finish_reason", "state_digest")
+OPTIONAL_OUTPUT_FIELDS = ("reply_token_ids", "logprobs")
 
 
 @dataclass(frozen=True)
@@ -58,7 +60,9 @@ def run_dialogue(
         recorded = get_recorded_outputs(turn)
         completed = replace(computed, **recorded)
         if turn.reply is None:  # Any recorded ids belong to a reply that was removed.
-            completed = replace(completed, reply_token_ids=computed.reply_token_ids)
+            completed = replace(
+                completed, reply_token_ids=computed.reply_token_ids, logprobs=computed.logprobs
+            )
         completed_turns.append(completed)
         differences += [
             Difference(index, field, value, getattr(computed, field))
@@ -69,7 +73,7 @@ def run_dialogue(
 
 
 def get_recorded_outputs(turn: Turn) -> dict[str, object]:
-    outputs = {field: getattr(turn, field) for field in (*OUTPUT_FIELDS, "reply_token_ids")}
+    outputs = {field: getattr(turn, field) for field in (*OUTPUT_FIELDS, *OPTIONAL_OUTPUT_FIELDS)}
     return {field: value for field, value in outputs.items() if value not in (None, UNSET)}
 
 
@@ -92,6 +96,7 @@ class _DialogueRunner:
     def run_turn(self, turn: Turn) -> Turn:
         """Append `turn` to the context, and return it with its computed outputs."""
         model = self._model.replace_chat_format(turn.chat_format or self._model.chat_format)
+        self._turn_model = model
         self._config, self._tokenizer = model.config, model.tokenizer
         self._backend.set_extra_end_tokens(model.config.extra_end_token_ids)
         messages = to_chat_input(turn).messages
@@ -104,7 +109,12 @@ class _DialogueRunner:
         kept_count = min(max_tokens, turn.keep_tokens or max_tokens)
         self._is_cancelled = kept_count < max_tokens
         sampling = SamplingParams(
-            kept_count, turn.temperature, turn.top_p, turn.seed, turn.ignore_eos
+            kept_count,
+            turn.temperature,
+            turn.top_p,
+            turn.seed,
+            turn.ignore_eos,
+            turn.decoding or None,
         )
         if turn.reply is None:
             computed, history_ids = self._generate_reply(turn, sampling)
@@ -118,6 +128,7 @@ class _DialogueRunner:
         state_hashes = []
         decoder = StopDecoder(self._tokenizer.create_decoder(), turn.stop or ())
         reply = ""
+        self._reset_sampler(sampling)
         while len(reply_ids) < sampling.max_tokens and not decoder.stop_token_count:
             samples = self._run_pending_tokens(reply_ids, 1, sampling)
             state_hashes.append(samples.state_hashes[0])
@@ -149,6 +160,7 @@ class _DialogueRunner:
             return self._regenerate_reply(turn, reply_ids, sampling)
         eos_token_id = self._config.eos_token_id
         target_ids = reply_ids + [eos_token_id] * (len(reply_ids) < sampling.max_tokens)
+        self._reset_sampler(sampling)
         samples = self._run_pending_tokens(target_ids[:-1], len(target_ids), sampling)
         is_reproduced = (
             samples.token_ids.tolist() == target_ids
@@ -184,6 +196,12 @@ class _DialogueRunner:
             )
         return reply_ids
 
+    def _reset_sampler(self, sampling: SamplingParams) -> None:
+        prompt_ids = np.array(self._context, np.int32)
+        self._sampler = (
+            Sampler(self._turn_model, sampling, prompt_ids) if sampling.decoding else None
+        )
+
     def _run_pending_tokens(
         self, reply_ids: list[int], sample_count: int, sampling: SamplingParams
     ) -> Samples:
@@ -191,12 +209,16 @@ class _DialogueRunner:
         start, context_length = self._num_computed_tokens, len(self._context)
         pending = self._context[start:] + reply_ids[max(0, start - context_length) :]
         self._num_computed_tokens += len(pending)
-        return self._backend.run_tokens(np.array(pending, np.int32), start, sample_count, sampling)
+        return self._backend.run_tokens(
+            np.array(pending, np.int32), start, sample_count, sampling, self._sampler
+        )
 
     def _fill_outputs(self, turn: Turn, reply_ids: list[int], state_hashes: UInt64Array) -> Turn:
         limit_reason: FinishReason = "cancelled" if self._is_cancelled else "length"
+        logprobs = self._sampler.logprobs[: len(reply_ids)] if self._sampler else []
         return replace(
             turn,
+            logprobs=logprobs or UNSET,
             reply=decode_reply(self._tokenizer, reply_ids),
             reply_token_ids=reply_ids,
             finish_reason="stop" if len(state_hashes) > len(reply_ids) else limit_reason,

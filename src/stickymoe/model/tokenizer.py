@@ -46,6 +46,7 @@ class ChatTokenizer(ABC):
     supports_tools: bool
     control_token_ids: frozenset[int]
     reply_suffix_token_ids: Int32Array
+    token_bytes: Sequence[bytes]
 
     @abstractmethod
     def replace_framing(self, name: str) -> Self:
@@ -63,8 +64,8 @@ class ChatTokenizer(ABC):
     def encode_text(self, text: str) -> Int32Array:
         """Return unframed token ids, for a reply that is known only as text."""
 
-    @abstractmethod
-    def create_decoder(self) -> IncrementalDecoder: ...
+    def create_decoder(self) -> IncrementalDecoder:
+        return IncrementalDecoder(self.token_bytes)
 
     def encode_prompt(self, message: str, system: str | None, is_first_turn: bool) -> Int32Array:
         """Frame one user message. `system` applies to the first turn only."""
@@ -88,7 +89,7 @@ class ByteTokenizer(ChatTokenizer):
         self.supports_tools = True
         self.control_token_ids = frozenset(range(self.SYSTEM_TOKEN_ID, self.VOCAB_SIZE))
         self.reply_suffix_token_ids: Int32Array = np.array([self.EOS_TOKEN_ID], np.int32)
-        self._token_bytes = [bytes([token_id]) for token_id in range(self.VOCAB_SIZE)]
+        self.token_bytes = [bytes([token_id]) for token_id in range(self.VOCAB_SIZE)]
 
     def replace_framing(self, name: str) -> Self:
         return {self.framing_name: self}[name]
@@ -105,6 +106,3 @@ class ByteTokenizer(ChatTokenizer):
 
     def encode_text(self, text: str) -> Int32Array:
         return np.frombuffer(text.encode(), np.uint8).astype(np.int32)
-
-    def create_decoder(self) -> IncrementalDecoder:
-        return IncrementalDecoder(self._token_bytes)

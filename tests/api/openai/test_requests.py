@@ -29,11 +29,14 @@ def decode_chat(**fields):
     ("fields", "fragment"),
     [
         ({"n": 2}, "n=2 is not supported"),
-        ({"presence_penalty": 0.5}, "presence_penalty=0.5"),
-        ({"logit_bias": {"5": 1}}, "logit_bias="),
-        ({"logprobs": True}, "logprobs=True"),
+        ({"presence_penalty": 2.5}, "presence_penalty=2.5"),
+        ({"logit_bias": {"a": 1}}, "logit_bias="),
+        ({"logprobs": True, "top_logprobs": 21}, "top_logprobs=21"),
+        ({"top_k": -2}, "top_k=-2"),
+        ({"response_format": {"type": "json_object"}, "ignore_eos": True}, "ignore_eos=True"),
+        ({"tool_choice": "required"}, "tool_choice='required'"),
         ({"tools": [{"type": "function"}]}, "tools="),
-        ({"response_format": {"type": "json_object"}}, "response_format="),
+        ({"response_format": {"type": "json_schema"}}, "response_format="),
         ({"truncation": "auto"}, "truncation='auto'"),
         ({"best_of": 3}, "'best_of'=3"),
         ({"temperature": -1}, "temperature=-1"),
@@ -134,7 +137,7 @@ def test_any_body_gives_a_storable_turn_or_a_sendable_error(request_type, field,
 async def test_errors_have_their_status_whether_streamed_or_not(cluster, sender):
     node = cluster.nodes[0]
     for fields, expected in [
-        ({"top_logprobs": 2}, (400, "invalid_request")),
+        ({"top_logprobs": 21}, (400, "invalid_request")),
         ({"max_tokens": 32_768}, (400, "context_length_exceeded")),
         ({"model": "another-model"}, (404, "not_found")),
         ({"headers": {"Authorization": "Bearer unknown"}}, (401, "unauthorized")),

@@ -138,8 +138,8 @@ async def test_reply_is_only_text_without_tools(cluster, clients, fields):
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [
-        ({"tool_choice": "required"}, "tool_choice='required'"),
-        ({"parallel_tool_calls": False}, "parallel_tool_calls"),
+        ({"tool_choice": {"type": "function", "function": {"name": "x"}}}, "tool_choice=.'x'"),
+        ({"tool_choice": {"type": "custom"}}, "tool_choice="),
         ({"tools": [{"type": "web_search"}]}, "web_search"),
         ({"messages": [{"role": "tool", "tool_call_id": "x", "content": ""}]}, "call id 'x'"),
     ],

@@ -1,10 +1,13 @@
 """Request and reply formats of `POST /v1/chat/completions`."""
 
 import time
+from collections.abc import Sequence
 
 import msgspec
 
 from stickymoe.api.http.event_stream import encode_event
+from stickymoe.api.openai.constraints import OutputFormat
+from stickymoe.api.openai.logprobs import encode_logprobs
 from stickymoe.api.openai.messages import Messages, convert_messages
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.api.openai.tools import Output, OutputParser
@@ -19,10 +22,13 @@ class ChatRequest(CommonRequest, kw_only=True):
     messages: Messages
     max_completion_tokens: MaxTokens | None = None
     max_tokens: MaxTokens | None = None
+    response_format: OutputFormat | None = None
+    logprobs: bool = False
 
     def to_turn_input(self) -> ChatInput:
         messages = convert_messages(self.messages)
-        return self.build_turn_input(messages, self.max_completion_tokens or self.max_tokens)
+        max_tokens = self.max_completion_tokens or self.max_tokens
+        return self.build_turn_input(messages, max_tokens, self.response_format, self.logprobs)
 
 
 class ChatEncoder:
@@ -31,6 +37,7 @@ class ChatEncoder:
     def __init__(
         self,
         model_name: str,
+        token_bytes: Sequence[bytes],
         request: ChatRequest,
         turn_input: ChatInput,
         prompt_token_count: int | None,
@@ -38,6 +45,7 @@ class ChatEncoder:
         request_tag: str,
     ) -> None:
         self._includes_usage = request.stream_options and request.stream_options.include_usage
+        self._token_bytes, self._has_logprobs = token_bytes, request.logprobs
         self._parser = OutputParser(turn_input)
         self._chunk_fields: dict[str, object] = {
             "id": f"chatcmpl-{position.dialogue_id}{request_tag}-{position.turn_index}",
@@ -56,12 +64,15 @@ class ChatEncoder:
         message: dict[str, object] = {"role": "assistant", "content": output.content}
         if output.calls:
             message |= {"content": output.content or None, "tool_calls": _list_calls(output)}
+        choice = {
+            "index": 0,
+            "message": message,
+            "finish_reason": _get_finish_reason(event, output),
+        }
         return self._chunk_fields | {
             "object": "chat.completion",
             "created": event.created_at,
-            "choices": [
-                {"index": 0, "message": message, "finish_reason": _get_finish_reason(event, output)}
-            ],
+            "choices": [choice | self._list_logprobs(event)],
             "usage": _build_usage(event.usage),
         }
 
@@ -82,7 +93,9 @@ class ChatEncoder:
             chunks += self._encode_delta({"content": output.unsent_content})
         for index, call in enumerate(_list_calls(output)):
             chunks += self._encode_delta({"tool_calls": [{"index": index, **call}]})
-        chunks += self._encode_delta({}, _get_finish_reason(event, output))
+        chunks += self._encode_delta(
+            {}, _get_finish_reason(event, output), **self._list_logprobs(event)
+        )
         if self._includes_usage:
             chunks += self._encode_chunk(choices=[], usage=_build_usage(event.usage))
         return chunks + b"data: [DONE]\n\n"
@@ -90,8 +103,15 @@ class ChatEncoder:
     def encode_error(self, detail: ErrorDetail) -> bytes:
         return encode_event(b"error", {"type": "error", "error": detail})
 
-    def _encode_delta(self, delta: dict[str, object], finish_reason: str | None = None) -> bytes:
-        choice = {"index": 0, "delta": delta, "finish_reason": finish_reason}
+    def _list_logprobs(self, event: CompleteEvent) -> dict[str, object]:
+        if not self._has_logprobs:
+            return {}
+        return {"logprobs": {"content": encode_logprobs(event, self._token_bytes), "refusal": None}}
+
+    def _encode_delta(
+        self, delta: dict[str, object], finish_reason: str | None = None, **fields: object
+    ) -> bytes:
+        choice = {"index": 0, "delta": delta, "finish_reason": finish_reason, **fields}
         if self._prompt_token_count is None:
             return self._encode_chunk(choices=[choice])
         usage = _build_token_counts(self._prompt_token_count, self._reply_token_count)

@@ -1,16 +1,20 @@
 """The request parameters that both endpoints share: supported, ignored and refused."""
 
 import reprlib
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
+from stickymoe.api.openai.constraints import AnyToolChoice, OutputFormat, build_request_grammar
 from stickymoe.api.openai.messages import refuse_unknown_fields
 from stickymoe.api.openai.tools import Tools, create_tools_message
 from stickymoe.errors import InvalidRequestError
 from stickymoe.model.chat_input import ChatInput, insert_tools, to_chat_input
-from stickymoe.schema import EndUser, Message, TurnInput, convert_fields, decode_fields
+from stickymoe.schema import Decoding, EndUser, Message, TurnInput, convert_fields, decode_fields
+
+MAX_LOGIT_BIASES = 1024
+_DEFAULT_DECODING = Decoding()
 
 # These cannot change a reply.
 IGNORED_PARAMETERS = frozenset(
@@ -32,26 +36,19 @@ NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "background": (False,),
     "context_management": ([],),
     "conversation": (),
-    "frequency_penalty": (0,),
     "function_call": ("none", "auto"),
     "functions": ([],),
     "include": ([], ["reasoning.encrypted_content"]),
-    "logit_bias": ({},),
     "logprobs": (False,),
-    "min_p": (0,),
     "min_tokens": (0,),
     "modalities": (["text"],),
     "moderation": (),
     "n": (1,),
-    "presence_penalty": (0,),
     "prompt": (),
     "reasoning": ({}, {"effort": "none"}),
     "reasoning_effort": ("none",),
-    "repetition_penalty": (1,),
     "response_format": ({"type": "text"},),
     "text": ({}, {"format": {"type": "text"}}),
-    "top_k": (-1, 0),
-    "top_logprobs": (0,),
     "truncation": ("disabled",),
     "verbosity": ("medium",),
     "web_search_options": (),
@@ -64,7 +61,7 @@ class StreamOptions(Struct):
 
 
 class CommonRequest(Struct, kw_only=True):
-    """`TurnInput` has the defaults and ranges of the sampling parameters."""
+    """`TurnInput` and `Decoding` have the defaults and ranges of the sampling parameters."""
 
     model: str | None = None
     stream: bool = False
@@ -74,27 +71,57 @@ class CommonRequest(Struct, kw_only=True):
     seed: int | None = None
     ignore_eos: bool | None = None
     stop: str | list[str] | None = None
+    top_k: int | None = None
+    min_p: float | None = None
+    frequency_penalty: float | None = None
+    presence_penalty: float | None = None
+    repetition_penalty: float | None = None
+    logit_bias: Annotated[dict[str, float], Meta(max_length=MAX_LOGIT_BIASES)] | None = None
+    top_logprobs: int | None = None
     user: EndUser | None = None
     safety_identifier: EndUser | None = None
     cache_salt: str = ""
     tools: Tools = field(default_factory=list)
-    tool_choice: object = "auto"
+    tool_choice: AnyToolChoice = "auto"
     parallel_tool_calls: bool = True
 
-    def build_turn_input(self, messages: list[Message], max_tokens: int | None) -> ChatInput:
-        if self.tool_choice not in ("auto", "none"):
-            raise InvalidRequestError(
-                f"tool_choice={reprlib.repr(self.tool_choice)} is not supported; "
-                "expected 'auto' or 'none'"
-            )
-        if self.tools and self.tool_choice == "auto":
-            if not self.parallel_tool_calls:
-                raise InvalidRequestError("parallel_tool_calls=False is not supported with tools")
+    def build_turn_input(
+        self,
+        messages: list[Message],
+        max_tokens: int | None,
+        output_format: OutputFormat | None,
+        has_logprobs: bool,
+    ) -> ChatInput:
+        if self.tools and self.tool_choice != "none":
             messages = insert_tools(messages, [create_tools_message(self.tools)])
         stop = [self.stop] if isinstance(self.stop, str) else self.stop
         fields = asdict(self) | {"message": "", "stop": stop, "max_tokens": max_tokens}
         sampling = to_chat_input(convert_fields(_remove_nulls(fields), TurnInput))
-        return replace(sampling, messages=tuple(messages))
+        decoding = self._build_decoding(output_format, has_logprobs)
+        return replace(sampling, messages=tuple(messages), decoding=decoding)
+
+    def _build_decoding(
+        self, output_format: OutputFormat | None, has_logprobs: bool
+    ) -> Decoding | None:
+        try:
+            grammar = build_request_grammar(
+                output_format, self.tools, self.tool_choice, self.parallel_tool_calls
+            )
+        except RecursionError:
+            raise InvalidRequestError("the JSON schema is nested too deeply") from None
+        if grammar and self.ignore_eos:
+            raise InvalidRequestError("ignore_eos=True cannot end a constrained reply")
+        if self.top_logprobs and not has_logprobs:
+            raise InvalidRequestError(f"top_logprobs={self.top_logprobs} requires logprobs=true")
+        fields = {name: getattr(self, name, None) for name in Decoding.__struct_fields__}
+        fields |= {
+            "grammar": grammar,
+            "logit_bias": sorted((self.logit_bias or {}).items()),
+            "top_k": None if self.top_k == -1 else self.top_k,
+            "top_logprobs": self.top_logprobs or 0 if has_logprobs else None,
+        }
+        decoding = convert_fields(_remove_nulls(fields), Decoding, is_strict=False)
+        return None if decoding == _DEFAULT_DECODING else decoding
 
 
 RequestT = TypeVar("RequestT", bound=CommonRequest)

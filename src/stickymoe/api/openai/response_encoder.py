@@ -1,8 +1,12 @@
 """The body and the events of a response."""
 
+from collections.abc import Sequence
+from typing import Any
+
 import msgspec
 
 from stickymoe.api.http.event_stream import encode_event
+from stickymoe.api.openai.logprobs import encode_logprobs
 from stickymoe.api.openai.responses import InstructionsTag
 from stickymoe.api.openai.tools import Output, OutputParser
 from stickymoe.dialogues.storage.request_ids import Position
@@ -24,6 +28,7 @@ class ResponseEncoder:
     def __init__(
         self,
         model_name: str,
+        token_bytes: Sequence[bytes],
         turn_input: ChatInput,
         created_at_s: int,
         tag: InstructionsTag,
@@ -33,6 +38,7 @@ class ResponseEncoder:
     ) -> None:
         self.position, self.request_tag = position, request_tag
         turn_id = f"{position.dialogue_id}{request_tag}_{position.turn_index}"
+        self._token_bytes = token_bytes
         self._sequence_number = -1
         self._starting_after = starting_after
         self._parser = OutputParser(turn_input)
@@ -44,6 +50,7 @@ class ResponseEncoder:
             "model": model_name,
             "status": "in_progress",
             "error": None,
+            "incomplete_details": None,
             "output": [],
             "parallel_tool_calls": self._has_tools,
             "tool_choice": "auto" if self._has_tools else "none",
@@ -96,11 +103,14 @@ class ResponseEncoder:
         """Ends a truncated reply with `completed` too: the SDK raises after `incomplete`."""
         output, fields, events = self._parser.parse_output(event), self._part_fields, []
         for item in self._list_message_items(event, output):
+            (part,) = item["content"]
             events += [
                 self._encode_message_start(),
                 self._encode_content(output.unsent_content),
-                self._encode_event("output_text.done", **fields, text=output.content, logprobs=[]),
-                self._encode_event("content_part.done", **fields, part=_build_part(output.content)),
+                self._encode_event(
+                    "output_text.done", **fields, text=output.content, logprobs=part["logprobs"]
+                ),
+                self._encode_event("content_part.done", **fields, part=part),
                 self._encode_event("output_item.done", output_index=0, item=item),
             ]
         for index, item in enumerate(_list_call_items(output), int(self._has_message)):
@@ -116,8 +126,9 @@ class ResponseEncoder:
         fields = {"type": "error", "sequence_number": sequence_number, "error": detail}
         return encode_event(b"error", msgspec.structs.asdict(detail) | fields)
 
-    def _list_message_items(self, event: CompleteEvent, output: Output) -> list[dict[str, object]]:
-        item = self._item | {"status": _get_status(event), "content": [_build_part(output.content)]}
+    def _list_message_items(self, event: CompleteEvent, output: Output) -> list[dict[str, Any]]:
+        part = _build_part(output.content) | {"logprobs": encode_logprobs(event, self._token_bytes)}
+        item = self._item | {"status": _get_status(event), "content": [part]}
         return [item] if output.content or not output.calls else []
 
     def _encode_message_start(self) -> bytes:
@@ -175,7 +186,11 @@ def _list_request_fields(turn_input: ChatInput) -> dict[str, object]:
         "metadata": msgspec.Raw(fields.metadata_json),
         "previous_response_id": fields.previous_response_id,
         "temperature": turn_input.temperature,
+        "text": {"format": {"type": "text"}},
+        "top_logprobs": (turn_input.decoding and turn_input.decoding.top_logprobs) or 0,
         "top_p": turn_input.top_p,
+        "truncation": "disabled",
+        **msgspec.json.decode(fields.options_json, type=dict[str, msgspec.Raw]),
     }
 
 

@@ -2,10 +2,11 @@
 
 import re
 import reprlib
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from stickymoe.api.openai.constraints import OutputFormat
 from stickymoe.api.openai.messages import Messages, convert_messages
 from stickymoe.api.openai.parameters import CommonRequest
 from stickymoe.dialogues.entry.chat_service import PreviousTurn
@@ -37,12 +38,20 @@ def parse_response_id(field_name: str, response_id: str) -> tuple[Position, str,
     return Position(dialogue_id, int(index)), request_tag, InstructionsTag(int(length or 0), digest)
 
 
+class TextOptions(msgspec.Struct, forbid_unknown_fields=True):
+    format: OutputFormat | None = None
+    verbosity: Literal["medium"] | None = None
+
+
 class ResponseRequest(CommonRequest, kw_only=True):
     input: str | Messages
     instructions: str | None = None
     max_output_tokens: MaxTokens | None = None
     previous_response_id: str | None = None
     background: bool = False
+    text: TextOptions = msgspec.field(default_factory=TextOptions)
+    include: tuple[str, ...] = ()
+    """Any value but that for log probabilities concerns items that no response has."""
     metadata: dict[str, object] = msgspec.field(default_factory=dict)
 
     def to_turn_input(self) -> ChatInput:
@@ -51,6 +60,10 @@ class ResponseRequest(CommonRequest, kw_only=True):
             messages.append(Message("user", self.input))
         else:
             messages += convert_messages(self.input)
+        has_logprobs = "message.output_text.logprobs" in self.include or bool(self.top_logprobs)
+        turn_input = self.build_turn_input(
+            messages, self.max_output_tokens, self.text.format, has_logprobs
+        )
         metadata_json = msgspec.json.encode(self.metadata, order="sorted")
         if len(metadata_json) > MAX_METADATA_BYTES:
             raise InvalidRequestError(
@@ -62,9 +75,22 @@ class ResponseRequest(CommonRequest, kw_only=True):
             self.max_output_tokens,
             metadata_json.decode(),
             self.background,
+            msgspec.json.encode(self._list_options()).decode(),
         )
-        turn_input = self.build_turn_input(messages, self.max_output_tokens)
         return msgspec.structs.replace(turn_input, response_fields=fields)
+
+    def _list_options(self) -> dict[str, object]:
+        """Return the fields of the Response object that the turn's messages do not imply."""
+        options: dict[str, object] = {}
+        if self.tool_choice not in ("auto", "none"):
+            options["tool_choice"] = self.tool_choice
+        if self.tools and not self.parallel_tool_calls:
+            options["parallel_tool_calls"] = False
+        if any(tool.strict for tool in self.tools):
+            options["tools"] = self.tools
+        if self.text.format is not None and self.text.format.type != "text":
+            options["text"] = {"format": self.text.format}
+        return options
 
     def parse_previous_turn(self) -> PreviousTurn | None:
         if self.previous_response_id is None:

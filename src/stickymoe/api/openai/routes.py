@@ -52,6 +52,7 @@ class OpenAiRoutes:
         self._control = dialogues.turn_control
         self._key_store = key_store
         self._model_name = model_name
+        self._token_bytes = self._chat_service.token_bytes
         self._disconnect_times_s = LruCache[float](DISCONNECT_CACHE_CAPACITY)
         self._model_description = {
             "id": model_name,
@@ -92,7 +93,12 @@ class OpenAiRoutes:
         if parameters.stream and options is not None and options.continuous_usage_stats:
             prompt_token_count = await self._home.count_prompt_tokens(call.turn_input)
         create_encoder = partial(
-            ChatEncoder, self._model_name, parameters, call.turn_input, prompt_token_count
+            ChatEncoder,
+            self._model_name,
+            self._token_bytes,
+            parameters,
+            call.turn_input,
+            prompt_token_count,
         )
         writer = ReplyWriter(request, call, create_encoder, self._disconnect_times_s)
         return await writer.send_reply(self._chat_service.run_turn, parameters.stream)
@@ -103,7 +109,12 @@ class OpenAiRoutes:
         self._check_model(parameters.model)
         call = _create_call(request, tenant, parameters, parameters.parse_previous_turn())
         create_encoder = partial(
-            ResponseEncoder, self._model_name, call.turn_input, call.created_at_s, InstructionsTag()
+            ResponseEncoder,
+            self._model_name,
+            self._token_bytes,
+            call.turn_input,
+            call.created_at_s,
+            InstructionsTag(),
         )
         run_turn = partial(self._run_response, parameters)
         if parameters.background and not parameters.stream:
@@ -157,6 +168,7 @@ class OpenAiRoutes:
             raise NotFoundError(f"id={response_id!r} does not exist")
         encoder = ResponseEncoder(
             self._model_name,
+            self._token_bytes,
             turn.call.turn_input,
             origin.created_at_s,
             tag,

@@ -16,12 +16,11 @@ MAX_TOOL_COUNT = 128
 _CALL_ID_PATTERN = re.compile(r"call_[0-9a-f]+_([0-9]{1,9})")
 
 
-class Function(Struct, kw_only=True):
-    """`strict` is accepted and not enforced."""
-
+class Function(Struct, kw_only=True, omit_defaults=True):
     name: str = ""
     description: str | None = None
     parameters: dict[str, object] | None = None
+    strict: bool | None = None
 
 
 class Tool(Function, kw_only=True):
@@ -31,12 +30,15 @@ class Tool(Function, kw_only=True):
     function: Function | None = None
 
     def __post_init__(self) -> None:
-        if not (self.function or self).name:
+        if not self.get_function().name:
             raise ValueError("name is required")
 
+    def get_function(self) -> Function:
+        return self.function or self
+
     def to_definition(self) -> dict[str, object]:
-        function = self.function or self
-        values = ((name, getattr(function, name)) for name in Function.__struct_fields__)
+        function = self.get_function()
+        values = ((name, getattr(function, name)) for name in ("name", "description", "parameters"))
         return {"type": "function", "function": {k: v for k, v in values if v is not None}}
 
 

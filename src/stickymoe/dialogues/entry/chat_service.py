@@ -96,6 +96,7 @@ class ChatService:
     def __init__(
         self, dialogues: DialogueService, codec: HistoryCodec, rebuilder: IndexRebuilder
     ) -> None:
+        self.token_bytes = codec.tokenizer.token_bytes
         self._codec = codec
         self._dialogues = dialogues
         self._rebuilder = rebuilder

@@ -12,6 +12,7 @@ from stickymoe.dialogues.storage.records import HistoryCodec, count_content_byte
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput, render_text
 from stickymoe.model.prompt import check_messages, encode_messages
+from stickymoe.model.sampler import check_decoding
 from stickymoe.schema import create_context_error
 from stickymoe.turn_log.service import DialogueLog
 
@@ -29,6 +30,7 @@ class PromptEncoder:
         self._context_limit = codec.context_limit
         self._short_executor = ThreadPoolExecutor(2, "tokenize-short")
         self._long_executor = ThreadPoolExecutor(1, "tokenize-long")
+        self._grammar_executor = ThreadPoolExecutor(2, "check-grammar")
 
     async def cache_history(self, view: DialogueLog) -> None:
         """Tokenize a long history in a thread, so that `HistoryCodec.get_history` need not."""
@@ -46,6 +48,13 @@ class PromptEncoder:
     ) -> Int32Array:
         """Check and encode the messages. Raises ContextLengthExceededError far over the limit."""
         messages = turn_input.messages
+        if (decoding := turn_input.decoding) is not None:
+            await asyncio.get_running_loop().run_in_executor(
+                self._grammar_executor if decoding.grammar else self._short_executor,
+                check_decoding,
+                self._model,
+                decoding,
+            )
 
         def encode() -> Int32Array:
             check_messages(self._model, messages, has_sampled_ids)

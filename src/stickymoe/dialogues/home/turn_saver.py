@@ -95,7 +95,11 @@ class TurnSaver:
             cached_count = min(cached_count, request.parent_token_count)
         return TurnRecord(
             compressed_content=self._codec.compress_turn(
-                turn.resolved_input, reply, result.output_token_ids, turn.has_stop_match
+                turn.resolved_input,
+                reply,
+                result.output_token_ids,
+                turn.has_stop_match,
+                result.logprobs,
             ),
             prompt_digest=self._codec.compute_prompt_digest(prompt_ids),
             finish_reason="stop"

@@ -24,7 +24,7 @@ from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput, to_turn
 from stickymoe.model.prompt import encode_messages
 from stickymoe.model.registry import Model
-from stickymoe.schema import DEFAULT_MAX_TOKENS, Message, Turn, resolve_max_tokens
+from stickymoe.schema import DEFAULT_MAX_TOKENS, Logprobs, Message, Turn, resolve_max_tokens
 from stickymoe.turn_log.service import DialogueLog
 
 logger = logging.getLogger(__name__)
@@ -79,12 +79,19 @@ class HistoryCodec:
         self._histories = WeakKeyDictionary[DialogueLog, tuple[list[bytes], bytes]]()
 
     def compress_turn(
-        self, turn_input: ChatInput, reply: str, sampled_ids: Sequence[int], has_stop_match: bool
+        self,
+        turn_input: ChatInput,
+        reply: str,
+        sampled_ids: Sequence[int],
+        has_stop_match: bool,
+        logprobs: Logprobs | None = None,
     ) -> CompressedContent:
         packed_ids = self._pack_token_ids(sampled_ids)
         is_canonical = packed_ids == self._pack_token_ids(self.tokenizer.encode_text(reply))
         return compress_content(
-            TurnContent(turn_input, reply, None if is_canonical else packed_ids, has_stop_match)
+            TurnContent(
+                turn_input, reply, None if is_canonical else packed_ids, has_stop_match, logprobs
+            )
         )
 
     def compute_prompt_digest(self, prompt_ids: Int32Array) -> int:
@@ -171,6 +178,7 @@ class HistoryCodec:
             finish_reason=record.finish_reason,
             state_digest=record.state_digest,
             reply_token_ids=self._get_ambiguous_ids(record),
+            logprobs=record.content.logprobs or UNSET,
             chat_format=UNSET if chat_format == self.model_identity.chat_format else chat_format,
         )
 

@@ -12,7 +12,7 @@ import msgspec
 
 from stickymoe.dialogues.messages import TurnOrigin
 from stickymoe.model.chat_input import ChatInput
-from stickymoe.schema import ChatFormat, CompleteEvent, FinishReason, Usage
+from stickymoe.schema import ChatFormat, CompleteEvent, FinishReason, Logprobs, Usage
 
 # Level 6 saves little more, at several times the event loop's time (journal/stored-turn.md).
 COMPRESSION_LEVEL = 1
@@ -27,6 +27,7 @@ class TurnContent(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_f
     """None if they equal the encoding of `reply`. They exclude the end token."""
     has_stop_match: bool = False
     """A stop string may begin inside a token, so later turns see the encoding of `reply`."""
+    logprobs: Logprobs | None = None
 
 
 class CompressedContent(msgspec.Struct, frozen=True, array_like=True):
@@ -86,6 +87,7 @@ class TurnRecord(
             usage=self.usage,
             expert_sites=self.expert_sites,
             created_at=self.origin.created_at_s,
+            logprobs=self.content.logprobs or msgspec.UNSET,
         )
 
 

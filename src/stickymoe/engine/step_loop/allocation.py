@@ -63,6 +63,7 @@ def create_scheduler(
         prefill_sequences=create_index_list(MAX_NUM_SEQS),
         urgent_sequences=create_index_list(MAX_NUM_SEQS),
         decode_sequences=create_index_list(MAX_NUM_SEQS),
+        sampler_sequences=create_index_list(MAX_NUM_SEQS),
         updated_sequences=create_index_list(MAX_NUM_SEQS),
         fuses_stages=not has_large_experts(decoder),
         max_cohort_size=1,

@@ -165,8 +165,8 @@ def create_cohorts(scheduler: Scheduler) -> None:
 
 
 @kernel
-def _commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
-    """Extend `sequence` over the tokens that `verify_drafts` wrote."""
+def commit_tokens(scheduler: Scheduler, sequence: Sequence) -> None:
+    """Extend `sequence` over the tokens that `verify_drafts` or the sampler thread wrote."""
     accepted_count = sequence.draft.accepted_count
     sequence.num_scheduled_tokens += accepted_count
     sequence.length += accepted_count + 1
@@ -226,8 +226,12 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
             sequence.sampled_row_count += batch.experts.calls.row_count
             if sequence.sampled_row_count == sequence.forced_row_count:
                 finish_sequence(scheduler, sequence, FINISHED_LENGTH)
+        elif batch.stage == SAMPLE and sequence.has_sampler:
+            sequence.batch_count += 1
+            append_index(scheduler.sampler_sequences, sequence.index)
+            scheduler.is_sampler_due = True
         elif batch.stage == SAMPLE:
-            _commit_tokens(scheduler, sequence)
+            commit_tokens(scheduler, sequence)
         row_index = find_sequence_end(batch, row_index)
         sequence_count += 1
     if batch.experts.is_decode:

@@ -45,6 +45,8 @@ class Sequence(Struct):
     forced_row_count: int
     """A sequence that only computes KV stores the samples of so many last rows after its prompt."""
     sampled_row_count: int
+    has_sampler: bool
+    """Its rows export their logits, and `SamplerThread` writes its tokens and its draft."""
     length: int
     num_scheduled_tokens: int
     kv_lengths: Pointer[np.int64]
@@ -142,6 +144,10 @@ class Scheduler(Struct):
     """Sequences whose jitter buffer is nearly empty, and whose next pass starts at once."""
     decode_sequences: IndexList
     """Sequences that wait for a cohort."""
+    sampler_sequences: IndexList
+    """Sequences whose logits the sampler thread has not collected. Each holds a `batch_count`."""
+    sampler_fd: int
+    is_sampler_due: bool
     updated_sequences: IndexList
     """Sequences with tokens or a status that the event loop has not collected."""
     buffer_ns: int

@@ -138,7 +138,7 @@ def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: 
 def write_first_draft(scheduler: Scheduler, sequence: Sequence) -> None:
     """Draft the tokens that follow the prompt, as for an empty jitter buffer. Holds the lock."""
     drafter, draft, position = scheduler.drafter, sequence.draft, sequence.prompt_length - 1
-    if drafter.is_enabled and drafter.table.size:
+    if drafter.is_enabled and drafter.table.size and not sequence.has_sampler:
         row = sequence.row_template[0]  # Each copy of it overwrites both fields.
         row.position, row.sampled_token_id = position - 1, sequence.token_ids[position]
         threshold = drafter.min_probability + position * drafter.min_probability_per_position
@@ -157,6 +157,13 @@ def verify_drafts(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     while first_row < worker.first_row + worker.row_count:
         end_row = find_sequence_end(batch, first_row)
         sequence = scheduler.sequences[batch.sequence_indices[first_row]]
+        if sequence.has_sampler:
+            sequence.sampled_row_count = end_row - first_row
+            for row_index in range(first_row, end_row):
+                row = batch.rows[row_index]
+                sequence.state_hashes[row.position + 1 - sequence.prompt_length] = row.state_hash
+            first_row = end_row
+            continue
         last_row = _accept_rows(scheduler, batch, first_row, end_row)
         sequence.draft.token_count = 0
         if scheduler.drafter.is_enabled:

@@ -176,6 +176,11 @@ def _process_events(scheduler: Scheduler) -> None:
         release_lock(exchange.lock)
         eventfd_write(scheduler.update_fd, 1)
         lock_exchange(exchange)
+    if scheduler.is_sampler_due:
+        scheduler.is_sampler_due = False
+        release_lock(exchange.lock)
+        eventfd_write(scheduler.sampler_fd, 1)
+        lock_exchange(exchange)
     dispatch_deferred_batches(scheduler)
     resume_batches(scheduler)
     create_cohorts(scheduler)

@@ -1,0 +1,131 @@
+"""Grammars of JSON replies and tool calls, and their token masks, by llguidance.
+
+A mask allows every token that keeps the text a prefix of the grammar's language.
+"""
+
+import functools
+import json
+import threading
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+from numpy.typing import NDArray
+
+from stickymoe.errors import InvalidRequestError
+from stickymoe.model.model import Model
+from stickymoe.model.tokenizer import ChatTokenizer
+from stickymoe.model.tool_calls import CALL_MARKER
+
+# The compiler recurses along `$ref`, and a stack overflow would end the process. A level takes
+# at least 10 characters, and under 8 KiB of stack.
+MAX_GRAMMAR_CHARACTERS = 128 << 10
+_COMPILER_STACK_BYTES = 256 << 20
+_STACK_SIZE_LOCK = threading.Lock()
+
+# Without optional whitespace, a reply cannot loop on it. The model writes calls with this spacing.
+_JSON_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
+# `parse_reply` would take text that starts with `[{"` for calls.
+_TEXT_RULES = rf"""reply: TEXT
+marker[lazy]: TEXT "{CALL_MARKER}"
+TEXT: /(?s:.*)/ & ~/\[\{{"(?s:.*)/"""
+
+
+def build_json_rule(schema: Mapping[str, object], is_strict: bool) -> str:
+    """Unless `is_strict`, keywords that llguidance cannot enforce are ignored."""
+    options = _JSON_OPTIONS | {"lenient": not is_strict, "coerce_one_of": not is_strict}
+    return "%json " + json.dumps({**schema, "x-guidance": options}, separators=(",", ":"))
+
+
+def build_grammar(
+    reply_rule: str | None,
+    argument_rules: Mapping[str, str],
+    requires_call: bool = False,
+    allows_parallel_calls: bool = True,
+) -> str:
+    """Allow `reply_rule` (None: any text), or calls of the tools named in `argument_rules`."""
+    choices = [] if requires_call else ["reply"]
+    rules = [f'marker: "{CALL_MARKER}"', f"reply: {reply_rule}" if reply_rule else ""]
+    if reply_rule is None and not requires_call:
+        rules = [_TEXT_RULES]
+    if argument_rules:
+        choices.append(f'marker "[" call {"(comma call)*" * allows_parallel_calls} "]"')
+        rules.append('comma: ", "')
+        rules.append("call: " + " | ".join(f"call_{i}" for i in range(len(argument_rules))))
+    for index, (name, rule) in enumerate(argument_rules.items()):
+        start, end = '{"arguments": ', f', "name": {json.dumps(name)}}}'
+        rules.append(f"call_{index}: {json.dumps(start)} arguments_{index} {json.dumps(end)}")
+        rules.append(f"arguments_{index}: {rule}")
+    return "\n".join(['%llguidance {"no_forcing": true}', "start: " + " | ".join(choices), *rules])
+
+
+class GrammarMatcher:
+    """The state of one reply. Raises InvalidRequestError for an invalid or too complex grammar.
+
+    Construction takes a millisecond, and up to a second for a large grammar, without the GIL.
+    """
+
+    def __init__(self, model: Model, grammar: str) -> None:
+        if len(grammar) > MAX_GRAMMAR_CHARACTERS:
+            raise _create_error(f"{len(grammar)} characters are over {MAX_GRAMMAR_CHARACTERS}")
+        config = model.config
+        vocabulary = _create_vocabulary(
+            model.tokenizer, (config.eos_token_id, *config.extra_end_token_ids)
+        )
+        limits = LLParserLimits(verbose_errors=False)
+        with ThreadPoolExecutor(1, "grammar") as executor:
+            with _STACK_SIZE_LOCK:
+                previous_size = threading.stack_size(_COMPILER_STACK_BYTES)
+                try:
+                    matcher = executor.submit(
+                        LLMatcher, vocabulary, grammar, log_level=0, limits=limits
+                    )
+                finally:
+                    threading.stack_size(previous_size)
+            self._matcher = matcher.result()
+        self._update_mask()
+
+    def add_token(self, token_id: int) -> None:
+        self._matcher.consume_token(token_id)
+        self._update_mask()
+
+    def _update_mask(self) -> None:
+        self.forced_bytes = self._matcher.compute_ff_bytes()
+        """The text with which every valid reply continues."""
+        biases = np.frombuffer(self._matcher.compute_logit_bias(), np.uint8)
+        self.is_forbidden: NDArray[np.bool_] = biases == 0
+        if self._matcher.is_error():
+            raise _create_error(self._matcher.get_error().partition("\n")[0])
+
+
+def _create_error(reason: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"the JSON schema of response_format, text.format or tools is unusable: {reason[:300]}"
+    )
+
+
+class _Vocabulary:
+    """The interface that `TokenizerWrapper` expects. A special token matches no text."""
+
+    bos_token_id = None
+
+    def __init__(self, tokenizer: ChatTokenizer, end_token_ids: tuple[int, ...]) -> None:
+        self._tokenizer, self.eos_token_id = tokenizer, end_token_ids[0]
+        special_ids = tokenizer.control_token_ids.union(
+            end_token_ids, (index for index, data in enumerate(tokenizer.token_bytes) if not data)
+        )
+        self.special_token_ids = sorted(special_ids)
+        self.tokens = [
+            b"<%d>" % index if index in special_ids else data
+            for index, data in enumerate(tokenizer.token_bytes)
+        ]
+
+    def __call__(self, data: bytes) -> list[int]:
+        return list(self._tokenizer.encode_text(data.decode(errors="ignore")).tolist())
+
+
+@functools.lru_cache(4)
+def _create_vocabulary(tokenizer: ChatTokenizer, end_token_ids: tuple[int, ...]) -> LLTokenizer:
+    wrapper = TokenizerWrapper(_Vocabulary(tokenizer, end_token_ids))
+    return LLTokenizer(wrapper, eos_token=list(end_token_ids))
