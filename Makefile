@@ -7,15 +7,10 @@ BIN := $(VENV)/bin
 demo: $(VENV)/.installed
 	$(BIN)/stickymoe demo
 
-# It needs nodes whose timers are on time, so it runs after the other tests.
-SLOW_NODE_TESTS := tests/cluster/test_slow_node.py
-
 # tests/support/file_order.py orders the files, which xdist would otherwise sort by test count.
 test: install
 	$(BIN)/stickymoe prepare
-	$(BIN)/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder \
-		--ignore $(SLOW_NODE_TESTS) $(PYTEST_ARGS)
-	$(BIN)/pytest $(SLOW_NODE_TESTS)
+	$(BIN)/pytest --numprocesses auto --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
 
 test-slow: install
 	$(BIN)/pytest -m slow --timeout 7200 $(PYTEST_ARGS)

@@ -29,6 +29,7 @@ from stickymoe.kv_cache.block_io import compute_checksums, serve_block_reads
 from stickymoe.model.registry import Model
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.poller import Poller, register_reader
+from stickymoe.transport.membership.starvation import sum_wakeup_delays_ns
 
 MAX_LAYERS = 256
 """`FrameHeader.layer` has one byte."""
@@ -57,6 +58,7 @@ def prepare_engine(model: Model) -> PackedModel:
         attach_channel: (Exchange(), Channel()),
         detach_channel: (Exchange(), Channel()),
         register_reader: (Poller(), 0, 0),
+        sum_wakeup_delays_ns: (integers, 0),
     }
     for entry_point, arguments in entry_points.items():
         entry_point.compile(tuple(map(numba.typeof, arguments)))

@@ -1,75 +1,63 @@
-import random
-
 import pytest
 
-from stickymoe.transport.membership.starvation import (
-    RECOVERY_DURATION_S,
-    StarvationDetector,
-    TimerSample,
-)
+from stickymoe.transport.membership.starvation import WINDOW_COUNT, StarvationDetector
 
-HEALTHY_NEIGHBORS = (0.0, 0.1, 0.2)
+HEALTHY_DELAYS_S = (0.0001, 0.0002, 0.0008)
+THROTTLED_DELAY_S = 0.005
 
 
-def run_samples(detector, duration_s, late_probability, usage=0.1, neighbors=HEALTHY_NEIGHBORS):
+def record_windows(detector, count, delay_s, neighbor_delays_s=HEALTHY_DELAYS_S):
     """Return the values that `is_slow` had."""
-    rng, values = random.Random(0), set()
-    for _ in range(round(duration_s / 0.06)):
-        lateness_s = 0.005 * (rng.random() < late_probability)
-        detector.record_sample(TimerSample(lateness_s, 0.06, usage), neighbors)
+    values = set()
+    for _ in range(count):
+        detector.record_window(delay_s, neighbor_delays_s)
         values.add(detector.is_slow)
     return values
 
 
-def test_a_starved_node_is_slow_until_it_has_been_healthy_for_a_while():
+def test_starved_node_is_slow_until_all_its_windows_are_healthy():
     detector = StarvationDetector()
-    run_samples(detector, 10, 0.85)
-    assert run_samples(detector, 60, 0.85) == {True}
-    assert run_samples(detector, RECOVERY_DURATION_S, 0) == {True}
-    run_samples(detector, 4, 0)
-    assert not detector.is_slow
+    record_windows(detector, 5, THROTTLED_DELAY_S)
+    assert detector.is_slow and detector.is_degraded
+    assert record_windows(detector, 60, THROTTLED_DELAY_S) == {True}
+    assert record_windows(detector, WINDOW_COUNT - 1, 0.0001) == {True}
+    assert record_windows(detector, 1, 0.0001) == {False}
+
+
+def test_starved_node_is_found_on_a_busy_machine_and_beside_a_starved_neighbor():
+    detector = StarvationDetector()
+    record_windows(detector, 5, 0.025, (0.0008, 0.0015, 0.025))
+    assert detector.is_slow
+
+
+def test_worst_of_several_noisy_machines_is_degraded_but_not_slow():
+    detector = StarvationDetector()
+    assert record_windows(detector, 60, 0.012, (0.0005, 0.002, 0.004)) == {False}
+    assert detector.is_degraded
 
 
 @pytest.mark.parametrize(
-    ("late_probability", "usage", "neighbors"),
+    ("delay_s", "neighbor_delays_s"),
     [
-        pytest.param(0.55, 0.1, HEALTHY_NEIGHBORS, id="moderate steal"),
-        pytest.param(1, 0.9, HEALTHY_NEIGHBORS, id="overload"),
-        pytest.param(1, 0.1, (0.9, 0.6, 0.1), id="a shared machine"),
-        pytest.param(1, 0.1, (0.0,), id="one neighbor"),
+        pytest.param(0.002, (0.0, 0.0), id="a harmless delay"),
+        pytest.param(THROTTLED_DELAY_S, (0.005, 0.004, 0.0001), id="a shared machine"),
+        pytest.param(2.0, (1.0, 1.0, 1.0), id="a stalled shared machine"),
+        pytest.param(THROTTLED_DELAY_S, (0.0001,), id="one neighbor"),
     ],
 )
-def test_other_causes_of_late_timers_make_no_node_slow(late_probability, usage, neighbors):
-    assert run_samples(StarvationDetector(), 120, late_probability, usage, neighbors) == {False}
-
-
-def test_a_pause_is_neither_slow_nor_saturated():
+def test_other_causes_of_late_wakeups_mark_no_node(delay_s, neighbor_delays_s):
     detector = StarvationDetector()
-    for _ in range(5):
-        detector.record_sample(TimerSample(30, 30, 0), HEALTHY_NEIGHBORS)
-        assert not (detector.is_slow or detector.is_saturated)
-        run_samples(detector, 1, 0)
+    assert record_windows(detector, 60, delay_s, neighbor_delays_s) == {False}
+    assert not detector.is_degraded
 
 
-def test_a_backlog_is_found_in_five_samples_and_ends_with_one():
+def test_repeated_pauses_make_no_node_slow():
     detector = StarvationDetector()
-    for _ in range(5):
-        detector.record_sample(TimerSample(2, 2, 0.1), HEALTHY_NEIGHBORS)
-    assert detector.is_slow and detector.is_saturated
-    run_samples(detector, 0.06, 1)
-    assert detector.is_slow and not detector.is_saturated
+    for _ in range(10):
+        assert record_windows(detector, 1, 1.5) | record_windows(detector, 2, 0.0001) == {False}
 
 
-@pytest.mark.parametrize(("neighbor_usage", "expected"), [(0.28, False), (0.9, True)])
-def test_late_neighbors_are_healthy_only_if_they_get_their_cores(neighbor_usage, expected):
-    neighbor, detector = StarvationDetector(), StarvationDetector()
-    run_samples(neighbor, 20, 0.9, neighbor_usage)
-    run_samples(detector, 20, 0.9, 0.15, [neighbor.reported_fraction] * 3)
-    assert detector.is_slow == expected
-
-
-def test_a_backlog_on_a_shared_machine_refuses_no_request():
+def test_neighbors_that_report_a_common_slowdown_late_make_no_node_slow():
     detector = StarvationDetector()
-    for _ in range(20):
-        detector.record_sample(TimerSample(2, 2, 0.1), (0.9, 0.9, 0.9))
-    assert not (detector.is_slow or detector.is_saturated)
+    assert record_windows(detector, 4, 0.025) == {False}
+    assert record_windows(detector, 60, 0.025, (0.025,) * 3) == {False}

@@ -28,8 +28,8 @@ _REQUEST_LINE_PATTERN = re.compile(rb"(GET|PUT|POST|DELETE) /v1/")
 _CONTENT_LENGTH_PATTERN = re.compile(rb"\r\ncontent-length: *(\d{1,9})", re.IGNORECASE)
 _BEARER_KEY_PATTERN = re.compile(rb"\r\nauthorization:[ \t]*bearer +([!-~]+)", re.IGNORECASE)
 _ERROR = UnavailableError(
-    f"the node is starved of CPU time, and runs at most {MAX_RUNNING_REQUESTS} requests at once: "
-    "retry at another site"
+    f"the node is slow: it is starved of CPU time, and runs at most {MAX_RUNNING_REQUESTS} "
+    "requests at once: retry at another site"
 )
 _BODY = msgspec.json.encode(to_error_event(_ERROR))
 REFUSAL_BYTES = (

@@ -44,7 +44,7 @@ class Heartbeat(msgspec.Struct, array_like=True, gc=False):
     direct_entries: list[Entry]
     flooded_entries: list[Entry]
     loop_delay_s: float = 0.0
-    starved_fraction: float = 0.0
+    wakeup_delay_s: float = 0.0
 
 
 class Neighbor:

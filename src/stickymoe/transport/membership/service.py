@@ -42,9 +42,9 @@ class Membership:
 
     def __init__(self, transport: Transport) -> None:
         config = transport.config
-        # Whether this node is starved of CPU time, and its event loop has a backlog. Not gossiped.
-        self.is_saturated = False
-        self.timer_error_s = 0.0
+        # `StarvationMonitor` sets these. Only `wakeup_delay_s` is sent, and only to neighbors.
+        self.is_degraded = self.is_saturated = False
+        self.timer_error_s = self.wakeup_delay_s = 0.0
         self._transport = transport
         self._core = GossipCore(config.name, time.time_ns() // 1000, random.Random())
         self._core.set_nodes(
@@ -56,8 +56,9 @@ class Membership:
         self._watched_nodes: set[str] = set()
         self._tick_timer: asyncio.TimerHandle | None = None
         self._is_flush_scheduled = False
-        self._next_change_s = self._starved_fraction = 0.0
-        self._neighbor_fractions: dict[str, float] = {}
+        self._next_change_s = 0.0
+        self._seen_nodes: set[str] = set()
+        self._wakeup_delays_s: dict[str, float] = {}
 
     async def start(self) -> None:
         self._transport.register_notification(_HEARTBEAT, self._receive_heartbeat)
@@ -87,12 +88,9 @@ class Membership:
         self._next_change_s = 0.0
         self._flush_output()
 
-    def set_starved_fraction(self, fraction: float) -> None:
-        self._starved_fraction = fraction
-
-    def list_starved_fractions(self) -> list[float]:
+    def list_wakeup_delays_s(self) -> list[float]:
         """Return each neighbor's last report, also if it seems dead: this node may be the cause."""
-        return list(self._neighbor_fractions.values())
+        return list(self._wakeup_delays_s.values())
 
     def get_rtt_s(self, node: str) -> float:
         """Return the measured round-trip time to `node`, or else the topology's."""
@@ -142,7 +140,8 @@ class Membership:
     def _receive_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         if self._tick_timer is None:
             return
-        self._neighbor_fractions[sender] = heartbeat.starved_fraction
+        if heartbeat.wakeup_delay_s:
+            self._wakeup_delays_s[sender] = heartbeat.wakeup_delay_s
         self._transport.set_peer_loop_delay(sender, heartbeat.loop_delay_s)
         for entry in self._core.receive_heartbeat(sender, heartbeat):
             self._decoded_values.pop((entry.topic, entry.node), None)
@@ -165,7 +164,7 @@ class Membership:
         if time.monotonic() >= self._next_change_s:
             self._report_changes()
         for node, heartbeat in self._core.create_heartbeats():
-            heartbeat.starved_fraction = self._starved_fraction
+            heartbeat.wakeup_delay_s = self.wakeup_delay_s
             self._transport.send_notification(node, _HEARTBEAT, heartbeat)
         if self._core.is_liveness_stale:
             self._schedule_flush()
@@ -175,7 +174,9 @@ class Membership:
             self._next_change_s = time.monotonic() + MIN_CHANGE_INTERVAL_S
             is_alive = self.is_alive(node)
             fields = {"peer": node, "is_alive": is_alive, "is_slow": self.is_slow(node)}
-            logger.info("peer liveness changed", extra=fields)
+            if node in self._seen_nodes or self.is_slow(node):  # Every start sees every node.
+                logger.info("peer liveness changed", extra=fields)
+            self._seen_nodes.add(node)
             self._transport.set_peer_available(node, self.is_available(node))
             for callback in self._liveness_callbacks:
                 asyncio.get_running_loop().call_soon(callback, node, is_alive)

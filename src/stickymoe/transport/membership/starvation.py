@@ -1,119 +1,108 @@
-"""Decides whether this node is slow: starved of CPU time while its neighbors are not.
+"""Decides whether this node is starved of CPU time while its neighbors are not.
 
-A timer that is due at a random time is late as often as the process cannot run. That fraction
-needs no probe, and overload does not count, because it uses CPU time. See journal/slow-sites.md.
+A thread that only sleeps measures its *wakeup delay*. It needs neither the GIL nor the event loop,
+and preempts the workers, so the node's own load hardly adds to it. See journal/slow-sites.md.
 """
 
+import asyncio
+import contextlib
 import logging
 import os
-import random
+import statistics
+import threading
 import time
+from collections import deque
 from collections.abc import Collection
-from typing import NamedTuple
 
-from stickymoe.tasks import TaskSet
-from stickymoe.transport.emulation.timer import PreciseTimer
+import numpy as np
+
+from stickymoe.native.compiler import kernel
+from stickymoe.native.libc import get_monotonic_ns, usleep
+from stickymoe.native.pointer import Pointer, get_pointer
 from stickymoe.transport.membership.service import Membership
 
 logger = logging.getLogger(__name__)
 
-SLOW_FRACTION, HEALTHY_FRACTION = 0.75, 0.4
-RECOVERY_DURATION_S = 10.0
-MAX_STARVED_USAGE = 0.25
-"""A process that uses more of its cores, or an event loop more of one, is not starved."""
-MIN_BUSY_USAGE = 0.75
-"""Below it, late timers may show a busy shared machine, so the node is no healthy neighbor."""
+DEGRADED_RATIO, SLOW_RATIO = 4.0, 10.0
+"""Of the node's mean wakeup delay to its median neighbor's."""
+MIN_WAKEUP_DELAY_S = 0.0025
+"""A shorter mean delay is harmless, whatever the ratio."""
+WINDOW_COUNT = 9
 
-_MIN_LATENESS_S = 0.001
-_MIN_BACKLOG_LATENESS_S = 0.25
-_SAMPLE_WEIGHT, _BACKLOG_SAMPLE_WEIGHT = 0.02, 0.3
-_USAGE_WINDOW_S = 0.5
-_MIN_HEALTHY_NEIGHBOR_COUNT = 2
-_QUIET_INTERVAL_S, _ALERT_INTERVAL_S, _ALERT_FRACTION = 0.25, 0.06, 0.03
-
-
-class TimerSample(NamedTuple):
-    """`usage` is over the `duration_s` since the previous sample."""
-
-    lateness_s: float
-    duration_s: float
-    usage: float
+_SLEEPS_PER_WINDOW, _MEAN_SLEEP_US = 20, 50_000
+_MIN_BACKLOG_S = 0.25
 
 
 class StarvationDetector:
-    """Has no clock and no I/O."""
+    """Judges the last `WINDOW_COUNT` windows, of which a pause spoils one. It has no I/O."""
 
     def __init__(self) -> None:
-        self.starved_fraction = 0.0
-        self.reported_fraction = 0.0
-        """The same with `MIN_BUSY_USAGE`, for the neighbors' comparison."""
-        self.is_slow = False
-        self.is_saturated = False
-        """Whether the node is slow, and its event loop has a backlog."""
-        self._usage = self._healthy_s = 0.0
-        self._had_backlog = False
+        self.is_degraded = self.is_slow = False
+        self._ratios = deque([0.0] * WINDOW_COUNT, WINDOW_COUNT)
 
-    def record_sample(self, sample: TimerSample, neighbor_fractions: Collection[float]) -> None:
-        self._usage += min(1.0, sample.duration_s / _USAGE_WINDOW_S) * (sample.usage - self._usage)
-        is_late = sample.lateness_s > _MIN_LATENESS_S
-        is_starved = is_late and self._usage < MAX_STARVED_USAGE
-        has_backlog = is_starved and sample.lateness_s > _MIN_BACKLOG_LATENESS_S
-        # A pause makes one timer late. A backlog makes samples rare, so each counts for more.
-        is_lasting_backlog, self._had_backlog = has_backlog and self._had_backlog, has_backlog
-        weight = _BACKLOG_SAMPLE_WEIGHT if is_lasting_backlog else _SAMPLE_WEIGHT
-        self.starved_fraction += weight * (is_starved - self.starved_fraction)
-        is_delayed = is_late and self._usage < MIN_BUSY_USAGE
-        self.reported_fraction += weight * (is_delayed - self.reported_fraction)
-        healthy_count = sum(fraction < HEALTHY_FRACTION for fraction in neighbor_fractions)
-        is_outlier = healthy_count >= max(_MIN_HEALTHY_NEIGHBOR_COUNT, len(neighbor_fractions) / 2)
-        is_healthy = self.starved_fraction < HEALTHY_FRACTION or not is_outlier
-        self._healthy_s = self._healthy_s + sample.duration_s if is_healthy else 0.0
-        if is_outlier and self.starved_fraction > SLOW_FRACTION:
-            self.is_slow = True
-        elif self._healthy_s >= RECOVERY_DURATION_S:
-            self.is_slow = False
-        self.is_saturated = has_backlog and self.is_slow
+    def record_window(self, delay_s: float, neighbor_delays_s: Collection[float]) -> None:
+        is_comparable = delay_s > MIN_WAKEUP_DELAY_S and len(neighbor_delays_s) > 1
+        self._ratios.append(
+            delay_s / max(statistics.median(neighbor_delays_s), 1e-6) if is_comparable else 0.0
+        )
+        ratio = statistics.median(self._ratios)
+        self.is_degraded = ratio > DEGRADED_RATIO
+        self.is_slow = (max(self._ratios) if self.is_slow else ratio) > SLOW_RATIO
+
+
+@kernel
+def sum_wakeup_delays_ns(sleeps_us: Pointer[np.int64], count: int) -> int:
+    """Sleep `count` times. Another thread ends the call early by setting `sleeps_us` to zero."""
+    total_ns = 0
+    for index in range(count):
+        sleep_us = sleeps_us[index]
+        due_ns = get_monotonic_ns() + 1000 * sleep_us
+        usleep(sleep_us)
+        total_ns += max(get_monotonic_ns() - due_ns, 0)
+    return total_ns
 
 
 class StarvationMonitor:
-    """Sets this node's slow flag in `membership`."""
+    """Sets this node's flags in `membership`."""
 
-    def __init__(self, membership: Membership, core_count: int) -> None:
+    def __init__(self, membership: Membership) -> None:
         self._membership = membership
-        self._core_count = min(core_count, len(os.sched_getaffinity(0)))
         self._detector = StarvationDetector()
-        self._tasks = TaskSet()
+        self._sleeps_us = np.random.default_rng().integers(
+            1, 2 * _MEAN_SLEEP_US, _SLEEPS_PER_WINDOW
+        )
+        self._is_closed = False
 
     async def start(self) -> None:
-        self._timer = PreciseTimer()
-        self._tasks.spawn_essential_task(self._sample_periodically())
+        self._thread = threading.Thread(
+            target=self._measure_windows, args=[asyncio.get_running_loop()], name="wakeup-delay"
+        )
+        self._thread.start()
 
     async def close(self) -> None:
-        await self._tasks.cancel_tasks()
-        self._timer.close()
+        self._is_closed = True
+        self._sleeps_us.fill(0)
+        await asyncio.to_thread(self._thread.join)
 
-    async def _sample_periodically(self) -> None:
+    def _measure_windows(self, loop: asyncio.AbstractEventLoop) -> None:
+        with contextlib.suppress(OSError):  # An inherited SCHED_BATCH would wait for the workers.
+            os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        while not self._is_closed:
+            total_ns = sum_wakeup_delays_ns(get_pointer(self._sleeps_us), _SLEEPS_PER_WINDOW)
+            delay_s = total_ns / 1e9 / _SLEEPS_PER_WINDOW
+            loop.call_soon_threadsafe(self._record_window, delay_s, time.monotonic())
+
+    def _record_window(self, delay_s: float, end_s: float) -> None:
         detector, membership = self._detector, self._membership
-        while True:
-            sample, was_slow = await self._take_sample(), detector.is_slow
-            detector.record_sample(sample, membership.list_starved_fractions())
-            membership.set_starved_fraction(detector.reported_fraction)
-            membership.is_saturated = detector.is_saturated
-            membership.timer_error_s = sample.lateness_s
-            if detector.is_slow != was_slow:
-                membership.set_slow(detector.is_slow)
-                if was_slow:
-                    logger.info("node is no longer slow")
-                else:
-                    logger.warning("node is slow")
-
-    async def _take_sample(self) -> TimerSample:
-        is_alert = self._detector.reported_fraction > _ALERT_FRACTION
-        delay_s = random.uniform(0.5, 1.5) * (_ALERT_INTERVAL_S if is_alert else _QUIET_INTERVAL_S)
-        start_s, process_s, loop_s = time.monotonic(), time.process_time(), time.thread_time()
-        await self._timer.sleep_until(int((start_s + delay_s) * 1e9))
-        duration_s = time.monotonic() - start_s
-        used_s = max(
-            (time.process_time() - process_s) / self._core_count, time.thread_time() - loop_s
-        )
-        return TimerSample(duration_s - delay_s, duration_s, used_s / duration_s)
+        was_slow = detector.is_slow
+        detector.record_window(delay_s, membership.list_wakeup_delays_s())
+        membership.wakeup_delay_s = delay_s
+        membership.is_degraded = detector.is_degraded
+        membership.timer_error_s = time.monotonic() - end_s
+        membership.is_saturated = detector.is_slow and membership.timer_error_s > _MIN_BACKLOG_S
+        if detector.is_slow != was_slow:
+            membership.set_slow(detector.is_slow)
+            if was_slow:
+                logger.info("node is no longer slow")
+            else:
+                logger.warning("node is slow", extra={"wakeup_delay_s": round(delay_s, 4)})
