@@ -31,8 +31,8 @@ class TaskSet:
     def spawn_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Run `coroutine`, and pass its exception to the loop's exception handler at once."""
         task = asyncio.create_task(coroutine)
-        task.add_done_callback(_report_failure)
-        self.add_task(task)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
         return task
 
     def spawn_essential_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
@@ -52,6 +52,10 @@ class TaskSet:
             for task in self._tasks:
                 task.cancel()
             await asyncio.wait(self._tasks)
+
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        _report_failure(task)
 
 
 async def run_pipelined(

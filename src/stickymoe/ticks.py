@@ -31,3 +31,8 @@ def get_aligned_delay_s(interval_s: float) -> float:
     period_ns = max(1, round(interval_s * 1e9 / TICK_NS)) * TICK_NS
     elapsed_ns = (time.monotonic_ns() - _PHASE_NS + period_ns // 2) % period_ns
     return (period_ns * 3 // 2 - elapsed_ns) / 1e9
+
+
+def extend_to_tick_s(delay_s: float) -> float:
+    """Return `delay_s` plus the time from its end to the next tick."""
+    return delay_s + (_PHASE_NS - time.monotonic_ns() - round(delay_s * 1e9)) % TICK_NS / 1e9

@@ -28,12 +28,13 @@ from stickymoe.transport.rpc.methods import (
     RequestT,
     ResponseT,
 )
-from stickymoe.transport.rpc.outgoing import CLOCK_REFRESH_INTERVAL_NS, OutgoingConnection
+from stickymoe.transport.rpc.outgoing import OutgoingConnection
 from stickymoe.transport.rpc.peer import Peer
 from stickymoe.transport.rpc.resolver import Resolver, create_listeners
 from stickymoe.transport.rpc.tls import create_tls_context
 
 _HANDSHAKE_TIMEOUT_S = 5.0
+_CLOCK_REFRESH_INTERVAL_NS = 5_000_000_000
 _LISTEN_BACKLOG = 1024
 MIN_CONGESTED_CALL_COUNT = 2
 
@@ -209,7 +210,7 @@ class Transport:
         A missing or old estimate is refreshed in the background, so poll this method.
         """
         clock = self._get_peer(node).clock
-        if time.monotonic_ns() - clock.updated_ns > CLOCK_REFRESH_INTERVAL_NS:
+        if time.monotonic_ns() - clock.updated_ns > _CLOCK_REFRESH_INTERVAL_NS:
             self.send_ping(node)
         return clock.offset_ns if clock.has_both_bounds else None
 

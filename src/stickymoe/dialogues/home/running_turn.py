@@ -21,6 +21,7 @@ from stickymoe.errors import BusyError, RetryableError, ServiceError, Unavailabl
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import ChatTokenizer
+from stickymoe.ticks import extend_to_tick_s
 
 MAX_ATTACHED_REQUESTS = 256
 KEEP_ALIVE_INTERVAL_S = 4.0
@@ -133,6 +134,8 @@ class RunningTurn:
             self._text_parts = [self._decoder.decode(result.output_token_ids)]
         elif self._was_paced:  # The end of the reply does not wait in a jitter buffer.
             _send_event(self._streaming_sinks, Tokens(len(self._token_ids), []))
+        if not (self._text_parts or self.resolved_input.stop):
+            self._text_parts = [self._decoder.decode(self._token_ids)]
         return "".join(self._text_parts) + self._decoder.flush(), result
 
     def abort_generation(self) -> None:
@@ -208,7 +211,9 @@ class RunningTurn:
     def _schedule_keep_alive(self) -> None:
         loop = self.outcome.get_loop()
         self._keep_alive_timer = loop.call_later(
-            KEEP_ALIVE_INTERVAL_S, self._send_keep_alive, self._count_sent_tokens()
+            extend_to_tick_s(KEEP_ALIVE_INTERVAL_S),
+            self._send_keep_alive,
+            self._count_sent_tokens(),
         )
 
     def _send_keep_alive(self, earlier_count: int) -> None:
@@ -253,7 +258,8 @@ class RunningTurn:
         offset = len(self._token_ids)
         if self._kept_token_count is not None:
             token_ids = token_ids[: max(0, self._kept_token_count - offset)]
-        self._text_parts.append(self._decoder.decode(token_ids))
+        if self.resolved_input.stop:  # Otherwise, the text is needed only at the end.
+            self._text_parts.append(self._decoder.decode(token_ids))
         if (stop_token_count := self._decoder.stop_token_count) is not None:
             self.require_generation().stop_after(stop_token_count)
             token_ids = token_ids[: stop_token_count - offset]

@@ -96,11 +96,11 @@ class GossipCore:
         self.is_liveness_stale = True
 
     def select_ping_targets(self, watched_nodes: Collection[str]) -> set[str]:
-        """Return the nodes whose reachability matters and is not shown by their heartbeats."""
+        """Return the due watched nodes, and those whose heartbeats do not show them reachable."""
         due_nodes = watched_nodes if self._tick % _WATCH_INTERVAL_TICKS == 0 else ()
-        targets = self._unreachable_nodes.union(due_nodes) & self._connected_nodes
-        targets.update(self._neighbors)
-        return (targets & self._nodes) - self._get_up_neighbors() - {self.name}
+        targets = self._unreachable_nodes.union(self._neighbors) - self._get_up_neighbors()
+        targets = targets.union(due_nodes) & self._connected_nodes.union(self._neighbors)
+        return (targets & self._nodes) - {self.name}
 
     def advance_tick(self) -> None:
         """Advance the protocol by `HEARTBEAT_INTERVAL_S`."""

@@ -97,10 +97,7 @@ class Membership:
         return self._transport.get_rtt_s(node)
 
     def set_watched_nodes(self, nodes: Iterable[str]) -> None:
-        """Ping `nodes` every few seconds, to detect a partition between them and this node only.
-
-        Neighbors and peers with pending calls are monitored without this.
-        """
+        """Ping `nodes` every few seconds, to follow their round trips and reachability."""
         self._watched_nodes = set(nodes)
 
     def publish(self, topic: Topic[ValueT], value: ValueT, is_urgent: bool = False) -> None:

@@ -22,6 +22,8 @@ from stickymoe.transport.rpc.peer import Peer
 TICK_INTERVAL_S = 0.4
 SILENCE_TIMEOUT_S = 2.7
 IDLE_TIMEOUT_S = 120.0
+KEEP_ALIVE_INTERVAL_S = 5.0
+"""A caller with pending calls pings this often while it receives frames."""
 
 _MAX_BATCH_BYTES = 64 << 10
 _MAX_BUFFERED_BYTES = 64 << 20
@@ -59,7 +61,7 @@ class Connection(asyncio.Protocol, ABC):
         self._loop = asyncio.get_running_loop()
         self._stream: asyncio.Transport | None = None
         self._clock = ClockOffset()
-        self._silence_s = 0.0
+        self._silence_s = self._peer_loop_delay_s = 0.0
         self._outbox: list[Message] = [frames.create_hello(context.fingerprint)]
         self._outbox_bytes = 0
         self._last_delivery_ns = 0
@@ -83,11 +85,11 @@ class Connection(asyncio.Protocol, ABC):
 
     def _get_overdue_s(self) -> float:
         """Return the part of the silence that neither the link nor an event loop explains."""
-        delays_s = self._context.loop_delay.delay_s, self.peer.loop_delay_s
+        peer_delay_s = max(self.peer.loop_delay_s, self._peer_loop_delay_s)
         return (
             self._silence_s
             - self.peer.link.max_response_delay_s
-            - get_timeout_allowance_s(*delays_s)
+            - get_timeout_allowance_s(self._context.loop_delay.delay_s, peer_delay_s)
         )
 
     def close(self, reason: str) -> None:
@@ -115,10 +117,8 @@ class Connection(asyncio.Protocol, ABC):
         elif self._outbox_bytes > _MAX_BATCH_BYTES:
             self._flush_outbox()
 
-    async def _send_fragments(self, call_id: int, payload: bytes) -> bytes:
-        """Send a large `payload` as paced fragments. Return the part that remains to be sent."""
-        if len(payload) <= frames.MAX_UNFRAGMENTED_BYTES:
-            return payload
+    async def _send_fragments(self, call_id: int, payload: bytes) -> None:
+        """Send a `payload` of over `MAX_UNFRAGMENTED_BYTES` as paced fragments."""
         # The receiver closes the connection if incomplete payloads exceed its `FragmentBuffer`.
         while self._fragmenting_bytes + len(payload) > 2 * frames.MAX_PAYLOAD_BYTES:
             self._payload_ended.clear()
@@ -129,7 +129,6 @@ class Connection(asyncio.Protocol, ABC):
         finally:
             self._fragmenting_bytes -= len(payload)
             self._payload_ended.set()
-        return b""
 
     async def _write_fragments(self, call_id: int, payload: bytes) -> None:
         link = self.peer.link

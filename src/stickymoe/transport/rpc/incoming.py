@@ -11,6 +11,7 @@ from stickymoe.errors import BusyError, ServiceError
 from stickymoe.transport.rpc import frames
 from stickymoe.transport.rpc.connection import (
     IDLE_TIMEOUT_S,
+    KEEP_ALIVE_INTERVAL_S,
     SILENCE_TIMEOUT_S,
     TICK_INTERVAL_S,
     Connection,
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 MAX_CONCURRENT_CALLS = 8192
 
 _MAX_ERROR_CHARACTERS = 4096
+_STREAM_TIMEOUT_S = KEEP_ALIVE_INTERVAL_S + SILENCE_TIMEOUT_S
 
 
 @dataclass
@@ -64,7 +66,7 @@ class IncomingConnection(Connection):
     def check_timeouts(self) -> None:
         self._silence_s += TICK_INTERVAL_S
         # A caller sends frames while it waits, and closes an idle connection first.
-        timeout_s = SILENCE_TIMEOUT_S if self._cancellable_tasks else 2 * IDLE_TIMEOUT_S
+        timeout_s = _STREAM_TIMEOUT_S if self._cancellable_tasks else 2 * IDLE_TIMEOUT_S
         if self._get_overdue_s() > timeout_s + TICK_INTERVAL_S:
             self.close(f"no frame received for {self._silence_s:.1f} s")
 
@@ -76,7 +78,9 @@ class IncomingConnection(Connection):
         elif isinstance(message, frames.Ping):
             if self._clock.has_both_bounds:
                 self.peer.clock = self._clock
-            self.peer.loop_delay_s, delay_s = message.loop_delay_s, self._context.loop_delay.delay_s
+            # The caller may be another process of the peer, with its own event loop.
+            self._peer_loop_delay_s = message.loop_delay_s
+            delay_s = self._context.loop_delay.delay_s
             self.send_message(frames.Pong(frame.sent_ns, not self._clock.has_both_bounds, delay_s))
         elif isinstance(message, frames.Fragment):
             self._fragments.add_fragment(message)
@@ -136,8 +140,10 @@ class IncomingConnection(Connection):
             self._send_failure(call_id, None, f"{method.name} raised {type(error).__name__}")
         else:
             if call_id in self._awaited_calls:
-                self._awaited_calls[call_id] = asyncio.current_task()
-                payload = await self._send_fragments(call_id, payload)
+                if len(payload) > frames.MAX_UNFRAGMENTED_BYTES:
+                    self._awaited_calls[call_id] = asyncio.current_task()
+                    await self._send_fragments(call_id, payload)
+                    payload = b""
                 self.send_message(frames.Response(call_id, payload), len(payload))
 
     def _send_item(self, call_id: int, item: object) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import ssl
 import time
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from stickymoe.errors import ERROR_TYPES, RetryableError
 from stickymoe.transport.rpc import frames
 from stickymoe.transport.rpc.connection import (
     IDLE_TIMEOUT_S,
+    KEEP_ALIVE_INTERVAL_S,
     SILENCE_TIMEOUT_S,
     TICK_INTERVAL_S,
     Connection,
@@ -31,8 +33,7 @@ from stickymoe.transport.rpc.peer import Peer
 from stickymoe.transport.rpc.resolver import Resolver
 from stickymoe.transport.rpc.tls import get_peer_name
 
-CLOCK_REFRESH_INTERVAL_NS = 5_000_000_000
-
+_RTT_REFRESH_INTERVAL_S = 20.0
 _UNREACHABLE_TIMEOUT_S = 1.3
 
 
@@ -59,9 +60,8 @@ class OutgoingConnection(Connection):
         self._calls: dict[int, _PendingCall] = {}
         self._call_ids = itertools.count()
         self._idle_s = 0.0
-        self._last_ping_ns = 0
+        self._last_ping_s = -math.inf
         self._is_ping_pending = False
-        self._has_received_item = False
         self._is_queued = True
         self._connect_task = context.tasks.spawn_task(
             self._open_connection(tls_context, resolver, has_priority)
@@ -76,7 +76,9 @@ class OutgoingConnection(Connection):
         call = self._calls[call_id] = _PendingCall(method, on_item, self._loop.create_future())
         self._record_use()
         try:
-            payload = await self._send_fragments(call_id, payload)
+            if len(payload) > frames.MAX_UNFRAGMENTED_BYTES:
+                await self._send_fragments(call_id, payload)
+                payload = b""
             self.send_message(frames.Request(call_id, method.name, payload), len(payload))
             outcome = await call.outcome
         finally:
@@ -102,21 +104,19 @@ class OutgoingConnection(Connection):
 
     def send_ping(self) -> None:
         self._idle_s = 0.0
-        self._last_ping_ns = time.monotonic_ns()
+        self._last_ping_s = time.monotonic()
         self._is_ping_pending = True
         self.send_message(frames.Ping(self._context.loop_delay.delay_s))
 
     def check_timeouts(self) -> None:
         if self._is_queued:
             return
-        # Stream items one way and heartbeats the other way keep both ends alive without a ping.
-        is_active_both_ways = self._has_received_item and not self._idle_s
-        self._has_received_item = False
         self._idle_s += TICK_INTERVAL_S
         if not self._calls and not self._is_ping_pending:
             if self._idle_s > IDLE_TIMEOUT_S:
                 self.close("idle")
             return
+        was_silent = self._silence_s > 0
         self._silence_s += TICK_INTERVAL_S
         overdue_s = self._get_overdue_s()
         if overdue_s > _UNREACHABLE_TIMEOUT_S:
@@ -124,7 +124,9 @@ class OutgoingConnection(Connection):
             self._fail_streams()
         if overdue_s > SILENCE_TIMEOUT_S:
             self.close(f"no frame received for {self._silence_s:.1f} s")
-        elif self._calls and not is_active_both_ways:
+        elif self._calls and (
+            was_silent or time.monotonic() - self._last_ping_s > KEEP_ALIVE_INTERVAL_S
+        ):
             self.send_ping()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -163,12 +165,11 @@ class OutgoingConnection(Connection):
 
     def _record_use(self) -> None:
         self._idle_s = 0.0
-        if time.monotonic_ns() - self._last_ping_ns > CLOCK_REFRESH_INTERVAL_NS:
+        if time.monotonic() - self._last_ping_s > _RTT_REFRESH_INTERVAL_S:
             self.send_ping()
 
     def _handle_message(self, message: frames.Message, frame: frames.Frame) -> None:
         if isinstance(message, frames.Item):
-            self._has_received_item = True
             self._deliver_item(message)
         elif isinstance(message, frames.Response):
             payload = self._fragments.pop_payload(message.call_id, message.payload)

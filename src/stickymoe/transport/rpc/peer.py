@@ -31,7 +31,7 @@ class Peer:
         self.rtt_samples_ns: deque[int] = deque(maxlen=_MAX_RTT_SAMPLES)
         self.is_reachable = True
         self.loop_delay_s = 0.0
-        """Its `LoopDelay`, as of its last ping, pong or heartbeat."""
+        """Its `LoopDelay`, as of its last pong or heartbeat."""
         self._on_reachability = on_reachability
         self._last_protocol_error = ""
         self._suspicion_end_s = -math.inf
