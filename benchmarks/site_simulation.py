@@ -22,13 +22,16 @@ from stickymoe.config.topology import load_topology
 from stickymoe.dialogues.balancing.committed_load import DIALOGUE_BASE_TOKENS
 
 POLICIES = ("committed", "selection", "moves", "mirrors", "mirrors+moves")
+COLUMNS = ("good", "switched", "moved", "in site", "in zone")
+"""In percent of the turns."""
+COLUMNS += ("entry nodes per home", "busiest, % of mean")
 MEAN_CONTEXT_TOKENS, MEAN_TURN_COUNT, SITE_ZIPF = 5600, 12, 0.65
 TOKENS_PER_PASS, CORE_S_PER_TOKEN, USABLE_CORE_FRACTION = 2.3, 0.9e-3, 0.75
 NETWORK_PASS_S, COMPUTE_PASS_S, STEAL_PASS_S = 0.135, 0.012, 1.15
 # Log-normal, with a correlation of 0.7 after 85 s and 0.3 after 7 minutes.
-MEDIAN_STEAL, STEAL_SIGMA, MAX_STEAL = 0.09, 0.7, 0.6
+STEAL_SIGMA, MAX_STEAL = 0.7, 0.6
 STEAL_TIME_CONSTANTS_S, STEAL_VARIANCES = np.array([[20], [440]]), np.array([[0.22], [0.78]])
-SWITCH_DELAY_S, WAN_RELAY_S, PREFILL_S_PER_TOKEN = 0.025, 0.012, 0.06e-3
+SWITCH_DELAY_S, RELAY_DELAY_S, PREFILL_S_PER_TOKEN = 0.025, 0.005, 0.06e-3
 REPORT_INTERVAL_S, REPORT_NOISE = 4, 0.05
 
 
@@ -40,6 +43,7 @@ class Dialogue:
     home: int = -1
     is_running: bool = False
     turn_index: int = 0
+    entry_node: str = ""
 
     @property
     def weight(self) -> float:
@@ -49,8 +53,8 @@ class Dialogue:
 class Machines:
     """Each node's CPU steal, running turns and resulting pass time."""
 
-    def __init__(self, site_indices, core_counts, rng):
-        self._rng, self._core_counts = rng, core_counts
+    def __init__(self, site_indices, core_counts, median_steal, rng):
+        self._rng, self._core_counts, self._median_steal = rng, core_counts, median_steal
         site_factors = rng.lognormal(0, 0.08, site_indices.max() + 1)
         self._network_s = NETWORK_PASS_S * site_factors[site_indices]
         self._steal_state = rng.normal(size=(2, len(core_counts)))
@@ -63,7 +67,7 @@ class Machines:
         noise = self._rng.normal(size=self._steal_state.shape)
         self._steal_state = decay * self._steal_state + np.sqrt(1 - decay**2) * noise
         deviation = (np.sqrt(STEAL_VARIANCES) * self._steal_state).sum(axis=0)
-        steal = np.minimum(MEDIAN_STEAL * np.exp(STEAL_SIGMA * deviation), MAX_STEAL)
+        steal = np.minimum(self._median_steal * np.exp(STEAL_SIGMA * deviation), MAX_STEAL)
         turns = self.running_weights / (DIALOGUE_BASE_TOKENS + MEAN_CONTEXT_TOKENS)
         work_s = turns * TOKENS_PER_PASS * CORE_S_PER_TOKEN / self._core_counts
         busy_s = work_s / (USABLE_CORE_FRACTION * (1 - steal))
@@ -94,7 +98,11 @@ class Simulation:
             for site in sites
         ]
         self._cores = np.array([sites[site].cores_per_node for site in self._sites])
-        self._machines = Machines(self._sites, self._cores, np.random.default_rng([seed, 1]))
+        self._machines = Machines(
+            self._sites, self._cores, arguments.median_steal, np.random.default_rng([seed, 1])
+        )
+        self._zones = [site.zone for site in sites]
+        self._running_pairs = Counter()
         edges = [index for index, site in enumerate(sites) if site.kind == "edge"]
         self._edges = self._rng.permutation(edges)
         weights = np.arange(1, len(edges) + 1) ** -SITE_ZIPF
@@ -124,7 +132,13 @@ class Simulation:
                     self._start_turn(dialogue, now_s)
             if "moves" in self._policy:
                 self._move_dialogues()
-        return {name: count / self._counts["turns"] for name, count in self._counts.items()}
+        turn_count = self._counts["turns"]
+        results = {name: 100 * count / turn_count for name, count in self._counts.items()}
+        tokens_per_core = self._committed / self._cores
+        return results | {
+            "entry nodes per home": len(+self._running_pairs) / len(self._names),
+            "busiest, % of mean": 100 * tokens_per_core.max() / tokens_per_core.mean(),
+        }
 
     def _publish_reports(self, now_s):
         machines = self._machines
@@ -147,12 +161,15 @@ class Simulation:
         site = self._edges[np.searchsorted(self._cumulative_weights, self._rng.random())]
         context_tokens = min(self._rng.exponential(MEAN_CONTEXT_TOKENS), 32_000)
         dialogue = Dialogue(str(next(self._ids)), site, context_tokens)
-        entry_node = self._site_nodes[site][self._rng.integers(len(self._site_nodes[site]))]
+        entry_node = self._draw_entry_node(site)
         get_rtt_ms = self._rtts_ms[site].__getitem__
         self._set_home(
             dialogue, selection.select_new_home(dialogue.key, entry_node, self._reports, get_rtt_ms)
         )
         return dialogue
+
+    def _draw_entry_node(self, site):
+        return self._site_nodes[site][self._rng.integers(len(self._site_nodes[site]))]
 
     def _set_home(self, dialogue, name):
         if dialogue.home >= 0:
@@ -171,17 +188,26 @@ class Simulation:
 
     def _start_turn(self, dialogue, now_s):
         has_switched = "mirrors" in self._policy and self._switch_to_mirror(dialogue)
-        is_remote = self._sites[dialogue.home] != dialogue.entry_site
+        home, home_site = self._names[dialogue.home], self._sites[dialogue.home]
+        dialogue.entry_node = self._draw_entry_node(dialogue.entry_site)
+        self._running_pairs[dialogue.entry_node, dialogue.home] += 1
+        relay_s = RELAY_DELAY_S + self._rtts_ms[dialogue.entry_site][home] / 1000
         pass_s = self._machines.pass_s[dialogue.home]
         first_token_s = (
             pass_s * self._rng.lognormal(0, 0.2)
             + PREFILL_S_PER_TOKEN * self._draw_length(200, 1.7, 8000)
             + SWITCH_DELAY_S * has_switched
-            + WAN_RELAY_S * is_remote
+            + relay_s * (home != dialogue.entry_node)
         )
         gap_s = pass_s / TOKENS_PER_PASS * self._rng.lognormal(0, 0.15)
         is_good = first_token_s <= 0.3 and gap_s <= 0.125
-        outcomes = {"good": is_good, "switched": has_switched, "remote": is_remote, "turns": True}
+        outcomes = {
+            "turns": True,
+            "good": is_good,
+            "switched": has_switched,
+            "in site": home_site == dialogue.entry_site,
+            "in zone": self._zones[home_site] == self._zones[dialogue.entry_site],
+        }
         self._counts.update(name for name, is_true in outcomes.items() if is_true)
         reply_tokens = self._draw_length(350, 0.8, 2000)
         next_due_s = now_s + 0.05 * reply_tokens + self._draw_length(100, 1.0, 900)
@@ -202,6 +228,7 @@ class Simulation:
     def _finish_turn(self, dialogue, next_due_s):
         dialogue.is_running = False
         dialogue.turn_index += 1
+        self._running_pairs[dialogue.entry_node, dialogue.home] -= 1
         self._machines.running_weights[dialogue.home] -= dialogue.weight
         if self._rng.random() < 1 / MEAN_TURN_COUNT:
             self._set_home(dialogue, None)
@@ -234,6 +261,7 @@ def main():
     parser.add_argument("topology", type=Path)
     parser.add_argument("--dialogues-per-core", type=float, default=145)
     parser.add_argument("--nodes-per-site", type=int)
+    parser.add_argument("--median-steal", type=float, default=0.09)
     parser.add_argument("--duration-s", type=int, default=300)
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--policies", nargs="+", choices=POLICIES, default=POLICIES)
@@ -249,10 +277,10 @@ def main():
         }
         for policy, runs in futures.items():
             cells = (
-                name + " " + "/".join(f"{100 * run.result().get(name, 0):.1f}" for run in runs)
-                for name in ("good", "switched", "moved", "remote")
+                name + " " + "/".join(f"{run.result().get(name, 0):.1f}" for run in runs)
+                for name in COLUMNS
             )
-            print(f"{policy:14} % of turns:", ", ".join(cells), flush=True)
+            print(f"{policy:14}", ", ".join(cells), flush=True)
 
 
 if __name__ == "__main__":
