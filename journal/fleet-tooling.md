@@ -9,7 +9,7 @@ control on the same machines.
 | One command per machine and step | A controller with SSH, or an agent | It works with any runner, and opens no way to run commands |
 | Shard 0 prints each fault, and the operator schedules it | A listener that kills on request | The same. The lead-in gives a minute's notice, and the table shows a late fault |
 | One archive with every build, their libraries and kernels | Installing on each machine | Machines may have no package index. Compiling takes 75-165 s of every machine |
-| Templates are computed on each server | Shipping them | They are 214 MB and do not compress; eight cores should need about 15 s |
+| Templates are shipped, and kernels cross-compiled for Zen 3 and 4 | Computing both on each server | I expected 15 s for the templates. On Zen 3 they took 85-110 s, after 130-160 s of compiling, on every rented machine |
 | The first build generates the load for all | Each build's own generator | A change to the generator is no gain |
 
 Two mistakes were found before the first large run. Every shard sampled every node's status, although

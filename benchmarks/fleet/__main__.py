@@ -6,6 +6,7 @@ from pathlib import Path
 
 from benchmarks.fleet.bundle import write_bundle
 from benchmarks.fleet.layout import LayoutOptions, write_configuration
+from benchmarks.fleet.machine import CPU_FEATURES
 from benchmarks.fleet.report import write_reports
 from stickymoe.cluster.addresses import DEFAULT_BASE_PORT
 from stickymoe.errors import UsageError
@@ -26,6 +27,12 @@ def parse_arguments() -> dict:
     bundle.add_argument("directory", type=Path)
     bundle.add_argument(
         "builds", nargs="+", type=parse_build, metavar="NAME=CHECKOUT", help="the first generates"
+    )
+    bundle.add_argument(
+        "--cpus", nargs="+", choices=CPU_FEATURES, default=[], help="also compile kernels for these"
+    )
+    bundle.add_argument(
+        "--history-templates", action="store_true", help="include them: 214 MB, or 100 s to compute"
     )
 
     configure = commands.add_parser("configure", help="assign a topology's nodes to machines")
@@ -51,7 +58,8 @@ def main() -> int:
     command, directory = arguments.pop("command"), arguments.pop("directory").resolve()
     directory.mkdir(parents=True, exist_ok=True)
     if command == "bundle":
-        write_bundle(directory, dict(arguments["builds"]))
+        builds, has_templates = dict(arguments["builds"]), arguments["history_templates"]
+        write_bundle(directory, builds, arguments["cpus"], has_templates)
     elif command == "configure":
         write_configuration(directory, LayoutOptions(**arguments))
     else:

@@ -1,23 +1,27 @@
 """Installs builds, their libraries and their compiled kernels in one archive.
 
 DIRECTORY/staging stays, so that `configure` can run each build, and kernels compile only once.
-Kernels of other CPU types, copied to DIRECTORY/staging/cache/kernels, are included too.
+They are compiled for this CPU, and for `cpu_names`, whose instructions this CPU must have.
 """
 
 import json
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.fleet.machine import BUNDLE_PATH, create_environment
+from benchmarks.fleet.machine import BUNDLE_PATH, create_cpu_environment, create_environment
 
 COMMAND_TIMEOUT_S = 900
 _BENCHMARK_DIRECTORY = Path(__file__).parents[1]
+_TEMPLATE_DIRECTORY = "cache/history-templates"
 _UNUSED_LIBRARY_PATHS = "stickymoe", "numba/tests", "numba/cuda/tests"
 
 
-def write_bundle(directory: Path, checkouts_by_build: dict[str, Path]) -> None:
+def write_bundle(
+    directory: Path, checkouts_by_build: dict[str, Path], cpu_names: list[str], has_templates: bool
+) -> None:
     staging = directory / "staging"
     for name in "libraries", "builds":
         shutil.rmtree(staging / name, ignore_errors=True)
@@ -33,17 +37,29 @@ def write_bundle(directory: Path, checkouts_by_build: dict[str, Path]) -> None:
     for path in _UNUSED_LIBRARY_PATHS:
         shutil.rmtree(staging / "libraries" / path)
     shutil.copytree(_BENCHMARK_DIRECTORY, staging / "libraries" / "benchmarks")
-    for name in checkouts_by_build:
-        command = sys.executable, "-P", "-m", "stickymoe", "prepare"
-        _run_command(*command, env=create_environment(staging, name))
+    environments = [
+        create_environment(staging, name) | create_cpu_environment(cpu_name)
+        for name in checkouts_by_build
+        for cpu_name in ("host", *cpu_names)
+    ]
+    command = sys.executable, "-P", "-m", "stickymoe", "prepare"
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda env: _run_command(*command, env=env), environments))
+    if has_templates:
+        for name in checkouts_by_build:
+            _run_command(*command, "--history-templates", env=create_environment(staging, name))
+    else:
+        shutil.rmtree(staging / _TEMPLATE_DIRECTORY, ignore_errors=True)
     (staging / "builds.json").write_text(json.dumps(list(checkouts_by_build)))
     archive_staging_directory(directory)
 
 
 def archive_staging_directory(directory: Path) -> None:
     (path := directory / BUNDLE_PATH).parent.mkdir(exist_ok=True)
-    members = "libraries", "builds", "builds.json", "cache/kernels"
-    _run_command("tar", "-C", directory / "staging", "-czf", path, *members)
+    staging = directory / "staging"
+    members = ["libraries", "builds", "builds.json", "cache/kernels"]
+    members += [_TEMPLATE_DIRECTORY] * (staging / _TEMPLATE_DIRECTORY).exists()
+    _run_command("tar", "-C", staging, "-I", "gzip -1", "-cf", path, *members)
     print(f"Wrote {path}: {path.stat().st_size >> 20} MiB")
 
 

@@ -26,6 +26,9 @@ FAULT_ACTIONS = "kill", "wipe", "pause"
 MAX_PROCESS_LIFETIME_S = 7200
 POLL_INTERVAL_S = 0.25
 PRINTED_LINE_COUNT = 6
+CPU_FEATURES = {"znver3": "+avx2", "znver4": "+avx2,+avx512bw,+avx512vnni"}
+"""LLVM's CPU names for which `bundle` can cross-compile, and the features that select kernels."""
+_CPU_NAME_SCRIPT = "import llvmlite.binding as llvm; print(llvm.get_host_cpu_name(), end='')"
 
 
 def create_environment(root: Path, build: str) -> dict[str, str]:
@@ -33,6 +36,13 @@ def create_environment(root: Path, build: str) -> dict[str, str]:
         "PYTHONPATH": f"{root / 'builds' / build}:{root / 'libraries'}",
         "STICKYMOE_CACHE_DIR": str(root / "cache"),
     }
+
+
+def create_cpu_environment(cpu_name: str) -> dict[str, str]:
+    """Return what makes Numba load cross-compiled kernels. Any other CPU compiles its own."""
+    if cpu_name not in CPU_FEATURES:
+        return {}
+    return {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": CPU_FEATURES[cpu_name]}
 
 
 def read_start_time(pid: int) -> str | None:
@@ -63,12 +73,20 @@ class Machine:
             "tar", "-C", self.root / "configuration", "-xf", source / CONFIGURATION_PATH
         )
         self.load_layout()
+        cpu_name = subprocess.check_output(
+            [sys.executable, "-c", _CPU_NAME_SCRIPT],
+            env=create_environment(self.root, self.builds[0]),
+            timeout=self.get_remaining_s(),
+        )
+        (self.root / "cpu-name").write_bytes(cpu_name)
         for build in self.builds if self.role["nodes"] else self.builds[:1]:
             options = ["--history-templates"] * self.uses_templates
             command = "-m", "stickymoe", "prepare", "--model", self.layout["model"], *options
-            self.run_command(
-                sys.executable, "-P", *command, env=create_environment(self.root, build)
-            )
+            self.run_command(sys.executable, "-P", *command, env=self.get_environment(build))
+
+    def get_environment(self, build: str) -> dict[str, str]:
+        cpu_name = (self.root / "cpu-name").read_text()
+        return create_environment(self.root, build) | create_cpu_environment(cpu_name)
 
     def start(self, run: str, build: str) -> None:
         """Start the sampler and the empty nodes of `build`, and wait until those are ready."""
@@ -171,7 +189,7 @@ class Machine:
 
     def start_nodes(self, names: Collection[str], phase: str, is_empty: bool) -> None:
         """Nodes that share the machine get disjoint CPUs, if it has enough."""
-        environment = create_environment(self.root, self.build)
+        environment = self.get_environment(self.build)
         environment["STICKYMOE_HISTORY_TEMPLATES"] = str(int(self.uses_templates))
         start_time, cpu_ids = time.time(), sorted(os.sched_getaffinity(0))
         core_counts = [self.nodes[name]["core_count"] for name in self.role["nodes"]]
@@ -209,7 +227,7 @@ class Machine:
         """The first build generates the load, whichever build serves it."""
         layout_arguments = self.root / "configuration/layout.json", self.index
         command = [sys.executable, "-P", "-u", "-m", module, *layout_arguments, *arguments]
-        self.spawn_process(name, command, create_environment(self.root, self.builds[0]))
+        self.spawn_process(name, command, self.get_environment(self.builds[0]))
 
     def spawn_process(self, name: str, command: list, env: dict[str, str] | None = None) -> None:
         if self.find_pid(name):
