@@ -69,7 +69,7 @@ class RunningTurn:
         self._waiter_count = 0
         self._streaming_sinks: list[EventSink] = []
         self._silent_sinks: list[EventSink] = []
-        self._has_result = False
+        self.has_result = False
         self.has_started = self.is_streaming = False
         self.is_indexed = False
         """Whether this turn has added its dialogue to the lists of its end users."""
@@ -128,7 +128,7 @@ class RunningTurn:
             result = await generation.wait()
         finally:
             self._keep_alive_timer.cancel()
-        self._has_result = True
+        self.has_result = True
         if result.finish_reason == "cancelled":  # The decoder may be past the kept tokens.
             self._decoder = StopDecoder(self._tokenizer.create_decoder(), self.resolved_input.stop)
             self._text_parts = [self._decoder.decode(result.output_token_ids)]
@@ -149,7 +149,7 @@ class RunningTurn:
 
         Returns False if it may be saved here, or has no client to continue it.
         """
-        if self._has_result or self.outcome.done() or not self._client_count:
+        if self.has_result or self.outcome.done() or not self._client_count:
             return False
         self._send_backlog(self._silent_sinks, is_paced=False)
         self.outcome.set_result(Redirect(None))
