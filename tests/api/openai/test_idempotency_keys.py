@@ -12,7 +12,7 @@ from stickymoe.errors import BusyError, TurnConflictError, UnavailableError
 from stickymoe.schema import PageQuery
 from stickymoe.turn_log.service import DialogueLog
 from tests.support.openai_clients import TurnSender, build_messages, create_client
-from tests.support.paused_responses import run_paused_response, wait_until_held
+from tests.support.paused_responses import run_paused_response, wait_until_held, wait_until_started
 from tests.support.waiting import wait_until
 
 HELLO = build_messages("hello")
@@ -140,7 +140,7 @@ async def test_retry_joins_its_turn_after_another_conversation_repeats_the_histo
     messages = build_messages("hello", first.text, "next")
     cluster.configure_engines(token_limit=50)
     original = asyncio.create_task(sender.send(cluster.nodes[0], messages, 100, KEY))
-    await wait_until(lambda: cluster.count_generations() == 2)
+    await wait_until_started(cluster)  # Until the log names its home, a retry may select another.
     await sender.send(cluster.nodes[2], HELLO)
     retry = asyncio.create_task(sender.send(cluster.nodes[1], messages, 100, KEY))
     await wait_until_held(cluster)
