@@ -25,7 +25,6 @@ from tests.upgrade import fixture
 from tests.upgrade.fixture import CHAT_PATH, DELETED_MARKER, LIVE_MARKER, RESPONSES_PATH, Request
 
 NEW_MESSAGE = f"{LIVE_MARKER} after the upgrade"
-RELEASES_WITHOUT_KEY_POSITIONS = ("4ef07f7",)
 
 
 class UpgradedCluster:
@@ -157,14 +156,9 @@ async def test_dialogue_turns_are_replayed_and_cannot_be_replaced(upgraded):
 
 
 @pytest.mark.parametrize("path", [CHAT_PATH, RESPONSES_PATH])
-async def test_openai_retry_returns_the_same_reply_and_with_a_key_is_saved_once(
-    upgraded, path, release
-):
+async def test_openai_retry_returns_the_same_reply_and_with_a_key_is_saved_once(upgraded, path):
     for expected in upgraded.list_live_turns(path):
         call = await upgraded.send_request(expected.request)
-        if expected.request.idempotency_key and release in RELEASES_WITHOUT_KEY_POSITIONS:
-            assert call.status == 409, call
-            continue
         assert call.status == 200 and call.reply == expected.reply, call
         if expected.request.idempotency_key:
             assert (call.dialogue_id, call.index) == (expected.dialogue_id, expected.index), call
@@ -221,12 +215,10 @@ async def test_deleted_dialogues_stay_deleted_and_leave_the_site_that_was_down(u
     await wait_until(lambda: not upgraded.find_files_with_text(DELETED_MARKER))
 
 
-async def test_keyed_retry_of_a_deleted_turn_is_not_found(upgraded, release):
+async def test_keyed_retry_of_a_deleted_turn_is_not_found(upgraded):
     requests = [call.request for call in upgraded.recording.deleted_turns]
     calls = [await upgraded.send_request(item) for item in requests if item.idempotency_key]
-    assert {call.status for call in calls} == {
-        409 if release in RELEASES_WITHOUT_KEY_POSITIONS else 404
-    }
+    assert {call.status for call in calls} == {404}
 
 
 async def test_key_of_a_refused_request_is_free(upgraded):

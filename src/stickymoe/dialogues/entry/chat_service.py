@@ -25,6 +25,7 @@ from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.storage.key_aliases import KeyAlias, decode_alias, is_alias
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import HistoryCodec, collect_user_keys, decode_record
+from stickymoe.dialogues.storage.released_keys import ReleasedTurnLocator
 from stickymoe.dialogues.storage.request_ids import (
     Position,
     build_claim_key,
@@ -139,16 +140,23 @@ class ChatService:
         return event
 
     async def _replay_alias(self, call: ChatCall, alias: KeyAlias) -> CompleteEvent:
-        if (position := alias.position) is None:
+        if (position := alias.position or await self._find_released_turn(call, alias)) is None:
             raise _create_key_conflict(call)
         view = await self._dialogues.read_view(call.tenant, position.dialogue_id)
         request_tag = get_request_tag(alias.request_id)
         payloads = _select_payloads(view.payloads, position, request_tag)
         messages = await asyncio.to_thread(self._codec.list_messages, payloads)
-        if not _is_released_request(call, decode_record(payloads[-1]), messages[:-1]):
+        user_keys = call.user_keys if alias.position else ()  # 4ef07f7 ignored `user`.
+        if not _is_released_request(call, user_keys, decode_record(payloads[-1]), messages[:-1]):
             raise _create_key_conflict(call)
         call.position, call.request_tag = position, request_tag
         return decode_record(payloads[-1]).to_complete_event(position.turn_index, view.saved_on)
+
+    async def _find_released_turn(self, call: ChatCall, alias: KeyAlias) -> Position | None:
+        read_log = partial(self._dialogues.read_view, call.tenant)
+        locator = ReleasedTurnLocator(call.tenant.name, call.idempotency_key, self._codec, read_log)
+        previous, _, length = call.previous or (None, "", 0)
+        return await locator.find_position(call.turn_input, previous, length, alias.request_digest)
 
     async def _prepend_previous_turns(
         self, call: ChatCall, turn_call: TurnCall, previous: PreviousTurn
@@ -212,7 +220,9 @@ def _select_payloads(payloads: list[bytes], position: Position, request_tag: str
     return payloads[: position.turn_index + 1]
 
 
-def _is_released_request(call: ChatCall, record: TurnRecord, context: list[Message]) -> bool:
+def _is_released_request(
+    call: ChatCall, user_keys: tuple[str, ...], record: TurnRecord, context: list[Message]
+) -> bool:
     """Return whether `call` repeats the request that a release saved as `record` on `context`."""
     sent, saved = call.turn_input, record.turn_input
     resolved = replace(
@@ -223,7 +233,6 @@ def _is_released_request(call: ChatCall, record: TurnRecord, context: list[Messa
         response_fields=None,
     )
     sent_texts, saved_texts = _list_texts(sent.messages), _list_texts(context)
-    user_keys = call.user_keys
     if call.previous is not None:  # The rest of `context`, and its end users, were inherited.
         sent_texts = [text for text in sent_texts if text[0] != "system"]
         saved_texts = saved_texts[-len(sent_texts) :]

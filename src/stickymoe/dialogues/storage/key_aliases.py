@@ -24,9 +24,11 @@ class KeyAlias(msgspec.Struct, frozen=True, array_like=True):
     position: Position | None
     """None if the release did not record it, as 4ef07f7 did not until a later one replayed it."""
     request_id: str = ""
+    request_digest: str = ""
+    """Without `position`, identifies the request for `ReleasedTurnLocator`."""
 
 
-class _ClaimPosition(msgspec.Struct, array_like=True, tag=1):
+class ReleasedPosition(msgspec.Struct, array_like=True, tag=1):
     dialogue_id: str
     index: int
 
@@ -34,7 +36,7 @@ class _ClaimPosition(msgspec.Struct, array_like=True, tag=1):
 class _Claim(msgspec.Struct, array_like=True, tag=1):
     request_digest: str
     request_id: str
-    position: _ClaimPosition | None = None
+    position: ReleasedPosition | None = None
     is_pinned: bool = False
     attempt_id: str = ""
     is_released: bool = False
@@ -85,7 +87,7 @@ def _holds_request(payloads: Sequence[bytes], alias: KeyAlias) -> bool:
 def _decode_claim(payload: bytes) -> KeyAlias | None:
     """Return None for a claim that was given up, and for any other kind of index record."""
     if re.fullmatch(b"[0-9a-f]{32}", payload):
-        return KeyAlias(None)
+        return KeyAlias(None, request_digest=payload.decode())
     try:
         claim = msgspec.msgpack.decode(payload, type=_Claim)
     except msgspec.DecodeError:
@@ -96,4 +98,6 @@ def _decode_claim(payload: bytes) -> KeyAlias | None:
         return KeyAlias(
             Position(claim.position.dialogue_id, claim.position.index), claim.request_id
         )
-    return KeyAlias(Position(claim.request_id, 0) if claim.request_id else None, claim.request_id)
+    if not claim.request_id:
+        return KeyAlias(None, request_digest=claim.request_digest)
+    return KeyAlias(Position(claim.request_id, 0), claim.request_id)

@@ -1,0 +1,153 @@
+"""Finds the turn of an idempotency key that only release 4ef07f7 saw.
+
+That release saved just the request's digest under the key. It derived the turn's position from the
+key and the request's text, so no upgrade can find it: only a retry has both.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Protocol
+
+import msgspec
+from msgspec.structs import replace
+
+from stickymoe.dialogues.storage.key_aliases import ReleasedPosition
+from stickymoe.dialogues.storage.record_keys import compute_digest
+from stickymoe.dialogues.storage.records import HistoryCodec, decode_record
+from stickymoe.dialogues.storage.request_ids import Position
+from stickymoe.errors import NotFoundError
+from stickymoe.model.chat_input import PARAGRAPH_SEPARATOR, ChatInput, to_turn
+from stickymoe.schema import Exchange, Message, Turn
+
+_DEFAULT_MAX_TOKENS = 256
+_MAX_DERIVED_IDS = 16
+_SCALAR_FIELDS = ("message", "system", "max_tokens", "temperature", "top_p", "seed", "ignore_eos")
+
+
+class LogContent(Protocol):
+    @property
+    def payloads(self) -> list[bytes]: ...
+
+    @property
+    def is_deleted(self) -> bool: ...
+
+
+class ReleasedTurnLocator:
+    """`read_log` takes the part of a log's name that follows `tenant_name`."""
+
+    def __init__(
+        self,
+        tenant_name: str,
+        idempotency_key: bytes,
+        codec: HistoryCodec,
+        read_log: Callable[[str], Awaitable[LogContent]],
+    ) -> None:
+        self._tenant_name = tenant_name
+        self._idempotency_key = idempotency_key
+        self._codec = codec
+        self._read_log = read_log
+
+    async def find_position(
+        self,
+        turn_input: ChatInput,
+        previous: Position | None,
+        instructions_length: int,
+        request_digest: str,
+    ) -> Position | None:
+        """Return None unless the request has `request_digest`. Raises NotFoundError."""
+        messages = tuple(Message(item.role, item.content) for item in turn_input.messages)
+        max_tokens = turn_input.max_tokens or _DEFAULT_MAX_TOKENS
+        request = to_turn(replace(turn_input, messages=messages, max_tokens=max_tokens))
+        for replaced_length in (None, instructions_length):
+            if _hash_request(request, previous, replaced_length) == request_digest:
+                break
+        else:
+            return None
+        if previous is None:
+            previous, branches = await self._list_history_branches(request)
+        else:
+            branches = await self._list_response_branches(request, previous, replaced_length)
+        for branch in branches:
+            if (position := await self._find_branch(branch)) is not None:
+                return position
+        if previous is not None and replaced_length is None:
+            position = Position(previous.dialogue_id, previous.turn_index + 1)
+            payloads = (await self._read_log(position.dialogue_id)).payloads[position.turn_index :]
+            if payloads and _has_equal_input(request, payloads[0]):
+                return position
+        raise NotFoundError("the turn of this Idempotency-Key was deleted, or never saved")
+
+    async def _list_history_branches(self, request: Turn) -> tuple[Position | None, list[Turn]]:
+        """Return the turn that ends the history, and `request` with each known set of token ids."""
+        history, branches, last_turn = request.history or (), [request], None
+        for count in range(max(1, len(history) - 1), len(history) + 1):
+            last_turn = await self._find_last_turn(request.system, history[:count])
+            if last_turn is not None and (saved := await self._read_context(last_turn)):
+                branches.append(
+                    replace(request, history=(*(saved.history or ()), *history[count:]))
+                )
+        return last_turn, branches
+
+    async def _list_response_branches(
+        self, request: Turn, previous: Position, replaced_length: int | None
+    ) -> list[Turn]:
+        if (saved := await self._read_context(previous)) is None:
+            return []
+        system = saved.system
+        if replaced_length is not None:
+            remainder = (system or "")[replaced_length:] or None
+            texts = [text for text in (request.system, remainder) if text is not None]
+            system = PARAGRAPH_SEPARATOR.join(texts) if texts else None
+        history = (*(saved.history or ()), *(request.history or ()))
+        return [replace(request, system=system, history=history)]
+
+    async def _find_last_turn(
+        self, system: str | None, history: Sequence[Exchange]
+    ) -> Position | None:
+        texts = [(exchange.message, exchange.reply) for exchange in history]
+        name = "#" + compute_digest(self._tenant_name, "history-v1", system, texts)
+        for payload in (await self._read_log(name)).payloads[:1]:
+            with contextlib.suppress(msgspec.DecodeError):  # A later release wrote the record.
+                position = msgspec.msgpack.decode(payload, type=ReleasedPosition)
+                return Position(position.dialogue_id, position.index)
+        return None
+
+    async def _read_context(self, last_turn: Position) -> Turn | None:
+        """Return the `system` and `history` of a turn that follows `last_turn`."""
+        payloads = (await self._read_log(last_turn.dialogue_id)).payloads
+        if last_turn.turn_index >= len(payloads):
+            return None
+        payloads = payloads[: last_turn.turn_index + 1]
+        messages = await asyncio.to_thread(self._codec.list_messages, payloads)
+        return to_turn(ChatInput((*messages, Message("user", ""))))
+
+    async def _find_branch(self, branch: Turn) -> Position | None:
+        """A retry after a deletion got the digest of the deleted id."""
+        dialogue_id = compute_digest(self._tenant_name, self._idempotency_key, _list_fields(branch))
+        for _ in range(_MAX_DERIVED_IDS):
+            if not (log := await self._read_log(dialogue_id)).is_deleted:
+                return Position(dialogue_id, 0) if log.payloads else None
+            dialogue_id = compute_digest(dialogue_id)
+        return None
+
+
+def _list_fields(request: Turn) -> dict[str, object]:
+    values = {name: getattr(request, name) for name in (*_SCALAR_FIELDS, "stop", "history")}
+    return {name: value for name, value in values.items() if value is not msgspec.UNSET}
+
+
+def _hash_request(request: Turn, previous: Position | None, replaced_length: int | None) -> str:
+    fields = previous and {
+        "position": ReleasedPosition(*previous),
+        "replaced_length": replaced_length,
+    }
+    return compute_digest(_list_fields(request), fields)
+
+
+def _has_equal_input(request: Turn, payload: bytes) -> bool:
+    """The release saved `max_tokens` after limiting its default to the remaining context."""
+    saved = to_turn(decode_record(payload).turn_input)
+    if request.max_tokens == _DEFAULT_MAX_TOKENS >= (saved.max_tokens or 0):
+        saved = replace(saved, max_tokens=_DEFAULT_MAX_TOKENS)
+    return replace(saved, system=request.system, history=request.history) == request
