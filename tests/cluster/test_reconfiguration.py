@@ -73,7 +73,7 @@ def test_init_and_nodes_keep_the_first_model_revision(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("has_equal_weights", [True, False])
-def test_a_node_downloads_only_if_its_cached_commit_differs(
+def test_a_node_without_the_hub_uses_only_an_equal_cached_commit(
     tmp_path, monkeypatch, has_equal_weights
 ):
     pinned, cached = snapshots = [tmp_path / (character * 40) for character in "ab"]

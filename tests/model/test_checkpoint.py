@@ -72,7 +72,7 @@ def test_unsupported_configuration_is_refused(tmp_path, field, value):
 
 def test_other_architecture_is_refused_before_weights_download(tmp_path, monkeypatch):
     def download_snapshot(_name, allow_patterns, **_options):
-        assert allow_patterns == checkpoint_files.METADATA_PATTERNS
+        assert set(allow_patterns) <= set(checkpoint_files.METADATA_PATTERNS)
         return tmp_path
 
     (tmp_path / "config.json").write_text('{"model_type": "llama"}')

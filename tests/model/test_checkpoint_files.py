@@ -2,14 +2,16 @@
 
 import hashlib
 import random
+import shutil
 from pathlib import Path
 
 import numpy as np
 import pytest
+from huggingface_hub import constants, snapshot_download
 
 from stickymoe.errors import UsageError
 from stickymoe.model import checkpoint_files
-from stickymoe.model.registry import load_model
+from stickymoe.model.registry import load_model, load_pinned_model, resolve_revision
 from tests.support.bit_flips import flip_bit, flip_random_bit
 from tests.support.checkpoints import write_checkpoint
 
@@ -124,3 +126,38 @@ def test_local_weights_damaged_after_hashing_are_not_converted(hub, monkeypatch)
     damage_without_new_version(hub.source_directory / "model.safetensors", monkeypatch)
     with pytest.raises(UsageError, match=r"model\.safetensors has changed"):
         load_model(str(hub.source_directory)).weights.load_layer(0)
+
+
+@pytest.mark.parametrize("has_main_ref", [False, True])
+def test_a_complete_cache_needs_no_hub_however_it_was_filled(tmp_path, monkeypatch, has_main_ref):
+    def read_cache(*arguments, local_files_only=False, **options):
+        assert local_files_only
+        return snapshot_download(*arguments, local_files_only=True, **options)
+
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr(checkpoint_files, "snapshot_download", read_cache)
+    root = tmp_path / "models--example--tiny-moe"
+    (snapshot := root / "snapshots" / REVISION).mkdir(parents=True)
+    write_checkpoint(snapshot, "granitemoe")
+    (snapshot / "tokenizer_config.json").write_text("{}")
+    if has_main_ref:
+        (root / "refs").mkdir()
+        (root / "refs" / "main").write_text(REVISION)
+    assert load_model(REPOSITORY).fingerprint == load_model(str(snapshot)).fingerprint
+    assert resolve_revision(REPOSITORY) == REVISION
+
+
+def test_the_recorded_commit_precedes_a_cached_one_with_equal_weights(hub, monkeypatch, tmp_path):
+    later = shutil.copytree(hub.source_directory, tmp_path / ("b" * 40))
+    (later / "generation_config.json").write_text('{"eos_token_id": 77}')
+
+    def download_snapshot(_name, revision=None, local_files_only=False, **_options):
+        if revision == REVISION and local_files_only:
+            raise OSError("not cached")
+        return hub.snapshot_directory if revision == REVISION else later
+
+    expected = load_model(REPOSITORY)
+    monkeypatch.setattr(checkpoint_files, "snapshot_download", download_snapshot)
+    assert load_model(REPOSITORY).peer_fingerprint != expected.peer_fingerprint
+    model = load_pinned_model(REPOSITORY, REVISION, expected.fingerprint)
+    assert model.peer_fingerprint == expected.peer_fingerprint

@@ -19,6 +19,14 @@ TopologyOption = Annotated[
 ModelOption = Annotated[
     str | None, typer.Option("--model", metavar="NAME", help="Overrides the topology's model.")
 ]
+RevisionOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="COMMIT",
+        help="Of a Hugging Face model: `model_revision` in the cluster's manifest.json.",
+        show_default="the cached commit, or the latest",
+    ),
+]
 DataDirectoryOption = Annotated[
     Path,
     typer.Option("--data-dir", metavar="DIR", help="The cluster's configuration, keys and data."),

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from stickymoe.cli.options import RevisionOption
 from stickymoe.cluster.process import limit_blas_threads
 from stickymoe.config.topology import DEFAULT_MODEL
 
@@ -19,6 +20,7 @@ def prepare_model(
     history_templates: Annotated[
         bool, typer.Option("--history-templates", help="Also compute those of `bench`.")
     ] = False,
+    revision: RevisionOption = None,
 ) -> None:
     """Pack a model and compile the kernels, so that nodes on this machine start quickly."""
     limit_blas_threads()
@@ -29,7 +31,7 @@ def prepare_model(
     from stickymoe.model.registry import load_model
     from stickymoe.placement.planning.planner import prepare_planner
 
-    model = load_model(model_name)
+    model = load_model(model_name, revision)
     typer.echo(f"Packing {model_name} and compiling kernels (cached for later runs)", err=True)
     open_packed_model(model)  # Shows its own progress.
     with _show_elapsed_time():

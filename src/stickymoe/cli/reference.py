@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from stickymoe.cli.options import RevisionOption
 from stickymoe.config.topology import DEFAULT_MODEL
 from stickymoe.errors import UsageError
 
@@ -47,6 +48,7 @@ def run_reference(
     threads: Annotated[
         int | None, typer.Option(min=1, max=1024, help="Worker threads.", show_default="all cores")
     ] = None,
+    revision: RevisionOption = None,
 ) -> None:
     """Print each dialogue with its missing reply, finish_reason and state_digest filled in."""
     from threadpoolctl import threadpool_limits
@@ -59,7 +61,7 @@ def run_reference(
         _check_recorded_outputs(lines)
     if not lines:
         print("warning: the input contains no dialogue", file=sys.stderr)
-    loaded_model = load_model(_select_model_name(lines, model, verify))
+    loaded_model = load_model(_select_model_name(lines, model, verify), revision)
     has_differences = False
     executor = ThreadPoolExecutor(threads or len(os.sched_getaffinity(0)))
     try:

@@ -1,5 +1,6 @@
 """Locates, downloads, hashes and verifies the files of a checkpoint."""
 
+import contextlib
 import hashlib
 import re
 from pathlib import Path
@@ -7,7 +8,8 @@ from typing import TypeVar
 
 import msgspec
 import xxhash
-from huggingface_hub import snapshot_download
+from huggingface_hub import constants, snapshot_download
+from huggingface_hub.file_download import repo_folder_name
 
 from stickymoe.errors import UsageError
 from stickymoe.native.cache_files import (
@@ -19,7 +21,16 @@ from stickymoe.native.cache_files import (
 
 T = TypeVar("T")
 
-METADATA_PATTERNS = ["*.json", "chat_template.jinja"]
+_REQUIRED_NAMES = ["config.json", "tokenizer.json", "tokenizer_config.json"]
+METADATA_PATTERNS = [
+    *_REQUIRED_NAMES,
+    "adapter_config.json",
+    "added_tokens.json",
+    "chat_template.jinja",
+    "generation_config.json",
+    "model.safetensors.index.json",
+    "special_tokens_map.json",
+]
 WEIGHT_PATTERNS = ["model*.safetensors"]
 _DIGEST_LENGTH = 32
 # A snapshot's file links to a blob named by its SHA-256 (Git LFS) or else by its Git object id.
@@ -46,9 +57,10 @@ def fetch_files(model_name: str, patterns: list[str], revision: str | None = Non
     try:
         if model_name and (directory := Path(model_name).expanduser()).is_dir():
             return directory
-        revision = revision or find_cached_revision(model_name, patterns)
-        # A snapshot without a cached file listing is returned above even if it is incomplete.
-        directory = Path(snapshot_download(model_name, allow_patterns=patterns, revision=revision))
+        revision = revision or find_cached_revision(model_name)
+        directory = _find_complete_snapshot(model_name, patterns, revision) or Path(
+            snapshot_download(model_name, allow_patterns=patterns, revision=revision)
+        )
     except Exception as error:  # The errors of the hub and its HTTP client have no common base.
         raise UsageError(
             f"model {model_name!r} is not synthetic-small, synthetic-large or a directory, and "
@@ -61,16 +73,30 @@ def fetch_files(model_name: str, patterns: list[str], revision: str | None = Non
     return directory
 
 
-def find_cached_revision(name: str, patterns: list[str], revision: str | None = None) -> str | None:
-    """Return the commit of the cached snapshot of `revision` (default: main), if there is one."""
-    try:
+def find_cached_revision(name: str) -> str | None:
+    """Return the cached commit of `main`, or else the last one that was downloaded by its hash."""
+    with contextlib.suppress(OSError):
         return Path(
+            snapshot_download(name, allow_patterns=["config.json"], local_files_only=True)
+        ).name
+    root = Path(constants.HF_HUB_CACHE) / repo_folder_name(repo_id=name, repo_type="model")
+    snapshots = sorted(root.glob("snapshots/*"), key=lambda path: path.stat().st_mtime_ns)
+    return snapshots[-1].name if snapshots else None
+
+
+def _find_complete_snapshot(name: str, patterns: list[str], revision: str | None) -> Path | None:
+    """The hub's client checks completeness only if it has cached the commit's file listing."""
+    with contextlib.suppress(OSError, UsageError):
+        directory = Path(
             snapshot_download(
                 name, allow_patterns=patterns, revision=revision, local_files_only=True
             )
-        ).name
-    except OSError:
-        return None
+        )
+        if WEIGHT_PATTERNS[0] in patterns:
+            list_weight_files(directory)
+        if all((directory / file_name).is_file() for file_name in _REQUIRED_NAMES):
+            return directory
+    return None
 
 
 def fetch_revision(model_name: str) -> str | None:

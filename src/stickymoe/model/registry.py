@@ -33,16 +33,14 @@ def load_model(name: str, revision: str | None = None) -> Model:
 
 
 def load_pinned_model(name: str, revision: str | None, fingerprint: str | None) -> Model:
-    """Like `load_model`, but use a cached commit with `fingerprint` instead of a download."""
-    if revision is not None:
-        from stickymoe.model.checkpoint_files import METADATA_PATTERNS, find_cached_revision
-
-        cached_revision = find_cached_revision(name, METADATA_PATTERNS)
-        if cached_revision and not find_cached_revision(name, METADATA_PATTERNS, revision):
-            with contextlib.suppress(UsageError):
-                if (model := load_model(name, cached_revision)).fingerprint == fingerprint:
-                    return model
-    return load_model(name, revision)
+    """Like `load_model`, but a cached commit with `fingerprint` replaces a failed download."""
+    try:
+        return load_model(name, revision)
+    except UsageError:
+        with contextlib.suppress(UsageError):
+            if revision is not None and (model := load_model(name)).fingerprint == fingerprint:
+                return model
+        raise
 
 
 def resolve_revision(name: str) -> str | None:

@@ -2,18 +2,25 @@
 
 import asyncio
 import gzip
+import importlib
 import io
 import itertools
 import json
+import sys
 import time
 import zlib
 from functools import partial
 
+import brotli
 import pytest
 from aiohttp.http_parser import DeflateBuffer
 
 from stickymoe.api import dialogue_routes
 from stickymoe.schema import MAX_BODY_BYTES
+
+zstd = importlib.import_module(
+    "compression.zstd" if sys.version_info >= (3, 14) else "backports.zstd"
+)
 
 TURN_BODY = b'{"message": "hello", "max_tokens": 1, "stream": false}'
 
@@ -41,6 +48,10 @@ async def test_a_body_without_a_key_is_not_inflated(cluster, monkeypatch):
         ("deflate", zlib.compress),
         ("deflate", partial(zlib.compress, wbits=-zlib.MAX_WBITS)),
         ("identity", bytes),
+        ("x-gzip", lambda body: gzip.compress(body[:9]) + gzip.compress(body[9:])),
+        ("br", partial(brotli.compress, quality=1)),
+        ("zstd", zstd.compress),
+        ("zstd, gzip", lambda body: gzip.compress(zstd.compress(body))),
     ],
 )
 async def test_the_body_limit_applies_after_inflation(cluster, encoding, compress):

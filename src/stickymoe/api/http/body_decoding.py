@@ -1,35 +1,47 @@
 """Inflates a request body and counts its JSON values, in bounded time and memory."""
 
-import contextlib
 import reprlib
 import zlib
+from collections.abc import Callable
+
+from aiohttp.compression_utils import (
+    BrotliDecompressor,
+    DecompressionBaseHandler,
+    ZLibDecompressor,
+    ZSTDDecompressor,
+)
 
 from stickymoe.errors import InvalidRequestError, RequestTooLargeError
 from stickymoe.schema import MAX_BODY_BYTES
 
 MAX_JSON_VALUES = 1 << 18
+MAX_ENCODING_COUNT = 2
 
-_GZIP_WBITS = zlib.MAX_WBITS | 16
-# Some clients send `deflate` without its zlib header.
-_WBITS_BY_ENCODING = {"gzip": [_GZIP_WBITS], "deflate": [zlib.MAX_WBITS, -zlib.MAX_WBITS]}
-_UNSUPPORTED_ENCODINGS = ("br", "zstd")
+_DECOMPRESSORS: dict[str, Callable[[bytes], DecompressionBaseHandler]] = {
+    "br": lambda _body: BrotliDecompressor(),
+    # Some clients send `deflate` without its zlib header.
+    "deflate": lambda body: ZLibDecompressor("deflate", body[0] & 0xF != zlib.DEFLATED),
+    "gzip": lambda _body: ZLibDecompressor("gzip"),
+    "x-gzip": lambda _body: ZLibDecompressor("gzip"),
+    "zstd": lambda _body: ZSTDDecompressor(),
+}
 
 
-def decompress_body(body: bytes, encoding: str) -> bytes:
-    """An `encoding` that names no compression, such as `identity` or `utf-8`, is ignored."""
-    if encoding in _UNSUPPORTED_ENCODINGS:
-        raise InvalidRequestError(f"Content-Encoding={encoding!r} is not gzip or deflate")
-    if not body or encoding not in _WBITS_BY_ENCODING:
-        return body
-    for wbits in _WBITS_BY_ENCODING[encoding]:
-        decompressor = zlib.decompressobj(wbits)
-        with contextlib.suppress(zlib.error):
-            data = decompressor.decompress(body, MAX_BODY_BYTES + 1)
-            if len(data) > MAX_BODY_BYTES:
-                raise RequestTooLargeError(f"the inflated body exceeds {MAX_BODY_BYTES} bytes")
-            if decompressor.eof and not decompressor.unused_data:
-                return data
-    raise InvalidRequestError(f"body={reprlib.repr(body)} is not one complete {encoding} stream")
+def decompress_body(body: bytes, encodings: str) -> bytes:
+    """An encoding that names no compression, such as `identity` or `utf-8`, is ignored."""
+    names = [name for name in map(str.strip, encodings.split(",")) if name in _DECOMPRESSORS]
+    if len(names) > MAX_ENCODING_COUNT:
+        raise InvalidRequestError(
+            f"Content-Encoding={reprlib.repr(encodings)} has over {MAX_ENCODING_COUNT} encodings"
+        )
+    for name in reversed(names):
+        try:
+            body = body and _DECOMPRESSORS[name](body).decompress_sync(body, MAX_BODY_BYTES + 1)
+        except Exception as error:  # The codecs' errors have no common base.
+            raise InvalidRequestError(f"body={reprlib.repr(body)} is not {name}: {error}") from None
+        if len(body) > MAX_BODY_BYTES:
+            raise RequestTooLargeError(f"the inflated body exceeds {MAX_BODY_BYTES} bytes")
+    return body
 
 
 def count_json_values(body: bytes) -> int:
