@@ -108,7 +108,10 @@ def run_agents(url, user, get_bill, model_class, tool_choice):
 
 
 def run_litellm(url, user, get_bill):
-    options = {"model": f"openai/{MODEL}", "api_base": url, "api_key": KEY, "user": user}
+    options = {"model": f"openai/{MODEL}", "api_base": url, "api_key": KEY}
+    options["extra_body"] = {
+        "user": user
+    }  # LiteLLM drops `user` for a model that it does not know.
     options |= {"temperature": 0, "tools": [openai.pydantic_function_tool(GetBill)]}
     message = litellm.completion(messages=[QUESTION], **options).choices[0].message
     (call,) = message.tool_calls

@@ -61,6 +61,8 @@ class Decoding(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     presence_penalty: Penalty = 0.0
     grammar: str = ""
     """In llguidance's Lark syntax."""
+    has_optional_calls: bool = False
+    """The grammar allows JSON or tool calls. The first token without the mask selects which."""
     top_k: Annotated[int, Meta(ge=0, lt=1 << 31)] = 0
     min_p: Annotated[float, Meta(ge=0, le=1)] = 0.0
     top_logprobs: Annotated[int, Meta(ge=0, le=20)] | None = None

@@ -110,6 +110,15 @@ def test_grammar_accepts_exactly_its_replies(arguments, valid_texts, invalid_tex
     ] == valid_texts
 
 
+@pytest.mark.parametrize(("ranking", "expected"), [(b"T<{", b"{"), (b"<T{", b"<"), (b"{<T", b"{")])
+def test_model_that_would_write_prose_answers_instead_of_calling(ranking, expected):
+    logits = np.zeros(128)
+    logits[list(ranking)] = 3, 2, 1
+    grammar = build_grammar(NUMBER_RULE, RULES)
+    sampler = sample_tokens(logits, 1, grammar=grammar, has_optional_calls=True)
+    assert bytes(sampler.token_ids) == expected
+
+
 def test_only_a_strict_schema_is_refused_for_a_keyword_that_is_not_enforced():
     schema = {"type": "array", "uniqueItems": True}
     assert is_accepted(build_grammar(build_json_rule(schema, False), {}), "[1]")

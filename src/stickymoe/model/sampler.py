@@ -12,6 +12,7 @@ from stickymoe.model.arrays import Float32Array, Int32Array
 from stickymoe.model.grammar import GrammarMatcher
 from stickymoe.model.model import Model
 from stickymoe.model.sampling import SamplingParams, sample_token
+from stickymoe.model.tool_calls import CALL_MARKER
 from stickymoe.schema import Decoding, Logprobs
 
 _LN_2 = 0.6931471805599453
@@ -56,6 +57,8 @@ class Sampler:
         np.maximum(logits, _MIN_LOGIT, out=logits)
         model_logits = None if self._decoding.top_logprobs is None else logits.copy()
         self._apply_penalties(logits)
+        if self._decoding.has_optional_calls and not self.token_ids:
+            self._choose_reply_kind(logits, position)
         self._remove_candidates(logits)
         if select_token is None:
             token_id = sample_token(logits, self._sampling, position, *self._end_token_ids)
@@ -90,6 +93,17 @@ class Sampler:
             penalties = frequencies * decoding.frequency_penalty + decoding.presence_penalty
             token_ids = np.fromiter(counts, np.int64, len(counts))
             logits[token_ids] -= (penalties / _LN_2).astype(np.float32)
+
+    def _choose_reply_kind(self, logits: Float32Array, position: int) -> None:
+        """A model that would answer in prose may rank a call above JSON, and then never answers."""
+        assert self._matcher is not None
+        token_bytes, marker = self._tokenizer.token_bytes, CALL_MARKER[:1].encode()
+        token_id = sample_token(logits, self._sampling, position, *self._end_token_ids)
+        # A special token that starts calls has no bytes.
+        is_call = token_id != self._end_token_ids[0] and token_bytes[token_id][:1] in (marker, b"")
+        for index in np.flatnonzero(~self._matcher.is_forbidden).tolist():
+            if token_bytes[index].startswith(marker) != is_call:
+                logits[index] = -np.inf
 
     def _remove_candidates(self, logits: Float32Array) -> None:
         decoding, temperature = self._decoding, np.float32(self._sampling.temperature)

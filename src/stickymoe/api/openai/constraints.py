@@ -57,8 +57,8 @@ def build_request_grammar(
     tools: list[Tool],
     choice: AnyToolChoice,
     allows_parallel_calls: bool,
-) -> str:
-    """Return "" if the request constrains nothing. Raises InvalidRequestError."""
+) -> tuple[str, bool]:
+    """Return `grammar` and `has_optional_calls` of `Decoding`. Raises InvalidRequestError."""
     functions = {item.name: item for item in map(Tool.get_function, tools) if choice != "none"}
     names, requires_call = list(functions), choice == "required"
     if isinstance(choice, ToolChoice) and choice.type == "function":
@@ -78,9 +78,10 @@ def build_request_grammar(
     )
     reply_rule = output_format.to_rule() if output_format else None
     if reply_rule is None and not constrains_calls:
-        return ""
+        return "", False
     argument_rules = {name: _build_argument_rule(functions[name]) for name in names}
-    return build_grammar(reply_rule, argument_rules, requires_call, allows_parallel_calls)
+    grammar = build_grammar(reply_rule, argument_rules, requires_call, allows_parallel_calls)
+    return grammar, bool(reply_rule and names and not requires_call)
 
 
 def _build_argument_rule(function: Function) -> str:

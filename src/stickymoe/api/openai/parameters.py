@@ -104,7 +104,7 @@ class CommonRequest(Struct, kw_only=True):
         self, output_format: OutputFormat | None, has_logprobs: bool
     ) -> Decoding | None:
         try:
-            grammar = build_request_grammar(
+            grammar, has_optional_calls = build_request_grammar(
                 output_format, self.tools, self.tool_choice, self.parallel_tool_calls
             )
         except RecursionError:
@@ -116,6 +116,7 @@ class CommonRequest(Struct, kw_only=True):
         fields = {name: getattr(self, name, None) for name in Decoding.__struct_fields__}
         fields |= {
             "grammar": grammar,
+            "has_optional_calls": has_optional_calls,
             "logit_bias": sorted((self.logit_bias or {}).items()),
             "top_k": None if self.top_k == -1 else self.top_k,
             "top_logprobs": self.top_logprobs or 0 if has_logprobs else None,
