@@ -42,6 +42,7 @@ def parse_arguments() -> dict:
     configure.add_argument("--generator-count", type=int, required=True)
     configure.add_argument("--nodes-per-site", type=int, help="link bandwidth is scaled alike")
     configure.add_argument("--cores-per-node", type=int, help="so are links and KV budgets")
+    configure.add_argument("--link-scale", type=float, help="overrides the factor on bandwidth")
     configure.add_argument("--nodes-per-machine", type=int, default=1, help="of one zone")
     configure.add_argument("--zones", nargs="+", default=[], help="default: all")
     configure.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT)

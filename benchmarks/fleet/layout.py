@@ -32,6 +32,7 @@ class LayoutOptions:
     zones: list[str] = field(default_factory=list)
     base_port: int = DEFAULT_BASE_PORT
     history_templates: bool = False
+    link_scale: float | None = None
 
 
 def resize_topology(topology: Document, options: LayoutOptions) -> Document:
@@ -55,8 +56,9 @@ def resize_topology(topology: Document, options: LayoutOptions) -> Document:
         )
         scales.append(node_count * core_count / (old_counts[0] * old_counts[1]))
     names = {site[key] for site in sites for key in ("name", "zone")}
+    link_scale = options.link_scale or scales[0]
     links = [
-        link | {"bandwidth_mbps": link.get("bandwidth_mbps", 1000) * scales[0]}
+        link | {"bandwidth_mbps": link.get("bandwidth_mbps", 1000) * link_scale}
         for link in topology["links"]
         if names.issuperset(link["between"])
     ]

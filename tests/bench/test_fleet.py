@@ -45,6 +45,11 @@ def test_a_resized_topology_keeps_each_cores_budgets_and_bandwidth():
     assert layout["barrier"][0] == "host-86"
 
 
+def test_link_scale_overrides_the_share_of_the_cores():
+    options = LayoutOptions(DUNMERE, list_hosts(88), 2, 2, cores_per_node=2, link_scale=0.5)
+    assert {link["bandwidth_mbps"] for link in plan_layout(options)[0]["links"]} == {500}
+
+
 def test_nodes_that_share_a_machine_are_of_one_zone_and_different_sites():
     options = LayoutOptions(DUNMERE, list_hosts(5), 1, 2, None, 5, ["metro-b", "region-a"])
     topology, layout = plan_layout(options)
