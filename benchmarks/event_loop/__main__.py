@@ -1,10 +1,10 @@
-"""Measures one node's event loop among the 43 sites of dunmere.toml. The defaults need ten CPUs.
+"""Measures one node's event loop among the 43 sites of dunmere.toml. The defaults need 12 CPUs.
 
-    python -m benchmarks.event_loop [--entry-streams N] [--paced-at home|entry] [--https]
+    python -m benchmarks.event_loop [--entry-streams N] [--entry-processes N] [--https]
 
 The defaults are the busiest entry node at 145 dialogues per core. The load is only what touches
 the measured node: the streams that enter there, those that it is the home of, and log shards that
-it holds. It shares its CPU with a process that streams memory, as a busy worker does.
+it holds. It has a CPU per process, shared with one that streams memory, as a busy worker does.
 """
 
 import argparse
@@ -23,7 +23,11 @@ from msgspec.structs import replace
 
 from benchmarks.event_loop.load import Results, create_dialogue, run_stream
 from benchmarks.event_loop.nodes import run_nodes
-from stickymoe.cluster.process import interrupt_on_stop_signals, raise_open_file_limit
+from stickymoe.cluster.process import (
+    interrupt_on_stop_signals,
+    list_node_pids,
+    raise_open_file_limit,
+)
 from stickymoe.config.node_config import HttpsConfig
 from stickymoe.config.topology import load_topology
 from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
@@ -61,6 +65,10 @@ def read_cpu_counters(pid):
     return np.array([*fields[str(pid)], sum(values[0] for values in fields.values())])
 
 
+def read_node_counters(pid):
+    return np.array(list(map(read_cpu_counters, list_node_pids(pid))))
+
+
 async def measure_node(configs, shard_map, pid, options):
     measured, *others = configs
     pairs = [(measured, random.choice(others)) for _ in range(options.entry_streams)]
@@ -78,20 +86,23 @@ async def measure_node(configs, shard_map, pid, options):
     print(f"measuring pid {pid}", flush=True)
     for _ in range(options.windows):
         results.reset()
-        start_counters, start_s = read_cpu_counters(pid), time.monotonic()
+        start_counters, start_s = read_node_counters(pid), time.monotonic()
         await asyncio.sleep(options.duration)
-        print_results(read_cpu_counters(pid) - start_counters, results, time.monotonic() - start_s)
+        print_results(read_node_counters(pid) - start_counters, results, time.monotonic() - start_s)
     for task in tasks:
         task.cancel()
 
 
 def print_results(counters, results, duration_s):
-    run_ns, runnable_ns, slice_count, process_ns = counters / duration_s
+    (run_ns, runnable_ns, slice_count, _), *entry_rows = counters / duration_s
+    process_ns = counters[:, -1].sum() / duration_s
+    entry_cores = " + ".join(f"{row[0] / 1e9:.2f}" for row in entry_rows) or "0"
     rates = {name: results.counts[name] / duration_s for name in ("tokens", "turns", "failures")}
     print(
         ", ".join(f"{rate:.0f} {name}/s" for name, rate in rates.items())
         + f"; event loop {run_ns / 1e9:.2f} of a core, runnable {runnable_ns / 1e9:.2f}, "
-        f"{slice_count:.0f} wakeups/s; process {process_ns / 1e3 / rates['tokens']:.0f} us/token; "
+        f"{slice_count:.0f} wakeups/s; entry processes {entry_cores}; "
+        f"all {process_ns / 1e3 / rates['tokens']:.0f} us/token; "
         f"ms: mean save {1000 * np.mean(results.save_s):.0f}, "
         f"median first token {1000 * np.median(results.first_token_s):.0f}, "
         f"median slowest tenth of gaps {1000 * np.median(results.tail_gaps_s):.0f}",
@@ -108,10 +119,12 @@ def stream_memory(cpu_id):
 
 
 def run_benchmark(configs, options):
-    measured_cpu, client_cpu, *peer_cpus = sorted(os.sched_getaffinity(0), reverse=True)
+    client_cpu, *cpu_ids = sorted(os.sched_getaffinity(0), reverse=True)
+    process_count = 1 + options.entry_processes
+    measured_cpus, peer_cpus = cpu_ids[:process_count], cpu_ids[process_count:]
     peer_cpus = peer_cpus or [client_cpu]
-    groups = [(configs[:1], [measured_cpu])] + [
-        (configs[1 + index :: len(peer_cpus)], peer_cpus) for index in range(len(peer_cpus))
+    groups = [(configs[:1], measured_cpus, options.entry_processes)] + [
+        (configs[1 + index :: len(peer_cpus)], peer_cpus, 0) for index in range(len(peer_cpus))
     ]
     context = multiprocessing.get_context("fork")
     schedule_frame(LinkState(), 0, 0, 0)  # compile once, before forking
@@ -120,7 +133,7 @@ def run_benchmark(configs, options):
         context.Process(target=run_nodes, args=(*group, options.paced_at == "entry", sender))
         for group, (_, sender) in zip(groups, pipes, strict=True)
     ]
-    processes.append(context.Process(target=stream_memory, args=[measured_cpu]))
+    processes += [context.Process(target=stream_memory, args=[cpu_id]) for cpu_id in measured_cpus]
     try:
         for process in processes:
             process.start()
@@ -137,6 +150,7 @@ def run_benchmark(configs, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--entry-streams", type=int, default=1800)
+    parser.add_argument("--entry-processes", type=int, default=2, help="of the measured node")
     parser.add_argument("--home-streams", type=int, default=350)
     parser.add_argument("--reply-tokens", type=int, default=350)
     parser.add_argument("--sites", type=int, default=43)

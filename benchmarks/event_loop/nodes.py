@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import uvloop
 
 from stickymoe import ticks
+from stickymoe.cli.serve import fork_entry_processes
 from stickymoe.engine.interface import GenerationResult
 from stickymoe.node import GC_ALLOCATION_THRESHOLD
 from tests.support import dialogue_cluster
@@ -85,11 +86,11 @@ async def refuse_copy(*_arguments, **_options):
     return False
 
 
-async def serve_nodes(configs, pipe):
+async def serve_nodes(configs, entry_processes, pipe):
     """Send the first node's shard map once all nodes are ready, and then serve until killed."""
     cluster = SimpleNamespace(session=None)
     nodes = [dialogue_cluster.DialogueNode(config, cluster) for config in configs]
-    await asyncio.gather(*(node.start() for node in nodes))
+    await asyncio.gather(*(node.start((), entry_processes) for node in nodes))
     while any(node.log.catching_up_shards or node.dialogues.describe_outage() for node in nodes):
         await asyncio.sleep(0.5)
     gc.freeze()
@@ -98,10 +99,11 @@ async def serve_nodes(configs, pipe):
     await asyncio.Event().wait()
 
 
-def run_nodes(configs, cpu_ids, sends_batches, pipe):
+def run_nodes(configs, cpu_ids, entry_process_count, sends_batches, pipe):
     os.sched_setaffinity(0, cpu_ids)
     random.seed()
     TimedEngine.sends_batches = sends_batches
     dialogue_cluster.FakeEngine = TimedEngine
     dialogue_cluster.FakeCopier.send_cache = dialogue_cluster.FakeCopier.fetch_cache = refuse_copy
-    uvloop.run(serve_nodes(configs, pipe))
+    processes = entry_process_count and fork_entry_processes(configs[0], entry_process_count)
+    uvloop.run(serve_nodes(configs, processes or None, pipe))

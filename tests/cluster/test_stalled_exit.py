@@ -13,7 +13,7 @@ PROGRAM = """
 import asyncio, concurrent.futures, pathlib, sys, threading, types
 from stickymoe.cli import serve
 
-async def run_node(config):
+async def run_node(config, entry_processes):
     executor = concurrent.futures.ThreadPoolExecutor() if sys.argv[2] == "own" else None
     function = int if sys.argv[2] == "none" else threading.Event().wait
     asyncio.get_running_loop().run_in_executor(executor, function)
@@ -31,7 +31,7 @@ def outlive_main_thread():
     print(flush=True)
     sys.stdin.read()
 
-async def run_node(config):
+async def run_node(config, entry_processes):
     threading.Thread(target=outlive_main_thread).start()
 
 sys.modules["stickymoe.node"] = types.SimpleNamespace(run_node=run_node)

@@ -8,9 +8,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.api.server import HttpServer
+from stickymoe.api.entry_group import EntryGroup
 from stickymoe.client import NodeClient, create_session
-from stickymoe.config.api_keys import ApiKeys, KeyStore, Tenant, hash_key
+from stickymoe.config.api_keys import ApiKeys, Tenant, hash_key
 from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
 from stickymoe.config.files import write_json_file
 from stickymoe.dialogues.balancing.balancer import LOAD_TOPIC
@@ -144,18 +144,19 @@ class DialogueNode:
     def is_ready(self):
         return self.forecast is not None
 
-    def get_status(self, includes_routing_counts):
+    def get_status(self, includes_routing_counts, entries):
         return self.dialogues.get_status()
 
     def set_isolated(self, is_isolated):
         sites = [node.site for node in self._cluster.nodes if node is not self]
         self.transport.set_blocked_sites(sites if is_isolated else [])
 
-    async def start(self, recovered_caches=()):
+    async def start(self, recovered_caches=(), entry_processes=None):
         self.engine = FakeEngine()
         self.caches = FakeLocalCaches(self.engine)
         self.copier = FakeCopier(self, self._cluster)
-        self.transport = Transport(self.config, MODEL.fingerprint)
+        link_states = entry_processes and entry_processes.link_states
+        self.transport = Transport(self.config, MODEL.fingerprint, link_states)
         self.membership = Membership(self.transport)
         self.log = TurnLog(self.config, self.transport, self.membership)
         services = (self.transport, self.membership, self.log)
@@ -163,10 +164,15 @@ class DialogueNode:
             MODEL, *services, self.engine, lambda: self.forecast, self.copier, self.caches
         )
         self.engine.caches.update(recovered_caches)
-        key_store = KeyStore(self.config.api_keys_file)
-        self.server = HttpServer(self.transport, key_store, self.dialogues, self)
-        for service in (*services, self.server):
+        self.entries = EntryGroup(self.transport, self.dialogues, self)
+        if entry_processes:
+            await self.entries.add_processes(entry_processes.sockets, MODEL.fingerprint)
+        else:
+            entry = self.entries.add_local_entry(MODEL)
+            self.entry, self.server = entry.dialogues, entry.server
+        for service in services:
             await service.start()
+        await self.entries.start_listening()
         self._background_task = asyncio.create_task(self.dialogues.run_background_tasks())
         self._purger_task = asyncio.create_task(self.dialogues.purger.purge_deleted_caches())
         self.is_running = True
@@ -179,7 +185,8 @@ class DialogueNode:
             self.is_running = False
             await self.transport.close()
             self.engine.token_limit = math.inf
-        await self.server.close()
+        await self.entries.finish_turns()
+        await self.entries.close()
         self.is_running = False
         for service in (self.membership, self.transport, self.log):
             await service.close()

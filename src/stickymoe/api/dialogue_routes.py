@@ -22,11 +22,11 @@ from stickymoe.api.http.protocol import (
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
 from stickymoe.config.api_keys import KeyStore, Tenant
+from stickymoe.dialogues.entry.layer import EntryLayer
 from stickymoe.dialogues.keys import (
     DialogueKey,
     build_dialogue_key,
 )
-from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.records import count_content_bytes
 from stickymoe.dialogues.storage.request_ids import get_request_tag, parse_public_id
@@ -58,7 +58,7 @@ _encode_json = msgspec.json.Encoder().encode
 
 
 class DialogueRoutes:
-    def __init__(self, dialogues: DialogueLayer, key_store: KeyStore, model_name: str) -> None:
+    def __init__(self, dialogues: EntryLayer, key_store: KeyStore, model_name: str) -> None:
         self._service = dialogues.service
         self._control = dialogues.turn_control
         self._key_store = key_store
@@ -144,14 +144,13 @@ class DialogueRoutes:
     async def _list_dialogues(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
         query = decode_query(request.rel_url.raw_query_string, PageQuery)
-        end_users = self._service.end_users
-        page = await end_users.list_dialogues(tenant, query.user, query.limit, query.after)
+        page = await self._service.list_user_dialogues(tenant, query.user, query.limit, query.after)
         return create_json_response(page)
 
     async def _erase_dialogues(self, request: web.Request) -> web.Response:
         tenant = authenticate_tenant(request, self._key_store)
         query = decode_query(request.rel_url.raw_query_string, UserQuery)
-        await self._service.end_users.erase_dialogues(tenant, query.user)
+        await self._service.erase_user_dialogues(tenant, query.user)
         return web.Response(status=204)
 
     async def _resolve_turn_path(

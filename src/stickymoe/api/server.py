@@ -1,31 +1,28 @@
-"""The client-facing HTTP listener and `/health`."""
+"""The client-facing HTTP listener."""
 
 import asyncio
 import socket
 import ssl
 from collections.abc import Iterable
 from functools import partial
-from typing import Protocol
 
 from aiohttp import web
 from aiohttp.typedefs import Middleware
 
-from stickymoe.api.admin.node_routes import AdminRoutes
 from stickymoe.api.dialogue_routes import DialogueRoutes
 from stickymoe.api.http.connection import HttpConnection, UnauthenticatedBudget
-from stickymoe.api.http.protocol import check_expectation, convert_errors, create_json_response
+from stickymoe.api.http.protocol import check_expectation, convert_errors
 from stickymoe.api.http.request_limiter import create_request_limiter
 from stickymoe.api.http.slow_node_limiter import SlowNodeLimiter
 from stickymoe.api.http.tls_handshake import attach_connection
 from stickymoe.api.openai.routes import OpenAiRoutes
 from stickymoe.config.api_keys import KeyStore
-from stickymoe.config.node_config import HttpsConfig
-from stickymoe.dialogues.layer import DialogueLayer
-from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.config.node_config import HttpsConfig, NodeConfig
+from stickymoe.dialogues.entry.layer import EntryLayer
+from stickymoe.errors import UsageError
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.rpc.acceptor import Acceptor
 from stickymoe.transport.rpc.resolver import create_listeners
-from stickymoe.transport.transport import Transport
 
 SHUTDOWN_TIMEOUT_S = 20.0
 LISTEN_BACKLOG = 4096
@@ -35,42 +32,32 @@ STALLED_CLIENT_TIMEOUT_MS = 60_000
 IDLE_CONNECTION_TIMEOUT_S = 620.0
 
 
-class NodeState(Protocol):
-    def is_ready(self) -> bool: ...
-
-    def get_status(self, includes_routing_counts: bool) -> dict[str, object]: ...
-
-
 class HttpServer:
     def __init__(
         self,
-        transport: Transport,
+        config: NodeConfig,
         key_store: KeyStore,
-        dialogues: DialogueLayer,
-        node: NodeState,
-        extra_routes: Iterable[web.RouteDef] = (),
+        dialogues: EntryLayer,
+        extra_routes: Iterable[web.RouteDef],
     ) -> None:
-        self._config = config = transport.config
-        self._dialogues = dialogues
-        self._node = node
+        self._config = config
         self._key_store = key_store
         self._tls_tasks = TaskSet()
         self._acceptor: Acceptor | None = None
         routes = [
             *DialogueRoutes(dialogues, key_store, config.topology.model).list_routes(),
             *OpenAiRoutes(dialogues, key_store, config.topology.model).list_routes(),
-            *AdminRoutes(key_store, transport, dialogues.drainer, node.get_status).list_routes(),
             *extra_routes,
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
-        self._limiter = SlowNodeLimiter(dialogues.shedder, key_store)
+        self._limiter = SlowNodeLimiter(dialogues.shedder.get_condition, key_store)
         middlewares: list[Middleware] = [
             convert_errors,
             self._limiter.limit_requests,
-            create_request_limiter(key_store),
+            create_request_limiter(key_store, dialogues.usage_table),
         ]
         application = web.Application(middlewares=middlewares)
-        application.add_routes([web.get("/health", self._get_health), *routes])
+        application.add_routes(routes)
         self._runner = web.AppRunner(
             application,
             handler_cancellation=True,
@@ -78,8 +65,10 @@ class HttpServer:
             shutdown_timeout=(SHUTDOWN_TIMEOUT_S + 1) / 2,
         )
 
-    async def start(self) -> None:
-        listeners = _create_listeners(self._config.address.host, self._config.address.http_port)
+    async def start(self, is_port_shared: bool) -> None:
+        """The kernel spreads the connections to a shared port evenly over its processes."""
+        address = self._config.address
+        listeners = _create_listeners(address.host, address.http_port, is_port_shared)
         await self._runner.setup()
         server, loop = self._runner.server, asyncio.get_running_loop()
         assert server is not None
@@ -107,20 +96,12 @@ class HttpServer:
         # Cancelled without TLS, uvloop would close a transport without telling its protocol.
         if self._ssl_context is not None:
             await self._tls_tasks.cancel_tasks()
-        await asyncio.gather(
-            self._dialogues.home.finish_running_turns(SHUTDOWN_TIMEOUT_S), self._runner.cleanup()
-        )
-
-    async def _get_health(self, _request: web.Request) -> web.Response:
-        if not self._node.is_ready():
-            raise UnavailableError(f"node {self._config.name} has not yet reached every expert")
-        self._dialogues.raise_if_unable_to_serve()
-        return create_json_response({"status": "ok"})
+        await self._runner.cleanup()
 
 
-def _create_listeners(host: str, port: int) -> list[socket.socket]:
+def _create_listeners(host: str, port: int, is_port_shared: bool) -> list[socket.socket]:
     try:
-        listeners = create_listeners(host, port)
+        listeners = create_listeners(host, port, is_port_shared)
     except OSError as error:
         raise UsageError(f"cannot listen on {host}:{port}: {error}") from error
     for listener in listeners:  # Accepted connections inherit the option.

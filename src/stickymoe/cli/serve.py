@@ -2,22 +2,31 @@
 
 import atexit
 import enum
+import gc
 import os
 import signal
+import socket
 import threading
 from collections.abc import Awaitable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from stickymoe.cluster import process
 from stickymoe.cluster.json_logging import configure_logging
 from stickymoe.cluster.locks import lock_directory
-from stickymoe.config.node_config import load_node_config
+from stickymoe.config.node_config import NodeConfig, load_node_config
+
+if TYPE_CHECKING:
+    from stickymoe.api.entry_process import EntryProcesses
 
 EXIT_TIMEOUT_S = 10.0
+# With fewer cores, one event loop keeps up, and a second process only adds work
+# (journal/entry-process.md).
+CORES_PER_ENTRY_PROCESS = 4
+MAX_ENTRY_PROCESSES = 64
 
 
 class LogLevel(enum.StrEnum):
@@ -30,6 +39,16 @@ class LogLevel(enum.StrEnum):
 def serve_node(
     config_file: Annotated[Path, typer.Argument(help="A node.json written by `stickymoe init`.")],
     log_level: Annotated[LogLevel, typer.Option(envvar="STICKYMOE_LOG_LEVEL")] = LogLevel.INFO,
+    entry_processes: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            max=MAX_ENTRY_PROCESSES,
+            envvar="STICKYMOE_ENTRY_PROCESSES",
+            help="Processes that serve clients. With 0, the node's own does.",
+            show_default=f"one per {CORES_PER_ENTRY_PROCESS} cores",
+        ),
+    ] = None,
 ) -> None:
     """Run one node. SIGTERM stops it gracefully; SIGHUP reloads its API keys."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the node installs its reload handler.
@@ -48,7 +67,29 @@ def serve_node(
     from stickymoe.node import run_node
 
     check_ports([config.address])
-    uvloop.run(_run_with_exit_timeout(run_node(config)))
+    if entry_processes is None:
+        entry_processes = config.site.cores_per_node // CORES_PER_ENTRY_PROCESS
+    processes = fork_entry_processes(config, entry_processes) if entry_processes else None
+    uvloop.run(_run_with_exit_timeout(run_node(config, processes)))
+
+
+def fork_entry_processes(config: NodeConfig, count: int) -> "EntryProcesses":
+    """They share the pages of the imported modules, and precede the weights and every thread."""
+    import uvloop
+
+    from stickymoe.api.entry_process import EntryProcess, EntryProcesses
+
+    def run_entry(node_socket: socket.socket) -> None:
+        loop = uvloop.new_event_loop()  # `uvloop.run` would wait for the remaining tasks.
+        loop.run_until_complete(EntryProcess(config, processes).run_until_closed(node_socket))
+
+    processes = EntryProcesses.allocate_shared_state(config)
+    gc.freeze()  # A collection writes to each object that it visits, which would copy its page.
+    for _ in range(count):
+        pid, node_socket = process.fork_child(run_entry, processes.sockets)
+        processes.sockets.append(node_socket)
+        atexit.register(process.kill_child, pid)
+    return processes
 
 
 async def _run_with_exit_timeout(node: Awaitable[None]) -> None:

@@ -25,7 +25,13 @@ from stickymoe.cluster.keys import load_operator_keys, lock_keys
 from stickymoe.cluster.locks import find_lock_owner, lock_directory, signal_lock_owner
 from stickymoe.cluster.manifest import read_model_revision, update_manifest
 from stickymoe.cluster.preflight import check_capacity, check_ports
-from stickymoe.cluster.process import build_command, describe_exit, run_child, start_child
+from stickymoe.cluster.process import (
+    build_command,
+    describe_exit,
+    run_child,
+    signal_node,
+    start_child,
+)
 from stickymoe.cluster.provision import provision_cluster, resolve_addresses
 from stickymoe.cluster.recovery import finish_upgrade, recover_cluster
 from stickymoe.cluster.upgrade import upgrade_node
@@ -147,7 +153,7 @@ class LocalCluster:
         """Signal each running node, also one that another tool restarted from its `command`."""
         for name in names:
             if self._is_child_running(name):
-                self._processes[name].send_signal(signal_number)
+                signal_node(self._processes[name].pid, signal_number)
             else:
                 signal_lock_owner(Path(self.nodes[name].data_dir), signal_number)
 

@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from stickymoe.cluster.process import signal_node
 from stickymoe.errors import UsageError
 
 LOCK_FILE_NAME = "lock"
@@ -54,8 +55,7 @@ def signal_lock_owner(directory: Path, signal_number: int) -> bool:
     """Send `signal_number` to the process that has locked `directory`, if there is one."""
     pid = find_lock_owner(directory)
     if pid is not None:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal_number)
+        signal_node(pid, signal_number)
     return pid is not None
 
 

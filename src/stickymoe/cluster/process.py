@@ -1,12 +1,15 @@
 """Process settings: lifetime tied to the parent, CPU affinity and resource limits."""
 
+import contextlib
 import ctypes
+import logging
 import os
 import resource
 import signal
+import socket
 import subprocess
 import sys
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 from typing import IO
 
@@ -49,13 +52,61 @@ def run_child(command: Sequence[str], stdout: IO[bytes] | None = None) -> int:
             process.wait()  # Popen.__exit__ does not wait after KeyboardInterrupt.
 
 
+def fork_child(
+    run: Callable[[socket.socket], None], sibling_sockets: Iterable[socket.socket]
+) -> tuple[int, socket.socket]:
+    """Call `run` in a child, and return its pid and this end of a socket pair to it.
+
+    The caller must have no other thread. The child ignores stop signals, because a service manager
+    sends them to every process. It gets SIGKILL when this thread exits.
+    """
+    parent_socket, child_socket = socket.socketpair()
+    parent_pid = os.getpid()
+    if pid := os.fork():
+        child_socket.close()
+        return pid, parent_socket
+    try:
+        _request_kill_at_exit_of(parent_pid)
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            signal.signal(signal_number, signal.SIG_IGN)
+        for unused_socket in (parent_socket, *sibling_sockets):
+            unused_socket.close()
+        run(child_socket)
+        os._exit(0)
+    except BaseException:
+        logging.getLogger(__name__).exception("child process failed")
+    finally:
+        os._exit(1)
+
+
+def kill_child(pid: int) -> None:
+    os.kill(pid, signal.SIGKILL)
+    os.waitpid(pid, 0)
+
+
+def list_node_pids(pid: int) -> list[int]:
+    """Return the pid of a node, and those of its entry processes."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+    return [pid]
+
+
+def signal_node(pid: int, signal_number: int) -> None:
+    """Signal all processes of a node, so that SIGSTOP acts like the pause of its machine."""
+    for target_pid in list_node_pids(pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(target_pid, signal_number)
+
+
 def set_parent_death_signal() -> None:
     """In a process started by `start_child`, request SIGKILL at the parent's exit."""
-    parent_pid = os.environ.pop(PARENT_PID_VARIABLE, None)
-    if parent_pid is None:
-        return
+    if (parent_pid := os.environ.pop(PARENT_PID_VARIABLE, None)) is not None:
+        _request_kill_at_exit_of(int(parent_pid))
+
+
+def _request_kill_at_exit_of(parent_pid: int) -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-    if str(os.getppid()) != parent_pid:  # The parent exited before the prctl call.
+    if os.getppid() != parent_pid:  # The parent exited before the prctl call.
         signal.raise_signal(signal.SIGKILL)
 
 

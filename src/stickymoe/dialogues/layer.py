@@ -6,12 +6,11 @@ from collections.abc import Callable
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
-from stickymoe.dialogues.entry.chat_service import ChatService
 from stickymoe.dialogues.entry.health import describe_outage
-from stickymoe.dialogues.entry.router import TurnRouter
-from stickymoe.dialogues.entry.service import DialogueService
-from stickymoe.dialogues.entry.shedding import TurnShedder
-from stickymoe.dialogues.entry.turn_control import TurnControl
+from stickymoe.dialogues.entry.home_resolver import HomeResolver
+from stickymoe.dialogues.entry.node_handlers import NodeHandlers
+from stickymoe.dialogues.entry.shedding import NodeCondition, TurnShedder
+from stickymoe.dialogues.entry.turn_server import TurnServer
 from stickymoe.dialogues.erasure.deletion import CachePurger, DialogueDeleter
 from stickymoe.dialogues.erasure.retention import RetentionSweeper
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
@@ -56,6 +55,8 @@ class DialogueLayer:
         caches: LocalCaches,
     ) -> None:
         config = transport.config
+        self._node_name = config.name
+        self._membership = membership
         self._turn_log = turn_log
         self._engine = engine
         codec = HistoryCodec(model, config.topology.max_context_tokens)
@@ -96,26 +97,26 @@ class DialogueLayer:
         )
         self.purger = CachePurger(self.home, caches, watches, turn_log)
         self._recovery = CacheRecovery(config.name, self.home, self.balancer, caches)
-        self.shedder = TurnShedder(config.name, membership, turn_log)
+        self.shedder = TurnShedder(config.name, self.get_condition)
+        membership.subscribe_liveness(lambda *_: self.shedder.shed_turns_if_slow())
         self._hints = HomeHints(transport)
         mirror_switch = MirrorSwitch(self.home, standby, transport)
-        finder = RunningTurnFinder(self.home, transport, membership)
-        self._router = TurnRouter(
-            self.home,
-            self.balancer,
-            self._hints,
-            mirror_switch,
-            self.shedder,
-            finder,
-            turn_log,
-            transport,
+        self.finder = finder = RunningTurnFinder(self.home, transport, membership)
+        self._resolver = HomeResolver(transport, self.home, self.balancer, self._hints, turn_log)
+        self._turn_server = TurnServer(
+            self.balancer, self._hints, mirror_switch, self.shedder, finder, turn_log, transport
         )
         self._deleter = DialogueDeleter(self.home, finder, transport)
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
-        self.service = DialogueService(self.home, self._router, self._deleter, self.shedder)
-        self.chat_service = ChatService(self.service, codec, self._rebuilder)
-        self.turn_control = TurnControl(self.service, self.home, finder, tasks)
+        self.entry_handlers = NodeHandlers(
+            self.home,
+            self.balancer,
+            self._resolver,
+            self._turn_server,
+            self._deleter,
+            self._rebuilder,
+        ).table
         self.drainer = Drainer(
             self.home,
             self.balancer,
@@ -141,6 +142,15 @@ class DialogueLayer:
             tasks.create_task(self.drainer.move_dialogues_while_draining())
             tasks.create_task(self.drainer.move_dialogues_while_saturated())
 
+    def get_condition(self) -> NodeCondition:
+        membership = self._membership
+        return NodeCondition(
+            self._turn_log.is_fenced,
+            membership.is_slow(self._node_name),
+            membership.is_saturated,
+            membership.timer_error_s if membership.is_saturated else 0.0,
+        )
+
     def describe_outage(self) -> str | None:
         if self._engine.get_load().is_hung:
             return "has a worker thread that has hung"
@@ -152,7 +162,7 @@ class DialogueLayer:
             raise UnavailableError(f"this node {outage}")
 
     def get_turn_counts(self) -> dict[str, int]:
-        return dict(self._router.counters, moved_dialogues=self.drainer.balancing_move_count)
+        return dict(self._resolver.counters, moved_dialogues=self.drainer.balancing_move_count)
 
     def get_status(self) -> dict[str, object]:
         return {

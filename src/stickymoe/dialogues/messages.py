@@ -108,6 +108,10 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
         is_long = len(self.turn_input.messages[-1].content) > MAX_REPEATED_MESSAGE_CHARACTERS
         return self.retry_key if is_long else None
 
+    def remove_messages(self) -> "TurnCall":
+        turn_input = msgspec.structs.replace(self.turn_input, messages=())
+        return msgspec.structs.replace(self, turn_input=turn_input)
+
     def exclude_node(self, node: str) -> "TurnCall":
         return msgspec.structs.replace(self, excluded_nodes=self.excluded_nodes | {node})
 

@@ -190,7 +190,7 @@ async def test_stalled_reader_is_disconnected_and_its_turn_is_cancelled(tmp_path
             await asyncio.wait_for(asyncio.get_running_loop().sock_recv(client, 1), 30)
             cluster.configure_engines(token_limit=5000)
             await cluster.wait_until_idle()
-            assert node.dialogues.service.statistics.failure_counts["disconnected"] == 1
+            assert node.entry.service.statistics.failure_counts["disconnected"] == 1
         with pytest.raises(NotFoundError):
             await node.client.get_dialogue("d")
 

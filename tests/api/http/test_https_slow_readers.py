@@ -44,7 +44,7 @@ async def serve_large_dialogue(directory):
 
     async with run_dialogue_cluster(directory) as cluster:
         address = await restart_with_https(cluster.nodes[0], directory)
-        service = cluster.nodes[0].dialogues.service
+        service = cluster.nodes[0].entry.service
         service.read_payloads, service.decode_turns = read_payloads, decode_turns
         context = create_client_context(directory)
         with contextlib.ExitStack() as stack:

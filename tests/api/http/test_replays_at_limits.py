@@ -65,16 +65,16 @@ async def send_behind_held_requests(cluster, monkeypatch, held_message):
     """Return the outcomes of a new turn and a replay, while two requests exceed the limit."""
     node, held_calls, may_read = cluster.nodes[0], [], asyncio.Event()
     await node.put_turn("saved", 0, key="serial")
-    read_saved_turn = node.dialogues.home.read_saved_turn
+    replay_turn = node.entry.service.replay_turn
 
-    async def hold_read(call):
+    async def hold_read(call, sink):
         assert call.key != "serial/excess", "a request beyond the allowance was parsed"
         if call.key == "serial/held":
             held_calls.append(call)
             await may_read.wait()
-        return await read_saved_turn(call)
+        return await replay_turn(call, sink)
 
-    monkeypatch.setattr(node.dialogues.home, "read_saved_turn", hold_read)
+    monkeypatch.setattr(node.entry.service, "replay_turn", hold_read)
     async with reach_limit(cluster, "serial"):
         held = asyncio.gather(
             *(try_put_turn(node, "held", 0, held_message, "serial") for _ in "ab")

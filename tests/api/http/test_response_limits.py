@@ -23,7 +23,7 @@ async def test_reads_beyond_the_tenants_bytes_get_busy(cluster, monkeypatch):
         view.payloads
     )
     monkeypatch.setattr(request_limiter, "MAX_TENANT_BODY_BYTES", response_bytes * 3 // 2)
-    decode_turns = node.dialogues.service.decode_turns
+    decode_turns = node.entry.service.decode_turns
 
     async def hold_first_read(payloads, start_index):
         pending_reads.append(payloads)
@@ -31,7 +31,7 @@ async def test_reads_beyond_the_tenants_bytes_get_busy(cluster, monkeypatch):
             await may_decode.wait()
         return await decode_turns(payloads, start_index)
 
-    monkeypatch.setattr(node.dialogues.service, "decode_turns", hold_first_read)
+    monkeypatch.setattr(node.entry.service, "decode_turns", hold_first_read)
     first_read = asyncio.create_task(node.client.get_dialogue("large"))
     await wait_until(lambda: pending_reads)
 

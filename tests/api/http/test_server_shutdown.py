@@ -23,7 +23,7 @@ def test_connection_that_is_attached_during_the_shutdown_is_closed_cleanly(tmp_p
 
             async def close_server():
                 await is_attached.wait()
-                await node.server.close()
+                await node.entries.finish_turns()
 
             monkeypatch.setattr(HttpConnection, "connection_made", record_connection)
             shutdown = asyncio.create_task(close_server())

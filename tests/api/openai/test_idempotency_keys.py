@@ -51,9 +51,9 @@ async def test_not_found_is_final_for_a_branch_whose_first_attempt_is_delayed(cl
     async def route_later(call, sink):
         is_imported.set()
         await may_route.wait()
-        return await TurnRouter.run_turn(node.dialogues._router, call, sink)
+        return await TurnRouter.run_turn(node.entry._router, call, sink)
 
-    monkeypatch.setattr(node.dialogues._router, "run_turn", route_later)
+    monkeypatch.setattr(node.entry._router, "run_turn", route_later)
     fields = {"previous_response_id": first.id, "instructions": "new", "headers": KEY}
     original = asyncio.create_task(sender.send(node, "next", **fields))
     await is_imported.wait()
@@ -86,7 +86,7 @@ async def test_refusal_keeps_a_key_that_another_attempt_has_used(cluster, sender
         await may_refuse.wait()
         raise BusyError("at capacity")
 
-    monkeypatch.setattr(node.dialogues._router, "run_turn", refuse_later)
+    monkeypatch.setattr(node.entry._router, "run_turn", refuse_later)
     original = asyncio.create_task(sender.send(node, HELLO, headers=KEY))
     await is_claimed.wait()
     saved = await sender.send(cluster.nodes[1], HELLO, headers=KEY)

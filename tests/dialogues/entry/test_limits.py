@@ -10,6 +10,7 @@ import random
 import pytest
 
 from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.entry.tenant_usage import TenantUsageTable
 from stickymoe.dialogues.entry.turn_limiter import TurnLimiter
 from stickymoe.errors import BusyError
 from tests.support.dialogue_cluster import verify_history
@@ -18,7 +19,7 @@ from tests.support.waiting import wait_until
 
 @pytest.mark.parametrize("seed", range(5))
 def test_no_interval_admits_more_than_the_burst_plus_the_rate(seed):
-    rng, limiter = random.Random(seed), TurnLimiter()
+    rng, limiter = random.Random(seed), TurnLimiter(TenantUsageTable())
     tenant = Tenant(name="acme", max_turns_per_minute=30)
     admission_times = []
     for now_s in itertools.accumulate(rng.choices([0, 0.3, 300], [50, 50, 1], k=1000)):
@@ -31,7 +32,7 @@ def test_no_interval_admits_more_than_the_burst_plus_the_rate(seed):
 
 
 def test_turn_is_admitted_after_the_announced_delay():
-    tenant, limiter = Tenant(name="acme", max_turns_per_minute=1), TurnLimiter()
+    tenant, limiter = Tenant(name="acme", max_turns_per_minute=1), TurnLimiter(TenantUsageTable())
     limiter.acquire_turn(tenant, 100.0)
     with pytest.raises(BusyError) as refusal:
         limiter.acquire_turn(tenant, 115.0)

@@ -20,7 +20,7 @@ async def test_deletion_that_fails_after_a_disconnect_logs_no_error(cluster, mon
     gc.collect()  # The failed tasks of earlier tests log the same error.
     caplog.clear()
     monkeypatch.setattr(DialogueDeleter, "delete", fail_later)
-    service = cluster.nodes[0].dialogues.service
+    service = cluster.nodes[0].entry.service
     request = asyncio.create_task(service.delete_dialogue(Tenant(name="alice"), "d"))
     await wait_until(lambda: deletion_tasks)
     request.cancel()

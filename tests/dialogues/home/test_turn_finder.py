@@ -28,8 +28,8 @@ def select_first_home(cluster, monkeypatch):
 
 def hold_replacement(entry, monkeypatch):
     """Return two events: `entry` has noticed its home's failure, and it may select another."""
-    resolver, is_held, may_continue = entry.dialogues._router._resolver, *create_events()
-    resolve_home = resolver.resolve_home
+    resolver, is_held, may_continue = entry.dialogues._resolver, *create_events()
+    resolve_home = resolver._resolve_home
 
     async def resolve_later(call, hint, failed_nodes, is_first_attempt):
         if failed_nodes:
@@ -37,7 +37,7 @@ def hold_replacement(entry, monkeypatch):
             await may_continue.wait()
         return await resolve_home(call, hint, failed_nodes, is_first_attempt)
 
-    monkeypatch.setattr(resolver, "resolve_home", resolve_later)
+    monkeypatch.setattr(resolver, "_resolve_home", resolve_later)
     return is_held, may_continue
 
 

@@ -17,7 +17,7 @@ async def cluster(tmp_path):
 @pytest.mark.parametrize(("message", "expected_count"), [("hello", 8), ("edited", 0)])
 async def test_the_mirror_verifies_the_tokens_of_an_equal_request(cluster, message, expected_count):
     home, mirror, other, *_ = cluster.nodes
-    backups = mirror.dialogues._router._relay._backups._backups
+    backups = mirror.dialogues._turn_server._backups._backups
     await home.put_turn("d", 0, "x" * 1000)
     home.engine.token_limit = 0
     turn = home.put_turn("d", 1, "hello")

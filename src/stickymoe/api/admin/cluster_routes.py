@@ -1,17 +1,15 @@
 """`/admin/cluster`: every node's snapshot, gathered over the peer transport for the page."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 import numpy as np
-from aiohttp import web
 from numpy.typing import NDArray
 
 from stickymoe import slo
+from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
 from stickymoe.api.admin.snapshot import NodeSnapshot
-from stickymoe.api.http.protocol import authenticate_admin, create_json_response
-from stickymoe.config.api_keys import KeyStore
 from stickymoe.config.node_config import NodeAddress
 from stickymoe.errors import RetryableError
 from stickymoe.transport.rpc.methods import Method
@@ -45,19 +43,17 @@ class ClusterRoutes:
     """Registers an RPC handler, so construct it before `transport.start()`."""
 
     def __init__(
-        self, key_store: KeyStore, transport: Transport, create_report: Callable[[], NodeReport]
+        self, transport: Transport, create_report: Callable[[], Awaitable[NodeReport]]
     ) -> None:
-        self._key_store = key_store
         self._transport = transport
         self._config = transport.config
         self._create_report = create_report
         transport.register(GET_REPORT, self._serve_report)
 
-    def list_routes(self) -> list[web.RouteDef]:
-        return [web.get("/admin/cluster", self._get_cluster)]
+    def list_handlers(self) -> AdminHandlers:
+        return {("GET", "/admin/cluster"): self._get_cluster}
 
-    async def _get_cluster(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
+    async def _get_cluster(self, _request: AdminRequest) -> object:
         nodes = self._config.nodes
         reports = await asyncio.gather(*map(self._fetch_report, nodes))
         routing_counts, experts_by_site = [], {}
@@ -65,15 +61,13 @@ class ClusterRoutes:
             if report is not None:
                 node_counts, experts_by_site[node.site] = report.unpack_counts()
                 routing_counts.append(node_counts)
-        return create_json_response(
-            {
-                "model": self._config.topology.model,
-                "min_good_fraction": slo.MIN_GOOD_FRACTION,
-                "nodes": list(map(self._describe_node, nodes, reports)),
-                "routing_counts": np.sum(routing_counts, axis=0).tolist(),
-                "replica_counts": np.sum(list(experts_by_site.values()), axis=0).tolist(),
-            }
-        )
+        return {
+            "model": self._config.topology.model,
+            "min_good_fraction": slo.MIN_GOOD_FRACTION,
+            "nodes": list(map(self._describe_node, nodes, reports)),
+            "routing_counts": np.sum(routing_counts, axis=0).tolist(),
+            "replica_counts": np.sum(list(experts_by_site.values()), axis=0).tolist(),
+        }
 
     def _describe_node(self, node: NodeAddress, report: NodeReport | None) -> dict[str, object]:
         site = self._config.topology.get_site(node.site)
@@ -88,11 +82,11 @@ class ClusterRoutes:
 
     async def _fetch_report(self, node: NodeAddress) -> NodeReport | None:
         if node.name == self._config.name:
-            return self._create_report()  # Without a timeout, so there is always one report.
+            return await self._create_report()  # Without a timeout, so there is always one report.
         try:
             return await self._transport.call(node.name, GET_REPORT, None, REPORT_TIMEOUT_S)
         except RetryableError:
             return None
 
     async def _serve_report(self, _peer: str, _request: None) -> NodeReport:
-        return self._create_report()
+        return await self._create_report()

@@ -5,18 +5,17 @@ names a tenant, a dialogue or a peer, because the endpoint needs no key.
 """
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from typing import NamedTuple
 
-from aiohttp import web
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
+from stickymoe.api.admin.entry_reports import EntryTotals
 from stickymoe.api.admin.snapshot import NodeSnapshot
 from stickymoe.dialogues.entry.turn_statistics import BUCKET_BOUNDS_S, Histogram, TurnStatistics
 
-CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # Scrapes that arrive within this delay share one response, which bounds their CPU time.
 SCRAPE_DELAY_S = 0.1
 
@@ -30,25 +29,27 @@ Definition = tuple[str, float | LabeledValues | Histogram, str]
 """Name, value and help text. A name that ends in `_total` is a counter."""
 
 
-class MetricsRoutes(Collector):
+class MetricsEncoder(Collector):
     def __init__(
-        self, model_name: str, create_snapshot: Callable[[], NodeSnapshot], turns: TurnStatistics
+        self,
+        model_name: str,
+        fetch_entry_totals: Callable[[], Awaitable[EntryTotals]],
+        create_snapshot: Callable[[EntryTotals], NodeSnapshot],
     ) -> None:
         self._vllm_labels = {"model_name": model_name, "engine": "0"}
+        self._fetch_entry_totals = fetch_entry_totals
         self._create_snapshot = create_snapshot
-        self._turns = turns
+        self._entries = EntryTotals([])
         self._scrape_task: asyncio.Task[bytes] | None = None
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
 
-    def list_routes(self) -> list[web.RouteDef]:
-        return [web.get("/metrics", self._get_metrics)]
-
     def collect(self) -> Iterator[Metric]:
-        node = self._create_snapshot()
+        node = self._create_snapshot(self._entries)
         for definition in (
-            *_define_request_metrics(self._turns),
+            *_define_request_metrics(self._entries.statistics),
+            *_define_entry_metrics(self._entries),
             *_define_node_metrics(node),
             *_define_expert_metrics(node.statistics),
             *_define_cache_metrics(node),
@@ -57,14 +58,14 @@ class MetricsRoutes(Collector):
         ):
             yield self._create_family(definition)
 
-    async def _get_metrics(self, _request: web.Request) -> web.Response:
+    async def get_metrics(self, _request: None) -> bytes:
         if self._scrape_task is None or self._scrape_task.done():
             self._scrape_task = asyncio.create_task(self._encode_metrics())
-        body = await asyncio.shield(self._scrape_task)
-        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
+        return await asyncio.shield(self._scrape_task)
 
     async def _encode_metrics(self) -> bytes:
         await asyncio.sleep(SCRAPE_DELAY_S)
+        self._entries = await self._fetch_entry_totals()
         return generate_latest(self._registry)
 
     def _create_family(self, definition: Definition) -> Metric:
@@ -102,6 +103,12 @@ def _define_request_metrics(turns: TurnStatistics) -> Iterator[Definition]:
         "outcome", {str(key): count for key, count in turns.outcome_counts.items()}
     )
     yield "stickymoe_slo_turns_total", outcomes, "Streamed and refused turns, judged by the SLO"
+
+
+def _define_entry_metrics(entries: EntryTotals) -> Iterator[Definition]:
+    times = {str(index): usage.cpu_seconds for index, usage in enumerate(entries.process_usages)}
+    values = LabeledValues("process", times)
+    yield "stickymoe_entry_cpu_seconds_total", values, "CPU time of each entry process"
 
 
 def _define_node_metrics(node: NodeSnapshot) -> Iterator[Definition]:

@@ -1,17 +1,15 @@
 """The admin API: `/admin/status`, `/admin/links` and `/admin/drain`."""
 
 import reprlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
-from aiohttp import web
 
-from stickymoe.api.http.protocol import authenticate_admin, create_json_response, read_body
-from stickymoe.config.api_keys import KeyStore
+from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
+from stickymoe.config.topology import Topology
 from stickymoe.dialogues.migration.drain import Drainer
 from stickymoe.errors import InvalidRequestError, NotFoundError
 from stickymoe.schema import decode_request
-from stickymoe.transport.transport import Transport
 
 
 class LinksRequest(msgspec.Struct, forbid_unknown_fields=True):
@@ -23,45 +21,42 @@ class DrainRequest(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class AdminRoutes:
-    """`get_status(includes_routing_counts)` describes the node."""
+    """`fetch_status(includes_routing_counts)` describes the node."""
 
     def __init__(
         self,
-        key_store: KeyStore,
-        transport: Transport,
+        topology: Topology,
         drainer: Drainer,
-        get_status: Callable[[bool], object],
+        fetch_status: Callable[[bool], Awaitable[object]],
+        set_blocked_sites: Callable[[list[str]], Awaitable[None]],
     ) -> None:
-        self._key_store = key_store
-        self._transport = transport
+        self._topology = topology
         self._drainer = drainer
-        self._get_node_status = get_status
+        self._fetch_status = fetch_status
+        self._set_blocked_sites = set_blocked_sites
 
-    def list_routes(self) -> list[web.RouteDef]:
-        return [
-            web.get("/admin/status", self._get_status),
-            web.put("/admin/links", self._put_links),
-            web.put("/admin/drain", self._put_drain),
-        ]
+    def list_handlers(self) -> AdminHandlers:
+        return {
+            ("GET", "/admin/status"): self._get_status,
+            ("PUT", "/admin/links"): self._put_links,
+            ("PUT", "/admin/drain"): self._put_drain,
+        }
 
-    async def _get_status(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
-        return create_json_response(self._get_node_status("routing_counts" in request.query))
+    async def _get_status(self, request: AdminRequest) -> object:
+        return await self._fetch_status("routing_counts" in request.query)
 
-    async def _put_links(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
-        topology = self._transport.config.topology
-        if not topology.emulate_links:
+    async def _put_links(self, request: AdminRequest) -> object:
+        if not self._topology.emulate_links:
             raise NotFoundError("/admin/links exists only with emulate_links = true")
-        links = decode_request(await read_body(request), LinksRequest)
-        if unknown_sites := set(links.blocked_sites) - {site.name for site in topology.sites}:
+        links = decode_request(request.body, LinksRequest)
+        site_names = {site.name for site in self._topology.sites}
+        if unknown_sites := set(links.blocked_sites) - site_names:
             raise InvalidRequestError(
                 f"blocked_sites names the unknown site {reprlib.repr(min(unknown_sites))}"
             )
-        self._transport.set_blocked_sites(links.blocked_sites)
-        return create_json_response(links)
+        await self._set_blocked_sites(links.blocked_sites)
+        return links
 
-    async def _put_drain(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
-        self._drainer.set_draining(decode_request(await read_body(request), DrainRequest).draining)
-        return create_json_response(self._drainer.get_status())
+    async def _put_drain(self, request: AdminRequest) -> object:
+        self._drainer.set_draining(decode_request(request.body, DrainRequest).draining)
+        return self._drainer.get_status()

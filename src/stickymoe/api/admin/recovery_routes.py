@@ -3,10 +3,7 @@
 import asyncio
 import reprlib
 
-from aiohttp import web
-
-from stickymoe.api.http.protocol import authenticate_admin, create_json_response, read_body
-from stickymoe.config.api_keys import KeyStore
+from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import InvalidRequestError, UnavailableError, UsageError
 from stickymoe.schema import decode_request
@@ -23,22 +20,20 @@ RESPONSE_TIMEOUT_S = 2.0
 
 
 class RecoveryRoutes:
-    def __init__(self, key_store: KeyStore, config: NodeConfig, turn_log: TurnLog) -> None:
-        self._key_store = key_store
+    def __init__(self, config: NodeConfig, turn_log: TurnLog) -> None:
         self._names = {name for node in config.nodes for name in (node.name, node.site)}
         self._turn_log = turn_log
         self._service = turn_log.recovery
         self._latest: tuple[RecoveryOptions, Recovery, asyncio.Task[str | None]] | None = None
 
-    def list_routes(self) -> list[web.RouteDef]:
-        return [
-            web.post(RECOVER_PATH, self._advance_recovery),
-            web.post(FINISH_UPGRADE_PATH, self._finish_upgrade),
-        ]
+    def list_handlers(self) -> AdminHandlers:
+        return {
+            ("POST", RECOVER_PATH): self._advance_recovery,
+            ("POST", FINISH_UPGRADE_PATH): self._finish_upgrade,
+        }
 
-    async def _advance_recovery(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
-        options = decode_request(await read_body(request), RecoveryOptions)
+    async def _advance_recovery(self, request: AdminRequest) -> object:
+        options = decode_request(request.body, RecoveryOptions)
         locations = self._turn_log.shard_map.locations  # A restored map can name a removed site.
         mapped_names = {*locations, *(location.site for location in locations.values())}
         if unknown_names := set(options.lost) - self._names - mapped_names:
@@ -60,15 +55,14 @@ class RecoveryRoutes:
         error = None
         if task.done():
             error = "another recovery has replaced this one" if task.cancelled() else task.result()
-        return create_json_response(RecoveryStatus(task.done(), recovery.progress, error))
+        return RecoveryStatus(task.done(), recovery.progress, error)
 
-    async def _finish_upgrade(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
+    async def _finish_upgrade(self, _request: AdminRequest) -> object:
         try:
             await self._service.finish_upgrade()
         except UsageError as error:
             raise InvalidRequestError(str(error)) from None
-        return create_json_response({})
+        return {}
 
 
 async def _run_recovery(recovery: Recovery) -> str | None:

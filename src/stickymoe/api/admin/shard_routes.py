@@ -2,10 +2,7 @@
 
 import reprlib
 
-from aiohttp import web
-
-from stickymoe.api.http.protocol import authenticate_admin, create_json_response, read_body
-from stickymoe.config.api_keys import KeyStore
+from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
 from stickymoe.config.topology import MIN_SITE_COUNT, Topology
 from stickymoe.errors import InvalidRequestError, UsageError
 from stickymoe.model.config import ModelConfig
@@ -15,29 +12,24 @@ from stickymoe.turn_log.service import TurnLog
 
 
 class ShardRoutes:
-    def __init__(
-        self, key_store: KeyStore, topology: Topology, model_config: ModelConfig, turn_log: TurnLog
-    ) -> None:
-        self._key_store = key_store
+    def __init__(self, topology: Topology, model_config: ModelConfig, turn_log: TurnLog) -> None:
         self._site_names = {site.name for site in topology.sites}
         self._topology = topology
         self._model_config = model_config
         self._turn_log = turn_log
 
-    def list_routes(self) -> list[web.RouteDef]:
-        return [
-            web.get("/admin/shards", self._get_assignment),
-            web.post("/admin/shards/rebalance", self._advance_rebalance),
-        ]
+    def list_handlers(self) -> AdminHandlers:
+        return {
+            ("GET", "/admin/shards"): self._get_assignment,
+            ("POST", "/admin/shards/rebalance"): self._advance_rebalance,
+        }
 
-    async def _get_assignment(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
+    async def _get_assignment(self, _request: AdminRequest) -> object:
         shard_map = self._turn_log.shard_map
-        return create_json_response(ShardAssignment(shard_map.version, sorted(shard_map.locations)))
+        return ShardAssignment(shard_map.version, sorted(shard_map.locations))
 
-    async def _advance_rebalance(self, request: web.Request) -> web.Response:
-        authenticate_admin(request, self._key_store)
-        body = decode_request(await read_body(request), RebalanceRequest)
+    async def _advance_rebalance(self, request: AdminRequest) -> object:
+        body = decode_request(request.body, RebalanceRequest)
         # A restored map can name a removed site, which stays valid in the steps that drop it.
         self._site_names |= {item.site for item in self._turn_log.shard_map.locations.values()}
         if unknown_sites := {*body.retiring_sites, *body.lost_sites} - self._site_names:
@@ -47,7 +39,7 @@ class ShardRoutes:
             status = await self._turn_log.rebalance_shards(body.retiring_sites, body.lost_sites)
         except UsageError as error:
             raise InvalidRequestError(str(error)) from None
-        return create_json_response(status)
+        return status
 
     def _check_remaining_slots(self, body: RebalanceRequest) -> None:
         """A lost site's experts are already gone, so only a retirement can be refused."""

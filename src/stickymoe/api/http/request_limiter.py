@@ -6,7 +6,6 @@ A replay is recognized only after parsing, so requests over a limit share a furt
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
 
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
@@ -14,6 +13,7 @@ from aiohttp.typedefs import Handler, Middleware
 from stickymoe.api.http.body_decoding import count_json_values, decompress_body
 from stickymoe.api.http.protocol import BODY_KEY, authenticate_tenant, read_body
 from stickymoe.config.api_keys import KeyStore, Tenant
+from stickymoe.dialogues.entry.tenant_usage import RequestUsage, TenantUsageTable
 from stickymoe.errors import BusyError
 from stickymoe.schema import MAX_BODY_BYTES
 
@@ -32,44 +32,50 @@ RESERVE_BYTES_KEY = web.RequestKey[Callable[[int], None]]("reserve_bytes")
 BUSY_MESSAGE_KEY = web.RequestKey("busy_message", str)
 
 
-@dataclass
-class _Usage:
-    request_count: int = 0
-    byte_count: int = 0
-
-
 class _Reservation:
     """Counts one request against its tenant's limits, or else against the allowance for replays."""
 
-    def __init__(
-        self, request: web.Request, tenant: Tenant, usage: _Usage, replay_usage: _Usage
-    ) -> None:
+    def __init__(self, request: web.Request, tenant: Tenant, table: TenantUsageTable) -> None:
         self.busy_message: str | None = None
-        self._tenant_name = name = tenant.name
-        self._usage, self._replay_usage = usage, replay_usage
+        self._tenant = tenant
+        usage = table.get_usage(tenant.name)
+        self._lock, self._usage, self._replay_usage = (
+            table.lock,
+            usage.requests,
+            usage.replay_requests,
+        )
         self._header_bytes = sum(len(field) + len(value) for field, value in request.raw_headers)
         self._may_be_replay = request.method == "PUT" or (
             request.method == "POST" and bool(request.headers.get("Idempotency-Key"))
         )
-        self._charged_usage: _Usage | None = None
+        self._charged_usage: RequestUsage | None = None
         self._byte_count = 0
-        if (limit := tenant.max_concurrent_requests) is not None and usage.request_count >= limit:
-            self.busy_message = f"tenant {name!r} is at max_concurrent_requests={limit}"
 
     def reserve_bytes(self, body_bytes: int) -> None:
-        self.release()
-        self._byte_count = max(self._byte_count, self._header_bytes + body_bytes)
-        if self._usage.byte_count + self._byte_count > MAX_TENANT_BODY_BYTES:
-            self.busy_message = self.busy_message or (
-                f"tenant {self._tenant_name!r} is at {MAX_TENANT_BODY_BYTES} body bytes in flight"
-            )
-        if self.busy_message and not (self._may_be_replay and self._fits_replay_allowance()):
-            raise BusyError(self.busy_message)
-        self._charged_usage = self._replay_usage if self.busy_message else self._usage
-        self._charged_usage.request_count += 1
-        self._charged_usage.byte_count += self._byte_count
+        with self._lock:
+            is_first_call = self._charged_usage is None
+            self._remove_charge()
+            self._byte_count = max(self._byte_count, self._header_bytes + body_bytes)
+            self.busy_message = self.busy_message or self._describe_excess(is_first_call)
+            if self.busy_message and not (self._may_be_replay and self._fits_replay_allowance()):
+                raise BusyError(self.busy_message)
+            self._charged_usage = self._replay_usage if self.busy_message else self._usage
+            self._charged_usage.request_count += 1
+            self._charged_usage.byte_count += self._byte_count
 
     def release(self) -> None:
+        with self._lock:
+            self._remove_charge()
+
+    def _describe_excess(self, is_new_request: bool) -> str | None:
+        name, limit = self._tenant.name, self._tenant.max_concurrent_requests
+        if is_new_request and limit is not None and self._usage.request_count >= limit:
+            return f"tenant {name!r} is at max_concurrent_requests={limit}"
+        if self._usage.byte_count + self._byte_count > MAX_TENANT_BODY_BYTES:
+            return f"tenant {name!r} is at {MAX_TENANT_BODY_BYTES} body bytes in flight"
+        return None
+
+    def _remove_charge(self) -> None:
         if self._charged_usage is not None:
             self._charged_usage.request_count -= 1
             self._charged_usage.byte_count -= self._byte_count
@@ -84,8 +90,7 @@ class _Reservation:
         )
 
 
-def create_request_limiter(key_store: KeyStore) -> Middleware:
-    usages, replay_usages = defaultdict[str, _Usage](_Usage), defaultdict[str, _Usage](_Usage)
+def create_request_limiter(key_store: KeyStore, usage_table: TenantUsageTable) -> Middleware:
     parse_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     @web.middleware
@@ -94,7 +99,7 @@ def create_request_limiter(key_store: KeyStore) -> Middleware:
             return await handler(request)
         tenant = authenticate_tenant(request, key_store)
         name = tenant.name
-        reservation = _Reservation(request, tenant, usages[name], replay_usages[name])
+        reservation = _Reservation(request, tenant, usage_table)
         request[RESERVE_BYTES_KEY] = reserve_bytes = reservation.reserve_bytes
         try:
             body_bytes = len(await read_body(request, reserve_bytes))

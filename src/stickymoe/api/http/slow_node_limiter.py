@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import re
 import socket
+from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
@@ -16,7 +17,7 @@ from aiohttp.typedefs import Handler
 
 from stickymoe.api.http.protocol import authenticate_tenant, create_error_response, to_error_event
 from stickymoe.config.api_keys import KeyStore
-from stickymoe.dialogues.entry.shedding import TurnShedder
+from stickymoe.dialogues.entry.shedding import NodeCondition
 from stickymoe.errors import UnavailableError
 
 MAX_RUNNING_REQUESTS = 4
@@ -39,8 +40,8 @@ REFUSAL_BYTES = (
 
 
 class SlowNodeLimiter:
-    def __init__(self, shedder: TurnShedder, key_store: KeyStore) -> None:
-        self._shedder = shedder
+    def __init__(self, get_condition: Callable[[], NodeCondition], key_store: KeyStore) -> None:
+        self._get_condition = get_condition
         self._key_store = key_store
         self._running_count = 0
         self._arriving_count = 0  # The requests that passed `should_refuse_data` in this iteration.
@@ -49,7 +50,7 @@ class SlowNodeLimiter:
     async def limit_requests(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if not request.path.startswith("/v1/"):
             return await handler(request)
-        if self._running_count >= self._get_limit() and self._shedder.is_saturated:
+        if self._running_count >= self._get_limit() and self._get_condition().is_saturated:
             authenticate_tenant(request, self._key_store)
             return create_error_response(_ERROR)
         self._running_count += 1
@@ -60,7 +61,7 @@ class SlowNodeLimiter:
 
     def should_refuse_data(self, data: bytes) -> bool:
         """`data` must be a whole request: any later byte would reset the closed connection."""
-        if not (self._shedder.is_saturated and _REQUEST_LINE_PATTERN.match(data)):
+        if not (self._get_condition().is_saturated and _REQUEST_LINE_PATTERN.match(data)):
             return False
         if self._running_count + self._arriving_count < self._get_limit():
             self._arriving_count += 1
@@ -76,7 +77,7 @@ class SlowNodeLimiter:
         with contextlib.suppress(OSError):
             data = (
                 client.recv(_MAX_PEEKED_BYTES, socket.MSG_PEEK)
-                if self._shedder.is_saturated
+                if self._get_condition().is_saturated
                 else b""
             )
             if self.should_refuse_data(data):
@@ -91,7 +92,9 @@ class SlowNodeLimiter:
         return bool(key_match and self._key_store.find_tenant(key_match[1].decode()))
 
     def _get_limit(self) -> int:
-        return MAX_RUNNING_REQUESTS if self._shedder.timer_error_s <= MAX_TIMER_ERROR_S else 0
+        return (
+            MAX_RUNNING_REQUESTS if self._get_condition().timer_error_s <= MAX_TIMER_ERROR_S else 0
+        )
 
     def _reset_arriving_count(self) -> None:
         self._arriving_count = 0

@@ -30,11 +30,11 @@ from stickymoe.api.openai.responses import (
 )
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.entry.chat_service import ChatCall, PreviousTurn
-from stickymoe.dialogues.entry.turn_control import FoundTurn
+from stickymoe.dialogues.entry.layer import EntryLayer
+from stickymoe.dialogues.entry.node_methods import FoundTurn
 from stickymoe.dialogues.keys import (
     build_dialogue_key,
 )
-from stickymoe.dialogues.layer import DialogueLayer
 from stickymoe.dialogues.messages import TextSink
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.request_ids import build_public_id, get_request_tag
@@ -45,10 +45,9 @@ from stickymoe.schema import CompleteEvent, convert_fields
 
 
 class OpenAiRoutes:
-    def __init__(self, dialogues: DialogueLayer, key_store: KeyStore, model_name: str) -> None:
+    def __init__(self, dialogues: EntryLayer, key_store: KeyStore, model_name: str) -> None:
         self._chat_service = dialogues.chat_service
         self._dialogue_service = dialogues.service
-        self._home = dialogues.home
         self._control = dialogues.turn_control
         self._key_store = key_store
         self._model_name = model_name
@@ -91,7 +90,7 @@ class OpenAiRoutes:
         call = _create_call(request, tenant, parameters)
         prompt_token_count, options = None, parameters.stream_options
         if parameters.stream and options is not None and options.continuous_usage_stats:
-            prompt_token_count = await self._home.count_prompt_tokens(call.turn_input)
+            prompt_token_count = await self._dialogue_service.count_prompt_tokens(call.turn_input)
         create_encoder = partial(
             ChatEncoder,
             self._model_name,

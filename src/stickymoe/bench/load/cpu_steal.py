@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.bench.load.throttle import open_pidfds, send_signal
+from stickymoe.cluster.process import list_node_pids
 
 MEDIAN_STEAL_FRACTION, STEAL_SIGMA = 0.09, 0.73
 CORRELATION_TIME_S = 300.0
@@ -46,9 +47,10 @@ def generate_steal_fractions(machine_count: int, seed: int) -> Iterator[NDArray[
 def steal_cpu_time(
     pids: Sequence[int], seed: int, scale: float = 1.0
 ) -> Iterator[NDArray[np.float64]]:
-    """Stall `pids` until the exit. Yields the seconds for which each has been stalled so far."""
+    """Stall the nodes `pids` until the exit. Yields the seconds that each has lost so far."""
     stop_event, stalled_s = threading.Event(), np.zeros(len(pids))
-    with open_pidfds(pids) as pidfds:
+    with contextlib.ExitStack() as stack:
+        pidfds = [stack.enter_context(open_pidfds(list_node_pids(pid))) for pid in pids]
         arguments = pidfds, seed, scale, stalled_s, stop_event
         thread = threading.Thread(target=_run_stalls, args=arguments)
         thread.start()
@@ -57,11 +59,12 @@ def steal_cpu_time(
         finally:
             stop_event.set()
             thread.join()
-            send_signal(pidfds, signal.SIGCONT)
+            for node_pidfds in pidfds:
+                send_signal(node_pidfds, signal.SIGCONT)
 
 
 def _run_stalls(
-    pidfds: list[int],
+    pidfds: list[list[int]],
     seed: int,
     scale: float,
     stalled_s: NDArray[np.float64],
@@ -77,7 +80,7 @@ def _run_stalls(
             fractions = np.minimum(scale * STALLED_TO_STOLEN_RATIO * next(schedule), 0.9)
             update_time += UPDATE_INTERVAL_S
         _, index, stall_start = events[0]
-        send_signal([pidfds[index]], signal.SIGCONT if stall_start else signal.SIGSTOP)
+        send_signal(pidfds[index], signal.SIGCONT if stall_start else signal.SIGSTOP)
         if stall_start:
             stalled_s[index] += now - stall_start
             run_s = rng.exponential(MEAN_RUN_S)

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import astuple
 from numpy.typing import NDArray
 
+from stickymoe.api.admin.process_status import ProcessUsage
 from stickymoe.bench.load.recorder import WindowClock
 from stickymoe.bench.results import CachePeaks, NodeUsage, ServerUsage
 from stickymoe.client import ConnectionFailedError, NodeClient
@@ -32,12 +33,17 @@ class NodeCounters(msgspec.Struct):
     kv_cache: CachePeaks = msgspec.field(default_factory=CachePeaks)
     event_loop_cpu_seconds: float = 0.0
     event_loop_runnable_seconds: float = 0.0
+    entry_processes: tuple[ProcessUsage, ...] = ()
     cpu_times: dict[str, float] = msgspec.field(default_factory=dict)
 
     def get_cpu_times(self) -> dict[str, float]:
         return self.cpu_times | {
             "event_loop": self.event_loop_cpu_seconds,
             "event_loop_runnable": self.event_loop_runnable_seconds,
+            "entry_processes": sum(usage.cpu_seconds for usage in self.entry_processes),
+            "entry_runnable": sum(
+                item.event_loop_runnable_seconds for item in self.entry_processes
+            ),
         }
 
 

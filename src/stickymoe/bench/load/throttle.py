@@ -7,6 +7,9 @@ import signal
 import threading
 import time
 from collections.abc import Iterable, Iterator
+from itertools import chain
+
+from stickymoe.cluster.process import list_node_pids
 
 # Python has no wrappers for these system calls if it was built against old Linux headers.
 _SYS_PIDFD_SEND_SIGNAL = 424
@@ -30,9 +33,10 @@ def open_pidfds(pids: Iterable[int]) -> Iterator[list[int]]:
 def throttle_processes(
     pids: Iterable[int], run_s: float = 0.001, stop_s: float = 0.009
 ) -> Iterator[None]:
-    """Run the processes for `run_s` and stop them for `stop_s`, in turn, until the exit."""
+    """Run the nodes `pids` for `run_s` and stop them for `stop_s`, in turn, until the exit."""
     stop_event = threading.Event()
-    with open_pidfds(pids) as pidfds, contextlib.ExitStack() as stack:
+    with contextlib.ExitStack() as stack:
+        pidfds = stack.enter_context(open_pidfds(chain(*map(list_node_pids, pids))))
         thread = threading.Thread(target=_run_duty_cycle, args=(pidfds, run_s, stop_s, stop_event))
         thread.start()
         stack.callback(thread.join)

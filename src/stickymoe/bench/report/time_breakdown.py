@@ -60,6 +60,8 @@ class TimeBreakdown(Struct, kw_only=True):
     """The share of expert responses by the upper bound of their delay beyond the emulated one."""
     pass_ms_by_node: Spread
     event_loop_cores_by_node: Spread
+    entry_cores_by_node: Spread
+    """Of all of a node's entry processes together."""
     stolen_cores_by_node: Spread
     mean_cores: dict[str, float]
     mean_sent_mbps: float | None
@@ -121,6 +123,7 @@ def build_time_breakdown(
         },
         pass_ms_by_node=compute_spread(node.pass_ms for node in nodes),
         event_loop_cores_by_node=compute_spread(node.cores["event_loop"] for node in intact_nodes),
+        entry_cores_by_node=compute_spread(node.cores["entry_processes"] for node in intact_nodes),
         stolen_cores_by_node=compute_spread(node.cores["steal"] for node in intact_nodes),
         mean_cores={
             state: float(np.mean([node.cores[state] for node in intact_nodes]))
@@ -158,14 +161,16 @@ def _summarize_node(usage: NodeUsage, duration_s: float) -> NodeTime:
     counters, times = Counter(usage.statistics), Counter(usage.cpu_times)
     spin_s = counters["spin_ns"] / 1e9
     seconds = {
-        "workers": usage.cpu_seconds - times["event_loop"] - spin_s,
+        "workers": usage.cpu_seconds - times["event_loop"] - times["entry_processes"] - spin_s,
         "event_loop": times["event_loop"],
+        "entry_processes": times["entry_processes"],
         "spin": spin_s,
         "other_processes": times["busy"] - usage.cpu_seconds,
         "steal": times["steal"],
         "iowait": times["iowait"],
         "idle": times["idle"],
         "event_loop_runnable": times["event_loop_runnable"],
+        "entry_runnable": times["entry_runnable"],
         "worker_sockets": (counters["send_ns"] + counters["receive_ns"]) / 1e9,
     }
     return NodeTime(

@@ -90,6 +90,7 @@ def _list_machine_rows(step: StepReport) -> list[Row]:
         Row("Last nodes", "; ".join(map(_format_node, times.slowest_nodes))),
         Row("A node's CPUs", cores),
         Row("Event loop by node, cores", format_spread(times.event_loop_cores_by_node, ".2f")),
+        Row("Entry processes by node, cores", format_spread(times.entry_cores_by_node, ".2f")),
         Row("Steal by node, cores", format_spread(times.stolen_cores_by_node, ".2f")),
         Row("Expert traffic per node, Mbit/s", format_number(times.mean_sent_mbps)),
         Row("History load by shard, s", format_spread(load_times)),

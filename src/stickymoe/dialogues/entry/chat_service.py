@@ -21,7 +21,6 @@ from stickymoe.dialogues.keys import (
     build_dialogue_key,
 )
 from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
-from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.storage.key_aliases import KeyAlias, decode_alias, is_alias
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import HistoryCodec, collect_user_keys, decode_record
@@ -94,13 +93,10 @@ class ChatCall:
 
 
 class ChatService:
-    def __init__(
-        self, dialogues: DialogueService, codec: HistoryCodec, rebuilder: IndexRebuilder
-    ) -> None:
+    def __init__(self, dialogues: DialogueService, codec: HistoryCodec) -> None:
         self.token_bytes = codec.tokenizer.token_bytes
         self._codec = codec
         self._dialogues = dialogues
-        self._rebuilder = rebuilder
 
     async def run_turn(self, call: ChatCall, sink: TextSink | None) -> CompleteEvent:
         """Like `DialogueService.run_turn`. Raises NotFoundError if `call.previous` is missing."""
@@ -112,7 +108,7 @@ class ChatService:
 
     async def _run(self, call: ChatCall, turn_call: TurnCall, sink: TextSink) -> CompleteEvent:
         if call.idempotency_key:
-            await self._rebuilder.ensure_converted(call.build_claim_key())
+            await self._dialogues.convert_claim(call.build_claim_key())
         try:
             if call.previous is not None:
                 turn_call = await self._prepend_previous_turns(call, turn_call, call.previous)
@@ -129,7 +125,7 @@ class ChatService:
     ) -> CompleteEvent | None:
         if not call.idempotency_key:
             return None
-        await self._rebuilder.ensure_converted(call.build_claim_key())
+        await self._dialogues.convert_claim(call.build_claim_key())
         with contextlib.suppress(TurnConflictError):
             return await self._dialogues.replay_turn(turn_call, sink)
         view = await self._dialogues.read_view(call.tenant, call.position.dialogue_id)

@@ -5,47 +5,69 @@ A home's mirror replaces it if that is lost or slower.
 """
 
 import asyncio
+from collections import Counter
 
 from msgspec.structs import replace
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
+from stickymoe.dialogues.entry.node_methods import RoutedTurn, RouteRequest
 from stickymoe.dialogues.home.lifecycle import Home
-from stickymoe.dialogues.keys import (
-    DialogueKey,
-)
 from stickymoe.dialogues.messages import HistoryHint, TurnCall
-from stickymoe.dialogues.storage.history_digests import (
-    HistoryHash,
-    ImportedHistory,
-    hash_imported_history,
-)
+from stickymoe.dialogues.storage.history_digests import ImportedHistory, hash_imported_history
+from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 
 
 class HomeResolver:
+    """Runs in the node, for all of its entries."""
+
     def __init__(
-        self, node_name: str, home: Home, balancer: HomeBalancer, hints: HomeHints, log: TurnLog
+        self,
+        transport: Transport,
+        home: Home,
+        balancer: HomeBalancer,
+        hints: HomeHints,
+        log: TurnLog,
     ) -> None:
-        self._node_name = node_name
+        self.counters = Counter(
+            local_turns=0, relayed_turns=0, mirror_turns=0, redirects=0, home_failures=0
+        )
+        self._node_name = transport.config.name
+        self._transport = transport
         self._home = home
         self._balancer = balancer
         self._site_hints = hints
         self._history_hints = home.hints
         self._turn_log = log
 
-    def get_cached_hint(self, key: DialogueKey) -> str | None:
-        return self._node_name if self._home.is_home_of(key) else self._site_hints.get_home(key)
+    async def select_route(self, request: RouteRequest) -> tuple[str, TurnCall]:
+        call, hint = request.call, request.redirect_home
+        if request.is_first_attempt:
+            is_home = self._home.is_home_of(call.key)
+            hint = self._node_name if is_home else self._site_hints.get_home(call.key)
+        else:
+            self.counters["redirects"] += 1
+            if hint is not None and not self._balancer.can_follow_hint(hint, call.excluded_nodes):
+                call = call.exclude_node(hint)  # The callee has another `home_selection` policy.
+        node, call = await self._resolve_home(
+            call, hint, request.failed_nodes, request.is_first_attempt
+        )
+        return node, call.remove_messages()
 
-    def record_home(self, call: TurnCall, node: str, reply: str) -> None:
-        if not call.has_random_id:
-            self._site_hints.record_home(call.key, node)
-        # A call that may not start lacks the messages of its previous response.
-        if call.origin.request_id and call.may_start:
-            history = HistoryHash().add_turn(call.turn_input.messages, reply)
-            self._site_hints.record_home(history.compute_digest(call.key, call.origin), node)
+    def record_route(self, route: RoutedTurn) -> None:
+        for key in route.hint_keys:
+            self._site_hints.record_home(key, route.home)
+        self.counters["local_turns" if route.home == self._node_name else "relayed_turns"] += 1
+        self.counters["mirror_turns"] += route.is_at_mirror
 
-    async def resolve_home(
+    def record_failure(self, home: str) -> None:
+        """An entry process has its own connections, so the membership may not know of it yet."""
+        self.counters["home_failures"] += 1
+        if home != self._node_name:
+            self._transport.send_ping(home)
+
+    async def _resolve_home(
         self, call: TurnCall, hint: str | None, failed_nodes: list[str], is_first_attempt: bool
     ) -> tuple[str, TurnCall]:
         """Return the node for the next attempt, and the call to send there.

@@ -3,44 +3,49 @@
 import asyncio
 import itertools
 import time
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.entry import node_methods
+from stickymoe.dialogues.entry.node_methods import LogState
 from stickymoe.dialogues.entry.router import TurnRouter
 from stickymoe.dialogues.entry.shedding import TurnShedder
+from stickymoe.dialogues.entry.tenant_usage import TenantUsageTable
 from stickymoe.dialogues.entry.turn_limiter import TurnLimiter
 from stickymoe.dialogues.entry.turn_statistics import TurnStatistics
-from stickymoe.dialogues.erasure.deletion import DialogueDeleter
-from stickymoe.dialogues.erasure.end_users import EndUserService
-from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.keys import (
     DialogueKey,
     build_dialogue_key,
 )
 from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.relay.channel import Channel
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.dialogues.storage.key_aliases import has_first_turn
+from stickymoe.dialogues.storage.records import HistoryCodec
 from stickymoe.dialogues.storage.request_ids import parse_public_id
 from stickymoe.errors import BusyError, RetryableError, ServiceError
-from stickymoe.schema import CompleteEvent, Turn
-from stickymoe.turn_log.service import DialogueLog
+from stickymoe.model.chat_input import ChatInput
+from stickymoe.schema import CompleteEvent, DialoguePage, Turn
 
 
 class DialogueService:
     """Tenant-scoped operations. Each raises ServiceError, and works at any node."""
 
     def __init__(
-        self, home: Home, router: TurnRouter, deleter: DialogueDeleter, shedder: TurnShedder
+        self,
+        node: Channel,
+        codec: HistoryCodec,
+        router: TurnRouter,
+        shedder: TurnShedder,
+        usage_table: TenantUsageTable,
     ) -> None:
-        self._home = home
+        self._node = node
+        self._codec = codec
         self._router = router
-        self._deleter = deleter
         self._shedder = shedder
-        self._limiters = defaultdict[str, TurnLimiter](TurnLimiter)
+        self._limiter = TurnLimiter(usage_table)
         self.statistics = TurnStatistics()
-        self.end_users = EndUserService(home, deleter)
 
     async def run_turn(
         self, tenant: Tenant, call: TurnCall, sink: TextSink | None, busy_message: str | None = None
@@ -64,13 +69,12 @@ class DialogueService:
 
         `busy_message` names a limit that the caller has found to be exceeded.
         """
-        limiter = self._limiters[tenant.name]
         with self.statistics.measure_turn(sink) as timed_sink:
             try:
                 if busy_message is not None:
                     raise BusyError(busy_message)
                 self._shedder.raise_if_shedding()
-                limiter.acquire_turn(tenant, time.monotonic())
+                self._limiter.acquire_turn(tenant, time.monotonic())
             except RetryableError:
                 if (saved := await replay(timed_sink)) is None:
                     raise
@@ -78,7 +82,7 @@ class DialogueService:
             try:
                 return await run(timed_sink)
             finally:
-                limiter.release_turn()
+                self._limiter.release_turn(tenant)
 
     async def route_turn(self, call: TurnCall, sink: TextSink) -> CompleteEvent:
         """Like `run_turn`, for a request that is already inside `run_within_limits`."""
@@ -86,16 +90,31 @@ class DialogueService:
 
     async def replay_turn(self, call: TurnCall, sink: TextSink | None) -> CompleteEvent | None:
         """Like `run_turn`, but returns None unless the turn is saved."""
-        if (saved := await self._home.read_saved_turn(call)) is None:
+        if (saved := await self._node.call(node_methods.READ_SAVED_TURN, call)) is None:
             return None
         if sink is not None:
-            ReplyStream(call, self._home.codec.tokenizer, sink).finish(saved)
+            ReplyStream(call, self._codec.tokenizer, sink).finish(saved)
         return saved.complete
 
-    async def read_view(self, tenant: Tenant, dialogue_id: str) -> DialogueLog:
-        view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
-        await view.read()
-        return view
+    async def count_prompt_tokens(self, turn_input: ChatInput) -> int:
+        """Return the context of a turn 0 before its reply."""
+        return await self._node.call(node_methods.COUNT_PROMPT_TOKENS, turn_input)
+
+    async def convert_claim(self, claim_key: str) -> None:
+        """See `IndexRebuilder.ensure_converted`."""
+        await self._node.call(node_methods.CONVERT_CLAIM, claim_key)
+
+    async def list_user_dialogues(
+        self, tenant: Tenant, user: str, limit: int, after: str | None
+    ) -> DialoguePage:
+        return await self._node.call(node_methods.LIST_USER_DIALOGUES, (tenant, user, limit, after))
+
+    async def erase_user_dialogues(self, tenant: Tenant, user: str) -> None:
+        await self._node.call(node_methods.ERASE_USER_DIALOGUES, (tenant, user))
+
+    async def read_view(self, tenant: Tenant, dialogue_id: str) -> LogState:
+        key = build_dialogue_key(tenant.name, dialogue_id)
+        return await self._node.call(node_methods.READ_LOG, key)
 
     async def read_payloads(self, tenant: Tenant, public_id: str) -> list[bytes]:
         """Read linearizably. An unknown or deleted dialogue has no payloads."""
@@ -105,7 +124,7 @@ class DialogueService:
 
     async def decode_turns(self, payloads: Sequence[bytes], start_index: int = 0) -> list[Turn]:
         # Decoding tokenizes every reply, which would stall the token streams on a long history.
-        turns = itertools.starmap(self._home.codec.decode_turn, enumerate(payloads, start_index))
+        turns = itertools.starmap(self._codec.decode_turn, enumerate(payloads, start_index))
         return await asyncio.to_thread(list, turns)
 
     async def delete_dialogue(self, tenant: Tenant, public_id: str) -> None:
@@ -118,10 +137,7 @@ class DialogueService:
     async def _try_delete(self, key: DialogueKey, request_tag: str | None) -> ServiceError | None:
         """Return an expected error, since the caller may leave without retrieving it."""
         try:
-            if request_tag is None:
-                await self._deleter.delete(key)
-            else:
-                await self._deleter.delete_request(key, request_tag)
+            await self._node.call(node_methods.DELETE_DIALOGUE, (key, request_tag))
         except ServiceError as error:
             return error
         return None

@@ -2,40 +2,35 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
+
+import msgspec
 
 from stickymoe.errors import UnavailableError
-from stickymoe.transport.membership.service import Membership
-from stickymoe.turn_log.service import TurnLog
+
+
+class NodeCondition(msgspec.Struct, frozen=True, gc=False):
+    """What an entry must know about its node without a call."""
+
+    is_fenced: bool = False
+    is_slow: bool = False
+    is_saturated: bool = False
+    """The node is slow, and its event loop has a backlog."""
+    timer_error_s: float = 0.0
+    """0 unless the node is saturated."""
 
 
 class TurnShedder:
-    def __init__(self, node_name: str, membership: Membership, turn_log: TurnLog) -> None:
-        self._turn_log = turn_log
+    def __init__(self, node_name: str, get_condition: Callable[[], NodeCondition]) -> None:
+        self.get_condition = get_condition
         self._node_name = node_name
-        self._membership = membership
         self._timeouts: set[asyncio.Timeout] = set()
-        membership.subscribe_liveness(self._shed_turns_if_slow)
-
-    @property
-    def is_shedding(self) -> bool:
-        return self._membership.is_slow(self._node_name)
-
-    @property
-    def is_saturated(self) -> bool:
-        return self._membership.is_saturated
-
-    @property
-    def timer_error_s(self) -> float:
-        return self._membership.timer_error_s
-
-    def _create_error(self) -> UnavailableError:
-        return UnavailableError(f"node {self._node_name} is slow: retry at another site")
 
     def raise_if_shedding(self) -> None:
-        if self._turn_log.is_fenced:
+        condition = self.get_condition()
+        if condition.is_fenced:
             raise UnavailableError(f"another process runs under the name {self._node_name}")
-        if self.is_shedding:
+        if condition.is_slow:
             raise self._create_error()
 
     @contextlib.asynccontextmanager
@@ -53,6 +48,9 @@ class TurnShedder:
         finally:
             self._timeouts.discard(timeout)
 
-    def _shed_turns_if_slow(self, _node: str, _is_alive: bool) -> None:
-        while self._timeouts and self.is_shedding:
+    def shed_turns_if_slow(self) -> None:
+        while self._timeouts and self.get_condition().is_slow:
             self._timeouts.pop().reschedule(0)
+
+    def _create_error(self) -> UnavailableError:
+        return UnavailableError(f"node {self._node_name} is slow: retry at another site")

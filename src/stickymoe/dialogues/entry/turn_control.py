@@ -2,38 +2,24 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
 
 from stickymoe.config.api_keys import Tenant
+from stickymoe.dialogues.entry.node_methods import FIND_TURN, FoundTurn
 from stickymoe.dialogues.entry.service import DialogueService
-from stickymoe.dialogues.home.lifecycle import Home
-from stickymoe.dialogues.home.turn_finder import RunningTurnFinder
 from stickymoe.dialogues.keys import (
     DialogueKey,
 )
 from stickymoe.dialogues.messages import TextSink, TurnCall
-from stickymoe.dialogues.storage.key_aliases import is_alias
-from stickymoe.dialogues.storage.records import decode_record
+from stickymoe.dialogues.relay.channel import Channel
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.schema import CompleteEvent
 from stickymoe.tasks import TaskSet
-from stickymoe.turn_log.service import DialogueLog
-
-
-class FoundTurn(NamedTuple):
-    call: TurnCall
-    """A duplicate of the turn's request."""
-    complete: CompleteEvent | None
-    """None while the turn is running."""
 
 
 class TurnControl:
-    def __init__(
-        self, dialogues: DialogueService, home: Home, finder: RunningTurnFinder, tasks: TaskSet
-    ) -> None:
+    def __init__(self, dialogues: DialogueService, node: Channel, tasks: TaskSet) -> None:
         self._dialogues = dialogues
-        self._home = home
-        self._finder = finder
+        self._node = node
         self._tasks = tasks
 
     async def run_in_background(
@@ -77,13 +63,7 @@ class TurnControl:
 
     async def find_turn(self, key: DialogueKey, index: int) -> FoundTurn:
         """Find a saved or running turn. Raises NotFoundError, also if its home is lost."""
-        view = self._home.open_view(key)
-        await view.read()
-        if index == len(view.payloads) and view.home is not None:
-            if (call := await self._finder.fetch_call(key, view)) is not None:
-                return FoundTurn(call, None)
-            await view.read()  # The turn may have been saved meanwhile.
-        return _find_saved_turn(view, key, index)
+        return await self._node.call(FIND_TURN, (key, index))
 
     async def follow_turn(self, turn: FoundTurn, sink: TextSink | None) -> CompleteEvent:
         """Stream `turn` as one more of its clients. That adds no work, so no turn limit applies."""
@@ -103,12 +83,3 @@ class TurnControl:
         except NotFoundError:
             return await self._dialogues.run_turn(tenant, call, None, busy_message)
         return await self.follow_turn(turn._replace(call=call), None)
-
-
-def _find_saved_turn(view: DialogueLog, key: DialogueKey, index: int) -> FoundTurn:
-    payloads = view.payloads
-    if index >= len(payloads) or is_alias(payloads):
-        raise NotFoundError(f"turn {index} is neither saved nor running")
-    record = decode_record(payloads[index])
-    call = TurnCall(key, index, record.turn_input, True, record.origin)
-    return FoundTurn(call, record.to_complete_event(index, view.saved_on))

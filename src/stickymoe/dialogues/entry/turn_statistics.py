@@ -58,6 +58,15 @@ class RecentTurns(msgspec.Struct, frozen=True):
     tail_gap_p95_s: float | None
 
 
+class ExportedStatistics(msgspec.Struct, frozen=True):
+    """A `TurnStatistics` on its way from an entry to its node."""
+
+    histograms: list[tuple[list[int], float]]
+    failure_counts: dict[str, int]
+    outcome_counts: dict[Outcome, int]
+    recent_turns: list[_JudgedTurn]
+
+
 class TurnStatistics:
     def __init__(self) -> None:
         self.time_to_first_token = Histogram()
@@ -69,6 +78,26 @@ class TurnStatistics:
         self.failure_counts = Counter(busy=0, unavailable=0, disconnected=0)
         self.outcome_counts = Counter({Outcome.GOOD: 0})
         self._recent_turns = deque[_JudgedTurn](maxlen=MAX_RECENT_TURNS)
+
+    def export_values(self) -> ExportedStatistics:
+        return ExportedStatistics(
+            [(item.counts.tolist(), item.sum_s) for item in self._list_histograms()],
+            dict(self.failure_counts),
+            dict(self.outcome_counts),
+            list(self._recent_turns),
+        )
+
+    def add_values(self, exported: ExportedStatistics) -> None:
+        for item, (counts, sum_s) in zip(self._list_histograms(), exported.histograms, strict=True):
+            item.counts += counts
+            item.sum_s += sum_s
+        self.failure_counts.update(exported.failure_counts)
+        self.outcome_counts.update(exported.outcome_counts)
+        turns = [*self._recent_turns, *exported.recent_turns]
+        self._recent_turns = deque(sorted(turns, key=lambda turn: turn.end_s), MAX_RECENT_TURNS)
+
+    def _list_histograms(self) -> list[Histogram]:
+        return [value for value in vars(self).values() if isinstance(value, Histogram)]
 
     @contextlib.contextmanager
     def measure_turn(self, sink: TextSink | None) -> Iterator[TextSink]:

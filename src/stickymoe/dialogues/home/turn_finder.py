@@ -5,9 +5,9 @@ so every node is asked.
 """
 
 import asyncio
-import contextlib
-from collections import Counter, defaultdict
-from collections.abc import Awaitable, Iterable, Iterator, Sequence
+import itertools
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -49,23 +49,10 @@ class RunningTurnFinder:
         self._home = home
         self._transport = transport
         self._membership = membership
-        self._routed_turns = defaultdict[DialogueKey, dict[object, tuple[TurnCall, list[int]]]](
-            dict
-        )
+        self.routed_call_sources: list[Callable[[DialogueKey, int], Awaitable[list[TurnCall]]]] = []
+        """Each returns the requests for a turn that one of this node's entries routes."""
         self._served_counts = Counter[DialogueKey]()
         transport.register(FIND_RUNNING_TURN, self._serve_query)
-
-    @contextlib.contextmanager
-    def track_routed_turn(self, call: TurnCall, token_ids: list[int]) -> Iterator[None]:
-        """Report this entry node's `call`, with the `token_ids` that it appends in the block."""
-        turns, handle = self._routed_turns[call.key], object()
-        turns[handle] = call, token_ids
-        try:
-            yield
-        finally:
-            del turns[handle]
-            if not turns:
-                del self._routed_turns[call.key]
 
     async def track_served_turn(self, key: DialogueKey, run: Awaitable[TurnOutcome]) -> TurnOutcome:
         """Await `run`, which serves a turn of `key` at this node as its home."""
@@ -125,20 +112,24 @@ class RunningTurnFinder:
             return _TurnReport()
 
     async def _serve_query(self, _peer: str, query: _TurnQuery) -> _TurnReport:
+        if report := self._report_running_turn(query):
+            return report
+        was_served = query.key in self._served_counts
+        calls = await asyncio.gather(
+            *(fetch_calls(query.key, query.index) for fetch_calls in self.routed_call_sources)
+        )
+        routed_call = _select_longest_call(itertools.chain(*calls))
+        may_be_moving = was_served or query.key in self._served_counts
+        return self._report_running_turn(query) or _TurnReport(None, routed_call, may_be_moving)
+
+    def _report_running_turn(self, query: _TurnQuery) -> _TurnReport | None:
         turn = self._home.get_running_turn(query.key)
         if turn and turn.call.index == query.index and turn.has_started and turn.was_admitted:
-            return _TurnReport(_create_duplicate(turn.call, turn.get_known_token_ids()))
-        # Without tokens, a foreground call may not be admitted. Without `may_start`, a call lacks
-        # the messages of its previous response.
-        routed_call = _select_longest_call(
-            _create_duplicate(call, token_ids)
-            for call, token_ids in self._routed_turns.get(query.key, {}).values()
-            if call.index == query.index and call.may_start and (token_ids or call.is_background)
-        )
-        return _TurnReport(None, routed_call, query.key in self._served_counts)
+            return _TurnReport(create_duplicate(turn.call, turn.get_known_token_ids()))
+        return None
 
 
-def _create_duplicate(call: TurnCall, token_ids: Sequence[int]) -> TurnCall:
+def create_duplicate(call: TurnCall, token_ids: Sequence[int]) -> TurnCall:
     # A follower may be the only client when a background turn moves to another home.
     duplicate = TurnCall(
         call.key, call.index, call.turn_input, True, call.origin, is_background=call.is_background

@@ -1,7 +1,6 @@
 """The entry node's copy of one reply, which outlives every attempt at a home."""
 
 import time
-from collections.abc import Callable
 from typing import Self
 
 from stickymoe.dialogues.events import Saved, Tokens, TurnEvent
@@ -40,7 +39,6 @@ class ReplyStream:
         self._has_diverged = self._is_scheduled = False
         self._held_text, self._held_count = "", 0
         self._is_resumable = call.is_resumable
-        self._may_keep_alive: Callable[[], bool] = lambda: True
 
     def __enter__(self) -> Self:
         return self
@@ -51,19 +49,15 @@ class ReplyStream:
             self._flush_tokens()
         self._decoded_count = len(self.token_ids)
 
-    def start_attempt(self, may_keep_alive: Callable[[], bool]) -> None:
-        """A keep-alive commits the HTTP status, so it is dropped unless `may_keep_alive()`."""
-        self._may_keep_alive = may_keep_alive
-
     def handle_event(self, event: TurnEvent) -> None:
         """Tokens that a replacement home repeats become a keep-alive."""
         if isinstance(event, Tokens):
             self._append_tokens(event)
             if self._decoded_count < len(self.token_ids):
                 self._release_or_buffer(event.is_paced)
-            elif event.token_ids and self._may_keep_alive():
+            elif event.token_ids:
                 self._sink("", 0)
-        elif self._may_keep_alive():
+        else:
             self._sink("", 0)
 
     def finish(self, saved: Saved) -> None:

@@ -1,15 +1,14 @@
 """The remote call from an entry node to a home, which survives the reset of their connection."""
 
 import time
-from collections.abc import Awaitable, Callable
 from typing import cast
 
 from msgspec.structs import replace
 
-from stickymoe.dialogues.events import EventSink, TurnEvent, TurnOutcome
+from stickymoe.dialogues.events import TurnEvent, TurnOutcome
 from stickymoe.dialogues.messages import TextSink, TurnCall
+from stickymoe.dialogues.relay.channel import Channel
 from stickymoe.dialogues.relay.pacer import SlotTimer
-from stickymoe.dialogues.relay.reply_backups import ReplyBackups
 from stickymoe.dialogues.relay.reply_stream import ReplyStream
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.model.tokenizer import ChatTokenizer
@@ -23,25 +22,17 @@ REJOIN_TIMEOUT_S = 2.0
 MAX_CONSECUTIVE_REJOINS = 3
 """A connection that lasts for `REJOIN_TIMEOUT_S` resets the count."""
 
-TurnHandler = Callable[[TurnCall, EventSink], Awaitable[TurnOutcome]]
-
 
 class TurnRelay:
-    """`serve_turn` runs the turns of every entry node, including this one."""
+    """The calling side. It reaches its own node over `node_channel`."""
 
     def __init__(
-        self,
-        transport: Transport,
-        tokenizer: ChatTokenizer,
-        serve_turn: TurnHandler,
-        backups: ReplyBackups,
+        self, transport: Transport, node_channel: Channel, tokenizer: ChatTokenizer
     ) -> None:
         self._transport = transport
+        self._node_channel = node_channel
         self._tokenizer = tokenizer
-        self._serve_turn = serve_turn
-        self._backups = backups
         self._timer = SlotTimer()
-        transport.register_stream(RUN_TURN, self._serve_relayed_turn, REJOIN_TIMEOUT_S)
 
     def open_stream(self, call: TurnCall, sink: TextSink) -> ReplyStream:
         return ReplyStream(call, self._tokenizer, sink, self._timer)
@@ -70,11 +61,5 @@ class TurnRelay:
         if stream.token_ids:
             call = replace(call, sent_token_ids=tuple(stream.token_ids))
         if node == self._transport.config.name:
-            with self._backups.back_up_reply(call, stream.token_ids):
-                return await self._serve_turn(
-                    self._backups.restore_tokens(call), stream.handle_event
-                )
+            return await self._node_channel.call(RUN_TURN, call, stream.handle_event)
         return await self._transport.call_stream(node, RUN_TURN, call, stream.handle_event)
-
-    async def _serve_relayed_turn(self, _peer: str, call: TurnCall, sink: EventSink) -> TurnOutcome:
-        return await self._serve_turn(self._backups.restore_tokens(call), sink)

@@ -120,12 +120,13 @@ def list_local_addresses(host: str) -> tuple[str, ...]:
     return tuple(local_addresses)
 
 
-def create_listeners(host: str, port: int) -> list[socket.socket]:
+def create_listeners(host: str, port: int, reuse_port: bool = False) -> list[socket.socket]:
     """Return a non-blocking listener for each local address of `host`. Raises OSError."""
     listeners = []
     with contextlib.ExitStack() as stack:
         for address in list_local_addresses(host):
-            listener = socket.create_server((address, port), family=get_address_family(address))
+            family = get_address_family(address)
+            listener = socket.create_server((address, port), family=family, reuse_port=reuse_port)
             listeners.append(stack.enter_context(listener))
             listener.setblocking(False)
         stack.pop_all()

@@ -1,0 +1,89 @@
+"""The main function of an entry process, and the state that it shares with its node."""
+
+import gc
+import multiprocessing
+import os
+import socket
+from dataclasses import dataclass, field
+
+import msgspec
+
+from stickymoe.api.admin.forwarding import Route
+from stickymoe.api.entry import SET_CONDITION, Entry
+from stickymoe.config.node_config import NodeConfig
+from stickymoe.dialogues.entry.layer import EntryLayer
+from stickymoe.dialogues.entry.shedding import NodeCondition, TurnShedder
+from stickymoe.dialogues.entry.tenant_usage import TenantUsageTable
+from stickymoe.dialogues.relay.channel import HandlerTable, SocketChannel
+from stickymoe.model.registry import load_pinned_model
+from stickymoe.tasks import stop_on_failure
+from stickymoe.transport.emulation.site_link import SharedLinkStates
+from stickymoe.transport.rpc.methods import Method
+from stickymoe.transport.transport import Transport
+
+# A collection pauses every stream for tens of milliseconds, and turns leave few cycles.
+GC_ALLOCATION_THRESHOLD = 50_000
+
+
+class EntrySetup(msgspec.Struct, frozen=True):
+    """What the node learns only after the fork."""
+
+    peer_fingerprint: str
+    admin_routes: list[Route]
+    scheduling_policy: int
+    """That of the node's event loop, which may leave the CPU to a worker until its task ends."""
+
+
+SET_UP_ENTRY: Method[EntrySetup, None] = Method("entry.set_up", EntrySetup, type(None))
+
+
+@dataclass
+class EntryProcesses:
+    """Construct it before the forks, and add the node's end of each process's socket pair."""
+
+    link_states: SharedLinkStates
+    """All of a node's frames to a site share one emulated link."""
+    usage_table: TenantUsageTable
+    sockets: list[socket.socket] = field(default_factory=list)
+
+    @classmethod
+    def allocate_shared_state(cls, config: NodeConfig) -> "EntryProcesses":
+        lock = multiprocessing.get_context("fork").Lock()
+        return cls(SharedLinkStates(config), TenantUsageTable(lock))
+
+
+class EntryProcess:
+    def __init__(self, config: NodeConfig, shared: EntryProcesses) -> None:
+        self._config = config
+        self._shared = shared
+        self._condition = NodeCondition()
+        self._shedder = TurnShedder(config.name, lambda: self._condition)
+        self._handlers = HandlerTable()
+        self._handlers.register(SET_UP_ENTRY, self._set_up)
+        self._handlers.register_notification(SET_CONDITION, self._set_condition)
+
+    async def run_until_closed(self, node_socket: socket.socket) -> None:
+        """Return when the node closes its socket. Raises the exception of an essential task."""
+        self._node = await SocketChannel.attach_socket(node_socket, self._handlers)
+        with stop_on_failure(self._node.closed_event, is_ready=lambda: True):
+            await self._node.closed_event.wait()
+
+    async def _set_up(self, setup: EntrySetup) -> None:
+        config = self._config
+        model = load_pinned_model(
+            config.topology.model, config.model_revision or None, config.model_fingerprint or None
+        )
+        transport = Transport(config, setup.peer_fingerprint, self._shared.link_states)
+        dialogues = EntryLayer(
+            model, transport, self._node, self._shedder, self._shared.usage_table
+        )
+        Entry(dialogues, transport, setup.admin_routes, self._handlers)
+        await transport.start(is_listening=False)
+        if setup.scheduling_policy == os.SCHED_BATCH:
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        gc.freeze()
+        gc.set_threshold(GC_ALLOCATION_THRESHOLD)
+
+    def _set_condition(self, condition: NodeCondition) -> None:
+        self._condition = condition
+        self._shedder.shed_turns_if_slow()
