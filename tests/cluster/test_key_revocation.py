@@ -45,7 +45,7 @@ async def test_a_key_that_is_revoked_while_a_node_starts_is_refused(tmp_path, mo
         return prepare_engine(model)
 
     async def authenticate_key(node, _stop_event):
-        tenants.append(node._key_store.find_tenant(key))
+        tenants.append(node._local_entry.key_store.find_tenant(key))
 
     monkeypatch.setattr(node_module, "prepare_engine", revoke_and_prepare)
     monkeypatch.setattr(node_module.Node, "run", authenticate_key)

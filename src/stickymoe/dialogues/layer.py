@@ -157,9 +157,14 @@ class DialogueLayer:
         return describe_outage(self._turn_log, self.balancer)
 
     def raise_if_unable_to_serve(self) -> None:
+        """Raise UnavailableError unless a load balancer should send this node turns."""
         self.shedder.raise_if_shedding()
         if (outage := self.describe_outage()) is not None:
             raise UnavailableError(f"this node {outage}")
+        if self.balancer.report.is_draining:
+            raise UnavailableError("this node is draining")
+        if self._membership.is_degraded:
+            raise UnavailableError("this node is short of CPU time, and most of its peers are not")
 
     def get_turn_counts(self) -> dict[str, int]:
         return dict(self._resolver.counters, moved_dialogues=self.drainer.balancing_move_count)

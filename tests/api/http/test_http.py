@@ -109,6 +109,19 @@ async def test_each_route_needs_its_own_kind_of_key(cluster):
                 await assert_error(cluster, (401, "unauthorized", ""), method, path, key=key)
 
 
+async def test_health_fails_while_a_node_is_draining_or_degraded(cluster):
+    node = cluster.nodes[0]
+    for cause, set_cause in (
+        ("draining", node.dialogues.drainer.set_draining),
+        ("short of CPU time", lambda value: setattr(node.membership, "is_degraded", value)),
+    ):
+        set_cause(True)
+        await assert_error(cluster, (503, "unavailable", cause), "GET", "/health", key=None)
+        assert await node.put_turn(cause[:5], 0)
+        set_cause(False)
+        assert await node.client.is_ready()
+
+
 async def test_health_needs_no_key_and_reports_readiness(cluster):
     response, _ = await send_request(cluster, "GET", "/health", key=None)
     assert response.status == 200
