@@ -243,8 +243,9 @@ class Simulation:
             idle = (dialogue for dialogue in homed.values() if not dialogue.is_running)
             get_rtt_ms = self._rtts_ms[site].__getitem__
             for dialogue in heapq.nsmallest(move_count, idle, key=lambda item: item.weight):
+                get_entry_rtt_ms = self._rtts_ms[dialogue.entry_site].__getitem__
                 if target := moves.select_move_target(
-                    dialogue.key, name, self._reports, get_rtt_ms
+                    dialogue.key, name, self._reports, get_rtt_ms, get_entry_rtt_ms
                 ):
                     self._set_home(dialogue, target)
                     self._counts["moved"] += 1

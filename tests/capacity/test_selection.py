@@ -163,6 +163,16 @@ def test_only_lasting_saturation_moves_dialogues_and_only_to_a_clearly_better_si
     assert 0 < count_due_moves(replace(AVERAGE, **saturated), 1000) < 10
     reports = create_reports(n0=saturated, n2={"mean_saturation": 1.1})
     get_rtt_ms = {"n0": 0, "n1": 0, "n2": 2, "n3": 30}.get
-    assert {select_move_target(key, "n0", reports, get_rtt_ms) for key in KEYS} == {"n3"}
+    assert {select_move_target(key, "n0", reports, get_rtt_ms, get_rtt_ms) for key in KEYS} == {
+        "n3"
+    }
     reports["n3"] = reports["n2"]
-    assert select_move_target("key", "n0", reports, get_rtt_ms) is None
+    assert select_move_target("key", "n0", reports, get_rtt_ms, get_rtt_ms) is None
+
+
+def test_moved_dialogue_returns_to_its_entry_site():
+    reports = create_reports(n0={"saturation": 1.3, "mean_saturation": 1.3})
+    get_rtt_ms = {"n0": 0, "n1": 2, "n2": 2, "n3": 20}.get
+    get_entry_rtt_ms = {"n0": 20, "n1": 20, "n2": 20, "n3": 0}.get
+    targets = {select_move_target(key, "n0", reports, get_rtt_ms, get_entry_rtt_ms) for key in KEYS}
+    assert targets == {"n3"}

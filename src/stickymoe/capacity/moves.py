@@ -21,9 +21,13 @@ def count_due_moves(report: LoadReport, dialogue_count: int) -> float:
 
 
 def select_move_target(
-    key: str, node: str, reports: Reports, get_rtt_ms: Callable[[str], float]
+    key: str,
+    node: str,
+    reports: Reports,
+    get_rtt_ms: Callable[[str], float],
+    get_entry_rtt_ms: Callable[[str], float],
 ) -> str | None:
-    """Return a near node of another site that is clearly less saturated than `node`."""
+    """Return a clearly less saturated node of another site, near the dialogue's entry site."""
     limit = min(1.0, reports[node].mean_saturation / MIN_SATURATION_RATIO)
     candidates = {
         name: report
@@ -33,4 +37,4 @@ def select_move_target(
         and not report.is_overloaded
         and get_rtt_ms(name) > 0
     }
-    return select_new_home(key, node, candidates, get_rtt_ms) if candidates else None
+    return select_new_home(key, node, candidates, get_entry_rtt_ms) if candidates else None

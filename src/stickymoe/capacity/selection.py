@@ -23,7 +23,7 @@ CACHE_FRACTION_LIMIT = 0.8
 # below 1. Without the gap, overflow would fill a neighbour and force it to relay its own clients.
 LOCAL_LOAD_LIMIT = 1.05
 # A candidate's weight falls by a factor of e per this round-trip time from the entry node.
-RTT_SCALE_MS = 10.0
+RTT_SCALE_MS = 3.0
 # A node with less than this, and half of its memory free, keeps its own clients' dialogues.
 LIGHT_COMMITTED_TOKENS_PER_CORE = 250_000
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.

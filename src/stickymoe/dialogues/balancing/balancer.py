@@ -166,9 +166,14 @@ class HomeBalancer:
             return 0.0
         return moves.count_due_moves(self.report, self.committed_load.dialogue_count)
 
-    def select_move_target(self, key: str) -> str | None:
+    def select_move_target(self, key: str, entry_site: str) -> str | None:
+        def get_entry_rtt_ms(node: str) -> float:
+            return self._config.topology.get_link(entry_site, self._sites_by_node[node].name).rtt_ms
+
         reports = self._collect_reports(set()) | {self._config.name: self.report}
-        return moves.select_move_target(key, self._config.name, reports, self._rtts_ms.__getitem__)
+        return moves.select_move_target(
+            key, self._config.name, reports, self._rtts_ms.__getitem__, get_entry_rtt_ms
+        )
 
     def get_mirror(self, key: str, home: str) -> str | None:
         """Return the sibling that has a copy of the cache at `home`. Every node agrees on it."""

@@ -26,6 +26,7 @@ class HomeHints:
         self._config = transport.config
         self._homes = LruCache[str](HINT_CAPACITY)
         self._entry_sites = LruCache[str](HINT_CAPACITY)
+        self._site_names = {site.name for site in self._config.topology.sites}
         self._unsent_hints = defaultdict[str, dict[str, str]](dict)
         transport.register_notification(SHARE_HINTS, self._receive_hints)
 
@@ -41,6 +42,11 @@ class HomeHints:
     def record_entry_site(self, key: str, site: str) -> None:
         """At the home, for `announce_move`."""
         self._entry_sites.put(key, site)
+
+    def get_entry_site(self, key: str) -> str:
+        """Return the site at which the last turn of `key` entered, or else the local one."""
+        site = self._entry_sites.get(key)
+        return site if site and site in self._site_names else self._config.address.site
 
     def announce_move(self, key: str, home: str) -> None:
         """At the former home: tell the site at which the dialogue's last turn entered."""

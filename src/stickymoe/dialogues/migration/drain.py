@@ -146,7 +146,7 @@ class Drainer:
         return self._caches.has_primary_cache(key) and not self._home.has_running_turn(key)
 
     async def _offer_dialogue(self, key: DialogueKey) -> None:
-        target = self._balancer.select_move_target(key)
+        target = self._balancer.select_move_target(key, self._hints.get_entry_site(key))
         if target is None or not self._costs.is_copy_faster(target, self._caches.count_tokens(key)):
             return
         async with contain_failure("move dialogue"):
