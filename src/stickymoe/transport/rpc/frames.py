@@ -113,7 +113,8 @@ encode_value = msgspec.msgpack.Encoder().encode
 _decode_messages = msgspec.msgpack.Decoder(list[Message]).decode
 
 
-def create_hello(fingerprint: str, versions: range = PROTOCOL_VERSIONS) -> Hello:
+def create_hello(fingerprint: str, versions: range | None = None) -> Hello:
+    versions = versions or PROTOCOL_VERSIONS
     return Hello(versions[-1], fingerprint, versions[0])
 
 
