@@ -153,13 +153,14 @@ async def test_failed_save_gives_an_error_instead_of_a_finish(cluster, endpoint,
 
     node, sender = cluster.nodes[0], TurnSender(endpoint, is_streamed=True)
     path, field = ("chat/completions", "messages") if endpoint == "chat" else ("responses", "input")
+    limit_field = "max_tokens" if endpoint == "chat" else "max_output_tokens"
     with monkeypatch.context() as patch:
         patch.setattr(DialogueLog, "append", fail_write)
         with pytest.raises(openai.APIError, match="no quorum"):
             await sender.send(node, HELLO, headers=KEY)
         async with cluster.session.post(
             f"{node.url}/v1/{path}",
-            json={field: build_messages("another"), "stream": True},
+            json={field: build_messages("another"), "stream": True, limit_field: 12},
             headers={"Authorization": "Bearer alice"},
         ) as response:
             body = await response.text()
