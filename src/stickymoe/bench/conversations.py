@@ -4,6 +4,8 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
+from msgspec.structs import replace
+
 from stickymoe.bench.history import Violation, matches_request
 from stickymoe.schema import Exchange, Turn, TurnInput, Usage
 
@@ -33,6 +35,11 @@ class Conversation:
         return [*enumerate(self.replies), *self.duplicates]
 
 
+def get_system_prompt(history: Sequence[Reply], request: TurnInput) -> str | None:
+    """Only a conversation's first request has the `system`, which every later one resends."""
+    return (history[0].request if history else request).system
+
+
 def check_reply(
     conversation: Conversation, index: int, reply: Reply, saved_turns: Sequence[Turn]
 ) -> Iterator[Violation]:
@@ -47,7 +54,8 @@ def check_reply(
         yield Violation("lost", *position, f"only {len(saved_turns)} turns are saved")
         return
     turn = saved_turns[reply.saved_index]
-    if not matches_request(turn, reply.request, ignored_name="history"):
+    system = get_system_prompt(conversation.replies[:index], reply.request)
+    if not matches_request(turn, replace(reply.request, system=system), ignored_name="history"):
         yield Violation("lost", *position, "another request is saved at the reply's position")
     elif turn.reply != reply.text:
         yield Violation("changed", *position, "the saved reply differs from the streamed text")

@@ -20,6 +20,10 @@ _POPULATION_FIELDS = (
     "think_time_s",
     "site_zipf",
     "dialogues",
+    "text",
+    "temperature",
+    "system_prompt_count",
+    "system_prompt_tokens",
 )
 
 NonNegative = Annotated[float, Meta(ge=0, le=1e7)]
@@ -93,6 +97,11 @@ class _WorkloadBase(_Table, frozen=True, kw_only=True, tag=True):
 
     duration_s: Positive
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 1
+    text: Literal["topics", "english"] = "topics"
+    temperature: Annotated[float, Meta(ge=0, le=2)] = 1.0
+    system_prompt_count: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
+    """Each dialogue draws one of these system prompts uniformly."""
+    system_prompt_tokens: Count = 2000
     site_zipf: Exponent = 0.65
     topic_count: Annotated[int, Meta(ge=1, le=10_000)] = 16
     topic_zipf: Exponent = 1.0

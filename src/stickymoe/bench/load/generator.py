@@ -105,7 +105,7 @@ class LoadGenerator:
         self._context = SlotContext(
             config.run_id,
             schedule,
-            RequestFactory(load_model(config.cluster.model).tokenizer, config.workload.seed),
+            RequestFactory(load_model(config.cluster.model).tokenizer, config.workload),
             TurnSender(
                 session, config.cluster, schedule.entry_sites, config.api, config.resumes_streams
             ),

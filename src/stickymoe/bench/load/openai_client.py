@@ -6,7 +6,7 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from stickymoe.bench.conversations import Reply
+from stickymoe.bench.conversations import Reply, get_system_prompt
 from stickymoe.client import NodeClient, TokenCallback, decode_error
 from stickymoe.model.tokenizer import ChatTokenizer
 from stickymoe.schema import TokenEvent, TurnRequest, Usage
@@ -69,7 +69,8 @@ _event_decoder = msgspec.json.Decoder(_Event)
 
 
 def build_chat_body(history: Sequence[Reply], request: TurnRequest) -> dict[str, object]:
-    messages = []
+    system = get_system_prompt(history, request)
+    messages = [] if system is None else [{"role": "system", "content": system}]
     for reply in history:
         messages.append({"role": "user", "content": reply.request.message})
         messages.append({"role": "assistant", "content": reply.text})
@@ -83,6 +84,7 @@ def build_chat_body(history: Sequence[Reply], request: TurnRequest) -> dict[str,
 def build_response_body(history: Sequence[Reply], request: TurnRequest) -> dict[str, object]:
     return {
         "input": request.message,
+        "instructions": get_system_prompt(history, request),
         "max_output_tokens": request.max_tokens,
         "previous_response_id": history[-1].response_id if history else None,
     }
@@ -104,7 +106,12 @@ async def stream_reply(
 ) -> Reply:
     """Raises as `NodeClient` does. Events have no token counts, so their text is tokenized."""
     path, build_body = _ENDPOINTS[api]
-    sampling = {"seed": request.seed, "ignore_eos": request.ignore_eos, "stream": True}
+    sampling = {
+        "seed": request.seed,
+        "temperature": request.temperature,
+        "ignore_eos": request.ignore_eos,
+        "stream": True,
+    }
     text_chunks, partial_line = [], b""
     async with client.open_response(
         "POST", path, build_body(history, request) | sampling

@@ -26,6 +26,7 @@ class RandomStream(IntEnum):
     SLOT = 4
     FAULT_TARGET = 5
     RESEND_TIME = 6
+    SYSTEM_PROMPT = 7
 
 
 def create_rng(seed: int, stream: RandomStream, index: int = 0) -> np.random.Generator:
@@ -37,6 +38,7 @@ class DialoguePlan:
     sequence_number: int
     entry_site: str
     topic_quantile: float
+    system_prompt_index: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,6 +73,7 @@ class Schedule:
         self.entry_sites = sorted(entry_sites)
         create_rng(workload.seed, RandomStream.SITE_ORDER).shuffle(self.entry_sites)
         self._context_limit = context_limit
+        self.system_tokens = workload.system_prompt_tokens if workload.system_prompt_count else 0
         self._site_weights = compute_zipf_weights(len(self.entry_sites), workload.site_zipf)
         self.set_workload(workload)
 
@@ -146,7 +149,7 @@ class Schedule:
 
     def truncate_dialogue(self, shapes: Iterable[TurnShape]) -> list[TurnShape]:
         """Return the turns before the first one that would exceed the context limit."""
-        accepted, context_tokens = [], 0
+        accepted, context_tokens = [], self.system_tokens
         for shape in shapes:
             context_tokens += self.framing_tokens + shape.message_tokens + shape.reply_tokens
             if context_tokens > self._context_limit:
@@ -157,8 +160,10 @@ class Schedule:
     def _plan_dialogue(
         self, sequence_number: int, site: str, shapes: Sequence[TurnShape], rng: np.random.Generator
     ) -> Iterator[PlannedTurn]:
-        dialogue = DialoguePlan(sequence_number, site, rng.random())
-        context_tokens = 0
+        prompt_count = self._population.system_prompt_count
+        prompt_index = int(rng.integers(prompt_count)) if prompt_count else None
+        dialogue = DialoguePlan(sequence_number, site, rng.random(), prompt_index)
+        context_tokens = self.system_tokens
         for shape in shapes:
             context_tokens += self.framing_tokens + shape.message_tokens
             yield PlannedTurn(dialogue, shape, context_tokens, int(rng.integers(1 << 53)))

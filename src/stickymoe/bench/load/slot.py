@@ -71,12 +71,14 @@ class DialogueSlot:
         turn, self._skipped_turn = self._skipped_turn, None
         if turn is None or (dialogue := self._get_dialogue(turn)).record.rejections:
             return
-        missing_tokens = turn.prompt_tokens + turn.shape.reply_tokens - dialogue.context_tokens
+        loaded_tokens = dialogue.context_tokens or self._context.schedule.system_tokens
+        missing_tokens = turn.prompt_tokens + turn.shape.reply_tokens - loaded_tokens
         request = self._context.requests.create_request(
             self._context.schedule.get_topic_index(turn.dialogue.topic_quantile, -1),
             message_tokens=max(1, missing_tokens - self._context.schedule.framing_tokens - 1),
             reply_tokens=1,
             rng=np.random.default_rng(turn.seed + 1),
+            system_prompt_index=_get_system_prompt_index(turn, dialogue),
         )
         if self._context.history_templates and dialogue.next_index == 0:
             text = generate_template_text(self._slot_index % TEMPLATE_COUNT)
@@ -149,7 +151,11 @@ class DialogueSlot:
         schedule, shape, dialogue = self._context.schedule, turn.shape, self._get_dialogue(turn)
         topic_index = schedule.get_topic_index(turn.dialogue.topic_quantile, self._due_s)
         request = self._context.requests.create_request(
-            topic_index, shape.message_tokens, shape.reply_tokens, rng
+            topic_index,
+            shape.message_tokens,
+            shape.reply_tokens,
+            rng,
+            _get_system_prompt_index(turn, dialogue),
         )
         if dialogue.undecided_request is not None and not dialogue.record.rejections:
             request = dialogue.undecided_request
@@ -234,3 +240,7 @@ class DialogueSlot:
         call = TurnCall(dialogue, dialogue.next_index, request, time.monotonic)
         call.silence_timeout_s = HISTORY_SILENCE_TIMEOUT_S
         await self._context.sender.complete_turn(call)
+
+
+def _get_system_prompt_index(turn: PlannedTurn, dialogue: LiveDialogue) -> int | None:
+    return None if dialogue.next_index else turn.dialogue.system_prompt_index
