@@ -13,7 +13,9 @@ def check_tenant_isolation(operations: Sequence[Operation]) -> Iterator[Finding]
             detail = f"{item.method} of another tenant's response got {item.outcome}"
             yield Finding("not_isolated", item.dialogue_key, detail)
     for item in list_first_completions(operations):
-        if item.event and (cached_tokens := item.event.usage.cached_tokens):
+        system = item.request.system
+        shared_tokens = 0 if system is None else 1 + len(system.encode())
+        if item.event and (cached_tokens := item.event.usage.cached_tokens) > shared_tokens:
             detail = f"the tenant's first request for this dialogue has {cached_tokens=}"
             yield Finding("not_isolated", item.dialogue_key, detail)
 

@@ -263,3 +263,17 @@ def test_a_saturated_node_still_resumes_replies_within_a_limit():
     new_count = len(node.fill())
     resumed_count = len(node.fill(is_resumed=True))
     assert 0 < resumed_count < 0.3 * (80 + new_count)
+
+
+def test_shared_blocks_count_once_and_are_freed_with_their_last_turn():
+    node = Node(block_count=20)
+    shared_blocks = tuple(bytes([index]) for index in range(8))
+    demands = [node.admit(block_count=10, shared_blocks=shared_blocks) for _ in range(5)]
+    assert (node.running, node.queue.used_block_count) == (demands, 18)
+    node.queue.suspend_turn(demands[1], node.now_s)
+    assert node.queue.used_block_count == 16
+    assert node.queue.grow_turn(demands[0], 20)
+    assert (node.preempted, node.queue.used_block_count) == (demands[:1:-1], 20)
+    for demand in demands:
+        node.release(demand)
+    assert node.queue.used_block_count == 0

@@ -95,7 +95,8 @@ async def test_spilled_cache_is_reloaded_or_rebuilt(tmp_path, is_damaged):
                 content[::4096] = bytes(value ^ 1 for value in content[::4096])
                 path.write_bytes(content)
         result = await node.generate(request)
-    assert result.num_cached_tokens == (0 if is_damaged else 911)
+    # One block of the cache has stayed in memory.
+    assert result.num_cached_tokens == (256 if is_damaged else 911)
     assert_matches_reference(request, result)
 
 

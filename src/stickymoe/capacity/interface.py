@@ -53,6 +53,8 @@ class Demand:
     """The time that the turn adds to a decode pass of the whole node."""
     block_count: int
     """KV blocks for its context and the next part of its reply."""
+    shared_blocks: tuple[bytes, ...] = ()
+    """Identifies those of them that take memory once, however many turns use them."""
     prefill_s: float = 0.0
     """The time of the whole node for a background prefill. 0 for one that precedes decode."""
     is_rebuild: bool = False

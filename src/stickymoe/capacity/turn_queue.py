@@ -41,7 +41,7 @@ class _Turn:
 
 
 class TurnQueue:
-    """A turn is queued, running, or preempted and about to be queued again."""
+    """A turn is queued, running, or preempted or suspended and about to be queued again."""
 
     def __init__(self, block_count: int, control: TurnControl) -> None:
         self.block_capacity = block_count
@@ -52,6 +52,7 @@ class TurnQueue:
         self._running: dict[Demand, _Turn] = {}
         self._prefilling: dict[Demand, _Turn] = {}
         self._tenant_blocks = Shares()
+        self._shared_blocks = Counter[bytes]()  # By how many running turns each is used.
 
     @property
     def queued_count(self) -> int:
@@ -70,7 +71,7 @@ class TurnQueue:
         """Count the blocks of the running turns, and of the queued ones that precede `demand`."""
         is_senior = demand is not None and not self._is_over_share(demand.tenant)
         return self.used_block_count + sum(
-            turn.demand.block_count
+            self._count_added_blocks(turn.demand)
             for turn in self._queued.values()
             if not _is_overdue(turn, now_s)
             and not (is_senior and self._is_over_share(turn.demand.tenant))
@@ -80,8 +81,8 @@ class TurnQueue:
         """Whether `demand` does not fit, and a turn as senior has long waited for blocks."""
         free_count = self.block_capacity - self.used_block_count
         is_junior = self._is_over_share(demand.tenant)
-        return demand.block_count > free_count and any(
-            turn.demand.block_count > free_count
+        return self._count_added_blocks(demand) > free_count and any(
+            self._count_added_blocks(turn.demand) > free_count
             and _is_overdue(turn, now_s)
             and (is_junior or not self._is_over_share(turn.demand.tenant))
             for turn in self._queued.values()
@@ -114,6 +115,11 @@ class TurnQueue:
         self._set_block_count(demand, block_count)
         demand.prefill_s = prefill_s
         self._enqueue_turn(demand, self._turns[demand].arrival_s, now_s)
+
+    def suspend_turn(self, demand: Demand, now_s: float) -> None:
+        """Free the blocks and the lane of a started turn, until `requeue_turn`."""
+        self._stop_turn(demand)
+        self.start_turns(now_s)
 
     def finish_prefill(self, demand: Demand, now_s: float) -> None:
         if self._prefilling.pop(demand, None):
@@ -154,11 +160,13 @@ class TurnQueue:
                 continue
             is_overdue = _is_overdue(turn, now_s)
             free_count = self.block_capacity - self.used_block_count - held_count
-            if not self._preempt_juniors(demand, demand.block_count - free_count, is_overdue):
-                held_count += 0 if is_overdue else demand.block_count
+            added_count = self._count_added_blocks(demand)
+            if not self._preempt_juniors(demand, added_count - free_count, is_overdue):
+                held_count += 0 if is_overdue else added_count
                 continue
             self._running[demand] = self._queued.pop(demand)
-            self.used_block_count += demand.block_count
+            self.used_block_count += self._count_added_blocks(demand)
+            self._shared_blocks.update(demand.shared_blocks)
             if demand.prefill_s:
                 self._prefilling[demand], turn.started_s = turn, now_s
                 lane_work_s[lane] += demand.prefill_s  # type: ignore[assignment]
@@ -172,7 +180,11 @@ class TurnQueue:
     def _stop_turn(self, demand: Demand) -> None:
         self._prefilling.pop(demand, None)
         if self._running.pop(demand, None):
-            self.used_block_count -= demand.block_count
+            self.used_block_count -= _release_blocks(demand, self._shared_blocks)
+
+    def _count_added_blocks(self, demand: Demand) -> int:
+        """Count the blocks of a turn that no running turn uses."""
+        return demand.block_count - sum(map(self._shared_blocks.__contains__, demand.shared_blocks))
 
     def _set_block_count(self, demand: Demand, block_count: int) -> None:
         self._tenant_blocks.add_usage(demand.tenant, block_count - demand.block_count, 0)
@@ -207,18 +219,27 @@ class TurnQueue:
         if missing_count <= 0:
             return True
         by_seniority = sorted(self._turns, key=self._get_seniority_class)
-        victims = []
+        victims, shared_blocks = [], self._shared_blocks + Counter(demand.shared_blocks)
         for junior in reversed(by_seniority[by_seniority.index(demand) + 1 :]):
             is_unfair = self._is_over_share(junior.tenant) > self._is_over_share(demand.tenant)
             if missing_count > 0 and junior in self._running and (may_use_age or is_unfair):
                 victims.append(junior)
-                missing_count -= junior.block_count
+                missing_count -= _release_blocks(junior, shared_blocks)
         if missing_count > 0:
             return False
         for victim in victims:
             self._stop_turn(victim)
             self._control.preempt_turn(victim)
         return True
+
+
+def _release_blocks(demand: Demand, shared_blocks: Counter[bytes]) -> int:
+    """Remove the uses by `demand` from `shared_blocks`, and return how many blocks that frees."""
+    shared_blocks.subtract(demand.shared_blocks)
+    freed_blocks = [block for block in demand.shared_blocks if not shared_blocks[block]]
+    for block in freed_blocks:
+        del shared_blocks[block]
+    return demand.block_count - len(demand.shared_blocks) + len(freed_blocks)
 
 
 def _is_overdue(turn: _Turn, now_s: float) -> bool:

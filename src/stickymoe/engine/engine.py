@@ -30,6 +30,7 @@ from stickymoe.engine.load_control.speculation_policy import choose_speculation
 from stickymoe.engine.parallel_prefill.client import SegmentClient
 from stickymoe.engine.parallel_prefill.server import SegmentServer
 from stickymoe.engine.paused_replies import PausedReplies
+from stickymoe.engine.prefix_claims import PrefixClaims
 from stickymoe.engine.step_loop.allocation import create_scheduler, create_workers
 from stickymoe.engine.step_loop.pacing import choose_buffer_ns
 from stickymoe.engine.watchdog import (
@@ -106,6 +107,7 @@ class Engine:
             self.dispatcher.list_sites,
             PausedReplies(),
             model.source,
+            PrefixClaims(kv_cache),
         )
         self._workers = workers
         self._worker_stalls = StallDetector[tuple[int, int]](WORKER_TIMEOUT_S, SAMPLE_INTERVAL_S)
@@ -228,10 +230,7 @@ class Engine:
     def _predict_cached_tokens(self, request: GenerationRequest, has_predecessor: bool) -> int:
         if has_predecessor:
             return len(request.prompt_token_ids) - request.new_token_count
-        count = self._kv_cache.count_cached_tokens(request.cache_key, request.prompt_token_ids)
-        if not count and (parent_key := request.parent_cache_key):
-            return self._kv_cache.count_cached_tokens(parent_key, request.get_parent_prompt())
-        return count
+        return self._parts.prefix_claims.predict_cached_tokens(request, request.prompt_token_ids)
 
     def _can_serve_segments(self) -> bool:
         return self._admission.get_load(time.monotonic()) < 1 and self.dispatcher.has_full_coverage

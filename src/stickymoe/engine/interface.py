@@ -3,12 +3,14 @@
 import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
+from stickymoe.kv_cache.shared_prefix import SharedPrefix, hash_prefix
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.schema import FinishReason, Logprobs
 
@@ -24,9 +26,12 @@ class GenerationRequest:
     """The tokens of this turn's own message. Uncached tokens before them are a rebuild."""
     sampling: SamplingParams
     parent_cache_key: str | None = None
-    """A cache whose common prefix is copied if `cache_key` has no reusable tokens."""
+    """A cache whose common prefix is copied if `cache_key` has no reusable tokens of its own."""
     parent_token_count: int = sys.maxsize
     """Limits that copy: the length of a longer match would reveal another conversation's text."""
+    shared_token_count: int = 0
+    """The leading tokens whose KV is shared by the tenant's requests with the same `cache_salt`."""
+    cache_salt: str = ""
     retry_key: str | None = None
     """Common to the attempts of a request whose `cache_key` changes with each attempt."""
     end_user: str = ""
@@ -55,6 +60,11 @@ class GenerationRequest:
     def tenant_name(self) -> str:
         """`cache_key` is "TENANT/DIALOGUE"."""
         return self.cache_key[: max(0, self.cache_key.find("/"))]
+
+    @cached_property
+    def shared_prefix(self) -> SharedPrefix:
+        token_ids = self.prompt_token_ids[:-1][: self.shared_token_count]
+        return hash_prefix(f"{self.tenant_name}/{self.cache_salt}", token_ids)
 
     def get_context_ids(self, sampled_ids: Sequence[int]) -> NDArray[np.int32]:
         """Return the prompt and `sampled_ids`, or until there are any, the forced tokens' rows."""

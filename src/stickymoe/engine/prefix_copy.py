@@ -14,14 +14,16 @@ MAX_CHUNK_BYTES = 4 << 20
 async def copy_prefix(
     kv_cache: KvCacheManager, source_key: str, lease: CacheLease, prompt_token_ids: TokenIds
 ) -> int:
-    """Copy the common prefix into an empty `lease`, and return the number of valid tokens.
+    """Copy what `lease` lacks of the common prefix, and return the number of valid tokens.
 
     The source is not leased, so its own turns never wait. The copy ends early if it changes.
     """
     await kv_cache.prefaulter.wait_until_resident()
-    if (source := kv_cache.get_entry(source_key)) is None:
-        return 0
-    version, token_count = source.version, source.count_reusable_tokens(prompt_token_ids)
+    source, cached_count = kv_cache.get_entry(source_key), lease.num_cached_tokens
+    token_count = source.count_reusable_tokens(prompt_token_ids) if source else 0
+    if source is None or token_count <= cached_count:
+        return cached_count
+    version = source.version
 
     def is_source_unchanged() -> bool:
         is_same_entry = kv_cache.get_entry(source_key) is source and source.version == version
@@ -33,16 +35,17 @@ async def copy_prefix(
         with contextlib.suppress(OSError):
             if is_source_unchanged():
                 blocks = await kv_cache.read_blocks(source, run, layers)
-                block_ids = lease.block_table[run.start : run.stop]
-                kv_cache.pool[layers.start : layers.stop, block_ids] = blocks
-                return is_source_unchanged()
+                if is_source_unchanged():  # The first block may have valid positions already.
+                    block_ids = lease.block_table[run.start : run.stop]
+                    kv_cache.pool[layers.start : layers.stop, block_ids] = blocks
+                    return True
         return False
 
     block_indices = range(count_blocks(token_count))
     group_bytes = len(kv_cache.layer_groups[0]) * kv_cache.pool.shape[2]
     run_length = max(MAX_CHUNK_BYTES // group_bytes, 1)
-    for start in block_indices[::run_length]:
+    for start in block_indices[cached_count // BLOCK_SIZE :: run_length]:
         for layers in kv_cache.layer_groups:
             if not await copy_chunk(block_indices[start : start + run_length], layers):
-                return start * BLOCK_SIZE
+                return max(start * BLOCK_SIZE, cached_count)
     return token_count

@@ -6,6 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.shared_prefix import NO_PREFIX, SharedPrefix
+from stickymoe.model.arrays import count_common_prefix
 
 Pool = NDArray[np.uint8]
 TokenIds = NDArray[np.int32]
@@ -41,6 +43,8 @@ class CacheEntry:
     token_ids: TokenIds = field(default_factory=lambda: np.empty(0, np.int32))
     block_ids: list[int] = field(default_factory=list)
     file: SpillFile | None = None
+    shared_block_count: int = 0
+    """Of `block_ids`, those that other caches also used when the last lease ended."""
     last_used_s: float = 0.0
     eviction_weight: float = 1.0
     version: int = 0
@@ -60,9 +64,7 @@ class CacheEntry:
         return len(self.block_ids) * BLOCK_SIZE >= len(self.token_ids)
 
     def count_common_tokens(self, token_ids: TokenIds) -> int:
-        limit = min(len(self.token_ids), len(token_ids))
-        mismatches = np.flatnonzero(self.token_ids[:limit] != token_ids[:limit])
-        return int(mismatches[0]) if len(mismatches) else limit
+        return count_common_prefix(self.token_ids, token_ids)
 
     def count_reusable_tokens(self, prompt_token_ids: TokenIds) -> int:
         """Return the length of the common prefix, which leaves one prompt token to compute."""
@@ -76,14 +78,16 @@ class CacheEntry:
 
 @dataclass(eq=False, slots=True)
 class CacheLease:
-    """Exclusive use of the blocks of one turn.
+    """The blocks of one turn.
 
-    The first `num_cached_tokens` positions are valid, after a load if `needs_load` is set.
+    The first `num_cached_tokens` positions are valid, after a load if `needs_load` is set. Other
+    caches may use the whole blocks among them, so only the later blocks may be written.
     """
 
     entry: CacheEntry
     block_table: NDArray[np.int32]
     num_cached_tokens: int
+    prefix: SharedPrefix = NO_PREFIX
     is_dropped: bool = False
 
     @property

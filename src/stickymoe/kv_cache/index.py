@@ -27,6 +27,7 @@ from stickymoe.kv_cache.entry import (
     round_down_to_block,
 )
 from stickymoe.kv_cache.eviction import EvictionPolicy
+from stickymoe.kv_cache.shared_prefix import NO_PREFIX, SharedPrefix
 
 # The reserve covers two of the largest leases: a lease that exceeds it discards unsaved caches.
 _MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 1 / 16, 1 / 3
@@ -72,7 +73,6 @@ class CacheIndex:
         self.on_key_removed: Callable[[str], None] = lambda _key: None
         self.leases: dict[str, CacheLease] = {}
         self.allocator = BlockAllocator(block_count)
-        self.leased_block_count = 0
         self.disk_limit_bytes = disk_bytes
         self.disk_used_bytes = 0
         self.discarded_token_count = 0
@@ -89,6 +89,10 @@ class CacheIndex:
         # The next victims' keys and `last_used_s` when they were ranked, in reverse order.
         self._ranked_victims: list[tuple[str, float]] = []
 
+    @property
+    def leased_block_count(self) -> int:
+        return self.allocator.count_pinned_blocks()
+
     def acquire(
         self,
         key: str,
@@ -96,60 +100,81 @@ class CacheIndex:
         total_token_count: int,
         now_s: float,
         may_discard: bool = False,
+        prefix: SharedPrefix = NO_PREFIX,
     ) -> CacheLease | None:
         """Return a lease, or None, with no change, if `key` is leased or there is no space.
 
         Unless `may_discard`, the many blocks that a running write is about to save are no space.
         """
-        entry = self.entries.get(key) or CacheEntry(key)
+        if key in self.leases:
+            return None
+        entry, allocator = self.entries.get(key) or CacheEntry(key), self.allocator
         block_count = count_blocks(total_token_count)
-        own_dirty_count = len(entry.block_ids) if entry.is_dirty else 0
-        if key in self.leases or not self._has_capacity(block_count, own_dirty_count, may_discard):
+        cached_count = self._count_reusable_tokens(entry, prompt_token_ids)
+        shared_ids = allocator.prefixes.find_blocks(prefix.whole_block_hashes)
+        kept_ids = shared_ids + entry.block_ids[len(shared_ids) : count_blocks(cached_count)]
+        added_count = block_count - allocator.count_pinned_blocks(kept_ids)
+        if not self._has_capacity(added_count, entry, may_discard):
             return None
         self._discount_pause(now_s)
         reserve_block_count = min(2 * block_count, self._max_reserve_block_count)
         self._reserve_block_count = max(self._reserve_block_count, reserve_block_count)
-        cached_count = entry.count_reusable_tokens(prompt_token_ids)
         entry.truncate_tokens(cached_count)
         entry.version, entry.is_standby = random.getrandbits(63), False
         self._limit_write(entry, round_down_to_block(cached_count))
+        self._replace_blocks(entry, shared_ids)
+        if cached_count < len(shared_ids) * BLOCK_SIZE:
+            cached_count = len(shared_ids) * BLOCK_SIZE
+            entry.token_ids = prompt_token_ids[:cached_count].copy()
         self._free_blocks(entry, count_blocks(cached_count))
+        for block_id in entry.block_ids[cached_count // BLOCK_SIZE :]:
+            allocator.prefixes.truncate_block(block_id, cached_count % BLOCK_SIZE)
         self._dequeue_entry(entry)
         new_block_ids = self._allocate_blocks(block_count - len(entry.block_ids), now_s)
-        lease = CacheLease(entry, np.array(entry.block_ids + new_block_ids, np.int32), cached_count)
+        block_table = np.array(entry.block_ids + new_block_ids, np.int32)
+        lease = self.leases[key] = CacheLease(entry, block_table, cached_count, prefix)
         self._add_entry(entry)
-        self.leases[key] = lease
-        self.leased_block_count += len(lease.block_table)
+        allocator.pin_blocks(block_table)
         return lease
 
     def extend_lease(self, lease: CacheLease, total_token_count: int, now_s: float) -> bool:
         """Append blocks to `lease`, or return False if there is no space."""
         added_count = count_blocks(total_token_count) - len(lease.block_table)
-        if not self._has_capacity(added_count, 0, may_discard=True):
+        if not self._has_capacity(added_count, lease.entry, may_discard=True):
             return False
         block_ids = np.array(self._allocate_blocks(added_count, now_s), np.int32)
         lease.block_table = np.concatenate([lease.block_table, block_ids])
-        self.leased_block_count += added_count
+        self.allocator.pin_blocks(block_ids)
         return True
+
+    def share_prefix(self, lease: CacheLease, token_count: int) -> None:
+        """Let other caches use the prefix of `lease`, whose first `token_count` tokens have KV."""
+        if not lease.is_dropped:
+            self.allocator.prefixes.add_blocks(lease.prefix, lease.block_table, token_count)
 
     def finish_load(self, lease: CacheLease, is_intact: bool) -> None:
         entry = lease.entry
         if not is_intact:
-            lease.num_cached_tokens = 0
-            entry.truncate_tokens(0)
+            lease.num_cached_tokens = len(entry.block_ids) * BLOCK_SIZE
+            entry.truncate_tokens(lease.num_cached_tokens)
             self._remove_file(entry)
         entry.block_ids = lease.block_table[: count_blocks(lease.num_cached_tokens)].tolist()
 
     def release(self, lease: CacheLease, computed_token_ids: TokenIds, now_s: float) -> None:
-        entry = lease.entry
+        entry, allocator = lease.entry, self.allocator
         del self.leases[entry.key]
-        self.leased_block_count -= len(lease.block_table)
+        allocator.unpin_blocks(lease.block_table)
         if not lease.needs_load:
             entry.truncate_tokens(len(computed_token_ids))
             self._limit_write(entry, round_down_to_block(len(computed_token_ids)))
             entry.token_ids = computed_token_ids
             entry.block_ids = lease.block_table[: count_blocks(len(computed_token_ids))].tolist()
-        self.allocator.free_blocks(lease.block_table[len(entry.block_ids) :].tolist())
+            self.share_prefix(lease, len(computed_token_ids))
+        allocator.free_blocks(lease.block_table[len(entry.block_ids) :])
+        # The turn may have loaded or computed its own copy of blocks that are shared by now.
+        hashes = lease.prefix.whole_block_hashes[: len(entry.block_ids)]
+        self._replace_blocks(entry, allocator.prefixes.find_blocks(hashes))
+        entry.shared_block_count = allocator.count_shared_blocks(entry.block_ids[: len(hashes)])
         entry.last_used_s = self._last_activity_s = now_s
         if lease.is_dropped:
             self.drop(entry.key)
@@ -163,7 +188,7 @@ class CacheIndex:
         return block_ids
 
     def free_detached_blocks(self, block_ids: list[int]) -> None:
-        self.leased_block_count -= len(block_ids)
+        self.allocator.unpin_blocks(block_ids)
         self.allocator.free_blocks(block_ids)
 
     def drop(self, key: str) -> None:
@@ -335,16 +360,29 @@ class CacheIndex:
             if entry.file and entry.file is not kept_file and entry.is_resident:
                 yield entry
 
-    def _count_reusable_blocks(self) -> int:
-        return self.allocator.free_count + _count_held_blocks(self._clean_entries)
+    def _count_reusable_tokens(self, entry: CacheEntry, prompt_token_ids: TokenIds) -> int:
+        """A turn cannot continue in the middle of a block that other caches use."""
+        token_count = entry.count_reusable_tokens(prompt_token_ids)
+        last_ids = entry.block_ids[token_count // BLOCK_SIZE : count_blocks(token_count)]
+        is_shared = self.allocator.count_shared_blocks(last_ids)
+        return round_down_to_block(token_count) if is_shared else token_count
 
-    def _has_capacity(self, block_count: int, own_dirty_count: int, may_discard: bool) -> bool:
-        missing_count = block_count - own_dirty_count - self._count_reusable_blocks()
-        if missing_count <= 0:
-            return True
-        if self._write and not may_discard and missing_count > _MAX_DISCARDED_BLOCKS_DURING_WRITE:
-            return False  # a retry after the write costs less than a rebuild
-        return missing_count <= _count_held_blocks(self._dirty_entries) - own_dirty_count
+    def _count_unleased_blocks(self) -> int:
+        return self.allocator.block_count - self.leased_block_count
+
+    def _count_reusable_blocks(self) -> int:
+        """Count the blocks that no lease and no unsaved cache needs, but for shared ones."""
+        unsaved_count = sum(map(_count_own_blocks, self._dirty_entries.values()))
+        return self._count_unleased_blocks() - unsaved_count
+
+    def _has_capacity(self, block_count: int, entry: CacheEntry, may_discard: bool) -> bool:
+        """Return whether the lease of `entry` may pin `block_count` more blocks."""
+        if self._write and not may_discard:
+            own_count = _count_own_blocks(entry) if entry.key in self._dirty_entries else 0
+            missing_count = block_count - own_count - self._count_reusable_blocks()
+            if missing_count > _MAX_DISCARDED_BLOCKS_DURING_WRITE:
+                return False  # a retry after the write costs less than a rebuild
+        return block_count <= self._count_unleased_blocks()
 
     def _allocate_blocks(self, block_count: int, now_s: float) -> list[int]:
         """Take blocks from the free list, then from the ends of clean and of dirty entries."""
@@ -358,7 +396,18 @@ class CacheIndex:
 
     def _iterate_dirty_victims(self, now_s: float) -> Iterator[CacheEntry]:
         entries = self._dirty_entries.values()
-        yield from sorted(entries, key=lambda entry: -_get_eviction_score(entry, now_s))
+        for entry in sorted(entries, key=lambda entry: -_get_eviction_score(entry, now_s)):
+            while entry.key in self._dirty_entries:  # A shared block is not freed by one cache.
+                yield entry
+
+    def _replace_blocks(self, entry: CacheEntry, shared_ids: list[int]) -> None:
+        """Make `shared_ids`, which hold the KV of the same tokens, the first blocks of `entry`."""
+        own_ids = entry.block_ids[: len(shared_ids)]
+        if own_ids != shared_ids:
+            self._limit_write(entry, 0)
+            self.allocator.add_references(shared_ids)
+            self.allocator.free_blocks(own_ids)
+            entry.block_ids[: len(shared_ids)] = shared_ids
 
     def _free_blocks(self, entry: CacheEntry, kept_count: int) -> None:
         self._limit_write(entry, kept_count * BLOCK_SIZE)
@@ -402,8 +451,8 @@ class CacheIndex:
                 queue[entry.key] = entry
 
 
-def _count_held_blocks(entries: dict[str, CacheEntry]) -> int:
-    return sum(len(entry.block_ids) for entry in entries.values())
+def _count_own_blocks(entry: CacheEntry) -> int:
+    return max(0, len(entry.block_ids) - entry.shared_block_count)
 
 
 def _is_abandoned(entry: CacheEntry, now_s: float) -> bool:

@@ -33,6 +33,7 @@ from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex, SpillWrite
 from stickymoe.kv_cache.io_watchdog import IoWatchdog
 from stickymoe.kv_cache.prefault import Prefaulter
+from stickymoe.kv_cache.shared_prefix import NO_PREFIX, SharedPrefix
 from stickymoe.kv_cache.spill_store import SpillStore
 from stickymoe.model.config import ModelConfig
 from stickymoe.tasks import TaskSet
@@ -61,6 +62,7 @@ class CacheUsage(msgspec.Struct, frozen=True):
     disk_used_bytes: int
     cache_count: int
     lease_count: int
+    shared_bytes: int
     discarded_tokens: int
     written_bytes: int = 0
     loaded_bytes: int = 0
@@ -153,6 +155,10 @@ class KvCacheManager:
         entry = self.get_entry(key)
         return entry.count_reusable_tokens(prompt_token_ids) if entry else 0
 
+    def count_shared_tokens(self, prefix: SharedPrefix) -> int:
+        """Return how many tokens of `prefix` a lease would get from other caches' memory."""
+        return prefix.count_tokens(len(self._index.allocator.prefixes.find_blocks(prefix.hashes)))
+
     def count_tokens(self, key: str) -> int:
         entry = self.get_entry(key)
         return len(entry.token_ids) if entry else 0
@@ -185,14 +191,22 @@ class KvCacheManager:
         prompt_token_ids: TokenIds,
         total_token_count: int,
         may_discard: bool = False,
+        prefix: SharedPrefix = NO_PREFIX,
     ) -> CacheLease | None:
-        """Reserve blocks for `total_token_count` tokens. None: no space, or `key` is leased."""
-        now_s = time.monotonic()
-        lease = self._index.acquire(key, prompt_token_ids, total_token_count, now_s, may_discard)
-        if lease:
+        """Reserve blocks for `total_token_count` tokens. None: no space, or `key` is leased.
+
+        `prefix` is that of `prompt_token_ids`, and ends before their last token.
+        """
+        arguments = total_token_count, time.monotonic(), may_discard, prefix
+        if lease := self._index.acquire(key, prompt_token_ids, *arguments):
             self._prefault_blocks(lease)
+            self._copy_partial_prefix_block(lease)
         self._start_writes()
         return lease
+
+    def share_prefix(self, lease: CacheLease, token_count: int) -> None:
+        """Let other caches use the prefix of `lease`, whose first `token_count` tokens have KV."""
+        self._index.share_prefix(lease, token_count)
 
     def extend_lease(self, lease: CacheLease, total_token_count: int) -> bool:
         """Append blocks to `lease.block_table`, or return False if there is no space."""
@@ -202,7 +216,7 @@ class KvCacheManager:
         return is_extended
 
     async def load(self, lease: CacheLease, progress: LoadProgress | None = None) -> bool:
-        """Reload a lease that `needs_load`. False: it is damaged or dropped, and has no tokens.
+        """Reload a lease that `needs_load`. False: it is damaged or dropped, and stays cut short.
 
         An I/O thread reports each layer to `progress`. Until then, the caller must not write to
         that layer either: the block of the first new position is loaded whole.
@@ -248,6 +262,7 @@ class KvCacheManager:
 
     def start_epoch(self, epoch: str) -> None:
         self.epoch = epoch
+        self._index.allocator.prefixes.clear()
         for key in list(self._index.entries):
             self._index.drop(key)
 
@@ -360,9 +375,20 @@ class KvCacheManager:
             disk_used_bytes=index.disk_used_bytes,
             cache_count=len(index.entries),
             lease_count=len(index.leases),
+            shared_bytes=index.allocator.count_shared_blocks() * self._stride_bytes,
             discarded_tokens=index.discarded_token_count,
             **self._counters,
         )
+
+    def _copy_partial_prefix_block(self, lease: CacheLease) -> None:
+        prefix = lease.prefix
+        if lease.num_cached_tokens >= prefix.token_count or lease.needs_load:
+            return
+        source_ids = self._index.allocator.prefixes.find_blocks(prefix.hashes)
+        if len(source_ids) == len(prefix.hashes):
+            for layer in self.pool:  # One assignment to the pool would copy through a buffer.
+                layer[lease.block_table[len(source_ids) - 1]] = layer[source_ids[-1]]
+            lease.num_cached_tokens = prefix.token_count
 
     def _prefault_blocks(self, lease: CacheLease) -> None:
         self.prefaulter.extend_resident_range(int(lease.block_table.max(initial=0)) + 1)

@@ -76,5 +76,6 @@ def generate_sentences(templates: Sequence[str], byte_count: int, rng: np.random
 
     text = ""
     while len(text) < byte_count:
-        text += _FIELD_PATTERN.sub(draw_value, templates[rng.integers(len(templates))]) + " "
+        template = templates[int(rng.integers(len(templates)))]
+        text += _FIELD_PATTERN.sub(draw_value, template) + " "
     return text[:byte_count]

@@ -19,8 +19,6 @@ from stickymoe.dialogues.storage.history_digests import HistoryHash
 from stickymoe.engine.interface import InferenceEngine
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 
-# Bounds the work of a renaming. An edit of an earlier message rebuilds the cache.
-MAX_CHECKPOINT_COUNT = 16
 # A standby copy that has missed more renamings is sent again.
 MAX_FORMER_KEY_COUNT = 8
 
@@ -194,7 +192,7 @@ class CheckpointIndex:
         cache = self._get_cache(key)
         digests = cache.digests
         if digest not in digests:
-            digests = (*digests[1 - MAX_CHECKPOINT_COUNT :], digest)
+            digests = (*digests, digest)
         self._add_cache(key, _Cache(digests, placement, cache.former_keys, history))
 
     def adopt_copy(self, name: CacheName) -> DialogueKey | None:

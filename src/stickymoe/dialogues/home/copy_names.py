@@ -4,11 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 from stickymoe.dialogues.home.cache_copies import LocalCaches
-from stickymoe.dialogues.home.checkpoints import (
-    MAX_CHECKPOINT_COUNT,
-    CacheName,
-    CheckpointIndex,
-)
+from stickymoe.dialogues.home.checkpoints import CacheName, CheckpointIndex
 from stickymoe.dialogues.keys import (
     DialogueKey,
 )
@@ -49,7 +45,7 @@ class CopyNames:
         self, node: str, key: DialogueKey, digests: Sequence[str]
     ) -> DialogueKey | None:
         """Return the key of the best match at `node`, and prepare this node for its copy."""
-        request = key, list(digests[-MAX_CHECKPOINT_COUNT:])
+        request = key, list(digests)
         try:
             names = await self._transport.call(node, FIND_COPY, request, CALL_TIMEOUT_S)
         except RetryableError:

@@ -17,6 +17,7 @@ from stickymoe.dialogues.home.checkpoints import CheckpointIndex
 from stickymoe.dialogues.home.duplicates import classify_running_turn, find_saved_turn
 from stickymoe.dialogues.home.hints import ConversationHints
 from stickymoe.dialogues.home.history_matcher import HistoryMatch, HistoryMatcher
+from stickymoe.dialogues.home.prefix_finder import PrefixExtent, PrefixFinder
 from stickymoe.dialogues.home.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.home.running_turn import RunningTurn
 from stickymoe.dialogues.home.standby import StandbyCaches
@@ -73,7 +74,7 @@ class _Request:
     arrival_ns: int
     prompt_ids: Int32Array
     match: HistoryMatch
-    may_restore_cache: bool = True
+    prefix: PrefixExtent | None = None
 
 
 class Home:
@@ -99,6 +100,7 @@ class Home:
         self.hints = hints
         self.saver = TurnSaver(config.address, codec, turn_log, self.user_index, clock)
         self._encoder = PromptEncoder(codec)
+        self._prefixes = PrefixFinder(codec, self._encoder)
         self._matcher = HistoryMatcher(
             config.name, self._encoder, checkpoints, caches, hints, balancer, standby
         )
@@ -274,9 +276,11 @@ class Home:
                 case Step.WAIT:
                     await self._running[call.key].wait_for_outcome()
                     view, progress = self.open_view(call.key), Progress.NONE
-                case Step.START if request.may_restore_cache:
-                    request.may_restore_cache = False
+                case Step.START if request.prefix is None:
                     await self._encoder.cache_history(view)
+                    request.prefix = await self._prefixes.find_prefix(
+                        call, view, request.prompt_ids
+                    )
                     await self._standby.restore_cache(call.key, view.payloads)
                 case Step.START:
                     return await self._start_turn(request, view)
@@ -338,7 +342,7 @@ class Home:
         return find_saved_turn(self.codec, call, view)
 
     async def _start_turn(self, request: _Request, view: DialogueLog) -> TurnOutcome:
-        call, match = request.call, request.match
+        call, match, prefix = request.call, request.match, request.prefix or PrefixExtent()
         context_ids = np.concatenate((self.codec.get_history(view), request.prompt_ids))
         try:
             resolved_input = self.codec.apply_defaults(
@@ -355,6 +359,8 @@ class Home:
             msgspec.convert(resolved_input, SamplingParams, from_attributes=True),
             parent_cache_key=None if match.cache is None or claim.former_key else match.cache.key,
             parent_token_count=match.token_count,
+            shared_token_count=prefix.token_count,
+            cache_salt=prefix.cache_salt,
             retry_key=call.retry_key,
             end_user=min(call.origin.user_keys, default=""),
         )

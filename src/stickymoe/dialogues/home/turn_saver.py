@@ -92,7 +92,8 @@ class TurnSaver:
         context_ids, cached_count = request.prompt_token_ids, result.num_cached_tokens
         prompt_ids = context_ids[-request.new_token_count :] if call.index else context_ids
         if call.origin.request_id:  # The cache may continue with another request's stopped turn.
-            cached_count = min(cached_count, request.parent_token_count)
+            known_count = max(request.parent_token_count, request.shared_token_count)
+            cached_count = min(cached_count, known_count)
         return TurnRecord(
             compressed_content=self._codec.compress_turn(
                 turn.resolved_input,

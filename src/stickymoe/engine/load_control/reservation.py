@@ -61,6 +61,7 @@ class Reservations:
             end_user=request.end_user,
             pass_cost_s=token_s * self._monitor.slowdown / self._core_count,
             block_count=count_blocks(_count_leased_tokens(request, context_length)),
+            shared_blocks=request.shared_prefix.whole_block_hashes,
             has_waiting_user=request.new_token_count > 0,
             is_resumed=is_resumed,
         )
@@ -133,6 +134,12 @@ class Reservation:
             return True
         block_count = count_blocks(_count_leased_tokens(self.request, context_length))
         return self._queue.grow_turn(self._demand, block_count)
+
+    def suspend_turn(self) -> None:
+        """Give up the start of a turn that has no lease, until `requeue_turn`."""
+        self._owner.planner.finish_plan(self.plan)
+        self.start_event.clear()
+        self._queue.suspend_turn(self._demand, time.monotonic())
 
     def requeue_turn(self, context_ids: NDArray[np.int32], num_cached_tokens: int) -> None:
         """Wait for another start, after the lease was released."""
