@@ -35,9 +35,10 @@ class ConversationHints:
         transport.register_notification(ANNOUNCE_HOME, self._receive_announcement)
         transport.register(GET_HOME, self._serve_hint)
 
-    def announce_home(self, digest: str) -> None:
+    def announce_home(self, digest: str, is_lookup_likely: bool = True) -> None:
+        """A client of the dialogue API rarely resends its history, so one holder is enough."""
         self._homes.put(digest, self._node_name)
-        for node in self._list_holders(digest):
+        for node in self._list_holders(digest)[: None if is_lookup_likely else 1]:
             if node != self._node_name:
                 self._transport.send_notification(node, ANNOUNCE_HOME, digest)
 

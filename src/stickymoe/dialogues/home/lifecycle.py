@@ -408,7 +408,8 @@ class Home:
         await self.saver.stream_and_save(turn, view, history)
         if not view.is_deleted:
             self._retain_view(call.key, view)
-            self.hints.announce_home(self.add_checkpoint(call.key, view))
+            digest = self.add_checkpoint(call.key, view)
+            self.hints.announce_home(digest, is_lookup_likely=bool(call.origin.request_id))
             self._standby.update_copies(call.key, count_context_tokens(view.payloads))
         # If a competing home decided the slot, its record is a duplicate or a conflict.
         saved = self._find_saved_turn(call, view)

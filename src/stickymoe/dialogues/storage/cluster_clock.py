@@ -28,6 +28,7 @@ PEER_SITE_COUNT = 2
 TIMESTAMP_TIMEOUT_S = 5.0
 TIMESTAMP_RETRY_DELAY_S = 0.1
 AGREEMENT_TOLERANCE_S = 0.1
+HEDGE_MARGIN_S = 0.01
 NO_PEER_MESSAGE = "no other site is reachable to confirm the time"
 
 
@@ -63,7 +64,7 @@ class ClusterClock:
     async def create_timestamp(self) -> float:
         """Return a time that one slow clock cannot make early. Raises UnavailableError.
 
-        This waits for the nearest peer, and for a second one only if the two clocks disagree.
+        This asks the nearest peer, and a second one only if that is late or disagrees.
         """
         deadline = time.monotonic() + TIMESTAMP_TIMEOUT_S
         while (timeout_s := deadline - time.monotonic()) > 0:
@@ -111,19 +112,27 @@ class ClusterClock:
         """Return new samples. Two clocks that agree determine the median of three."""
         peers = list(self._select_peers().items())
         peers = [(site, node) for site, node in peers if self._membership.is_alive(node)] or peers
-        calls = [asyncio.create_task(self._sample_peer(*peer, timeout_s)) for peer in peers]
-        samples = []
+        calls: set[asyncio.Task[_Sample | None]] = set()
+        samples: list[_Sample] = []
         try:
-            for call in asyncio.as_completed(calls):
-                if (sample := await call) is not None:
-                    samples.append(sample)
-                    local_s, peer_s = self._estimate_times([sample])
-                    if abs(local_s - peer_s) <= AGREEMENT_TOLERANCE_S:
-                        break
+            while (peers or calls) and not any(map(self._agrees_with, samples)):
+                hedge_delay_s = None
+                if peers:
+                    site, node = peers.pop(0)
+                    calls.add(asyncio.create_task(self._sample_peer(site, node, timeout_s)))
+                    hedge_delay_s = self._membership.get_rtt_s(node) + HEDGE_MARGIN_S
+                done, calls = await asyncio.wait(
+                    calls, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                samples += filter(None, (call.result() for call in done))
         finally:
             for task in calls:
                 task.cancel()
         return samples
+
+    def _agrees_with(self, sample: _Sample) -> bool:
+        local_s, peer_s = self._estimate_times([sample])
+        return abs(local_s - peer_s) <= AGREEMENT_TOLERANCE_S
 
     async def _sample_peer(
         self, site: str, node: str, timeout_s: float = GET_TIME_TIMEOUT_S

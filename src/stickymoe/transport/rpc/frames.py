@@ -1,7 +1,6 @@
 """The wire format: a fixed header followed by a MessagePack array of messages."""
 
 import struct
-from typing import NamedTuple
 
 import msgspec
 
@@ -96,7 +95,7 @@ Message = (
 )
 
 
-class Frame(NamedTuple):
+class Frame(msgspec.Struct, gc=False):
     """Messages with the sender's timestamps.
 
     The receiver holds them until `delay_ns` after `sent_ns`. `clock_bound_ns` is the sender's
