@@ -44,9 +44,9 @@ class NodeSimulation:
         get_file_bytes = SpillStore(Path(), config, "").get_file_bytes
         self.index = CacheIndex(block_count, 3 * 2**30, policy, get_file_bytes, lambda _file: None)
         self.counts: Counter[str] = Counter()
-        self.now_s = 0.0
+        self.now_s, self.token_gap_s = 0.0, TOKEN_GAP_S
 
-    def run_dialogues(self, rng: random.Random) -> Iterator[float]:
+    def run_dialogues(self, rng: random.Random, key_prefix: str = "") -> Iterator[float]:
         """Run one dialogue after another, yielding each wait in seconds."""
 
         def draw_value(name: str) -> int:
@@ -54,7 +54,7 @@ class NodeSimulation:
             return min(maximum, math.ceil(rng.lognormvariate(math.log(mean) - sigma**2 / 2, sigma)))
 
         while True:
-            key, length = rng.randbytes(8).hex(), 0
+            key, length = key_prefix + rng.randbytes(8).hex(), 0
             for _ in range(draw_value("turn_count")):
                 prompt_length = length + draw_value("message_tokens")
                 total_length = prompt_length + draw_value("reply_tokens")
@@ -73,7 +73,7 @@ class NodeSimulation:
         self.counts.update(turns=1, misses=is_miss, rebuilt_tokens=rebuilt_count)
         self.counts.update(reloads=lease.needs_load, long=is_long, long_misses=is_long and is_miss)
         self.index.finish_load(lease, is_intact=True)
-        yield (total - prompt) * TOKEN_GAP_S
+        yield (total - prompt) * self.token_gap_s
         self.index.release(lease, TOKEN_IDS[:total], self.now_s)
 
     def run_writes(self) -> None:

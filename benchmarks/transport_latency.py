@@ -44,7 +44,9 @@ async def start_node(config: NodeConfig) -> tuple[Transport, KvCacheManager, Cac
     transport.register(GET_CPU_TIME, lambda *_: asyncio.to_thread(time.process_time))
     transport.register(HASH_POOL, lambda *_: asyncio.to_thread(hash_pool, manager))
     await transport.start()
-    return transport, manager, CacheTransfer(manager, transport)
+    transfer = CacheTransfer(manager, transport)
+    await transfer.start()
+    return transport, manager, transfer
 
 
 def hash_pool(manager: KvCacheManager) -> int:

@@ -130,9 +130,9 @@ async def test_the_cache_of_a_refused_turn_is_not_the_next_victim(tmp_path):
 async def test_large_leases_discard_no_recent_cache_while_the_disk_is_full(tmp_path, monkeypatch):
     manager, sizes = create_manager(tmp_path, 48, 100), [2000, 500, 500, 500] * 15
     for index, token_count in enumerate(sizes):
-        monkeypatch.setattr(
-            "stickymoe.kv_cache.manager.time", Mock(**{"monotonic.return_value": index})
-        )
+        clock = Mock(**{"monotonic.return_value": index})
+        for module in ("manager", "spill_writer"):
+            monkeypatch.setattr(f"stickymoe.kv_cache.{module}.time", clock)
         await run_turn(manager, str(index), create_tokens(token_count))
         await wait_for_writes(manager)
     for index, token_count in list(enumerate(sizes))[-20:]:

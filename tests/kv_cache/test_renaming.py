@@ -11,7 +11,6 @@ from tests.support.kv_caches import (
     run_turn,
     wait_for_writes,
 )
-from tests.support.waiting import wait_until
 
 TOKEN_IDS = create_tokens(1000)
 
@@ -53,7 +52,7 @@ async def test_leased_or_missing_cache_is_not_renamed(tmp_path):
 @pytest.mark.parametrize("token_count", [BLOCK_SIZE, len(TOKEN_IDS)])
 async def test_file_loses_its_former_key_and_the_cut_tokens(tmp_path, is_written, token_count):
     def list_files():
-        entries = manager._writer.submit(manager._store.recover_entries, "").result()
+        entries = manager._store.recover_entries("")
         return [(entry.key, len(entry.token_ids)) for entry in entries]
 
     manager = create_manager(tmp_path, 8, 16)
@@ -62,6 +61,6 @@ async def test_file_loses_its_former_key_and_the_cut_tokens(tmp_path, is_written
         await wait_for_writes(manager)
     assert manager.rename("unsaved", "saved", token_count)
     await wait_for_writes(manager)
-    await wait_until(lambda: list_files() == [("saved", token_count)])
+    assert list_files() == [("saved", token_count)]
     await evict_from_memory(manager)
     assert await run_turn(manager, "saved", TOKEN_IDS) == min(token_count, 999)

@@ -1,18 +1,18 @@
 import asyncio
+import contextlib
 import ctypes
-import errno
-import fcntl
-import itertools
+import logging
 import mmap
 import os
 import random
+import resource
 import shutil
-import threading
 
 import numpy as np
 import pytest
 
-from stickymoe.kv_cache import manager as manager_module
+from stickymoe.kv_cache import spill_writer
+from stickymoe.kv_cache.disk_jobs import BlockWrite, FileDeletion
 from stickymoe.kv_cache.entry import LoadProgress
 from tests.support.kv_caches import (
     SMALL_BLOCK_BYTES,
@@ -20,7 +20,10 @@ from tests.support.kv_caches import (
     create_manager,
     create_tokens,
     evict_from_memory,
+    fail_writes,
     hold_reads,
+    hold_writes,
+    redirect_files,
     run_turn,
     wait_for_writes,
     write_and_verify_kv,
@@ -40,11 +43,16 @@ async def manager(tmp_path):
         yield manager
 
 
-def block_system_call(monkeypatch, name):
-    """Make `os.<name>` wait for the returned event."""
-    gate, system_call = threading.Event(), getattr(os, name)
-    monkeypatch.setattr(os, name, lambda *arguments: gate.wait(30) and system_call(*arguments))
-    return gate
+@contextlib.contextmanager
+def limit_file_size(max_bytes):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_bytes, limits[1]))
+    logging.disable()  # The captured output is a file too.
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        logging.disable(logging.NOTSET)
 
 
 async def load_with_progress(manager, lease):
@@ -104,14 +112,6 @@ async def test_large_blocks_are_loaded_layer_by_layer(tmp_path):
 async def test_spill_does_not_stay_in_the_page_cache(
     manager, tmp_path, monkeypatch, supports_direct_io
 ):
-    def reject_direct_io(system_call):
-        def call(descriptor, *arguments):
-            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
-                raise OSError(errno.EINVAL, "Invalid argument")
-            return system_call(descriptor, *arguments)
-
-        return call
-
     with (tmp_path / "probe").open("wb", buffering=0) as probe:
         probe.write(bytes(4096))
         os.fsync(probe.fileno())
@@ -119,9 +119,10 @@ async def test_spill_does_not_stay_in_the_page_cache(
     if count_cached_pages(tmp_path / "probe"):
         pytest.skip("the file system of tmp_path is memory-backed")
     if not supports_direct_io:
-        # O_DIRECT refuses to read into memory that is not aligned.
-        manager.pool = np.zeros(manager.pool.size + 1, np.uint8)[1:].reshape(manager.pool.shape)
-        monkeypatch.setattr(os, "pwritev", reject_direct_io(os.pwritev))
+        # O_DIRECT refuses memory that is not aligned.
+        pool = np.zeros(manager.pool.size + 1, np.uint8)[1:].reshape(manager.pool.shape)
+        manager.pool = manager._reader._pool = manager._writer._pool = pool
+        monkeypatch.setattr(manager._store, "_write_buffer", manager._store._write_buffer + 1)
     assert await run_turn(manager, "a", TOKEN_IDS) == 1000
     await evict_from_memory(manager)
     assert manager.count_cached_tokens("a", TOKEN_IDS) == 1999
@@ -183,12 +184,8 @@ async def test_fuzzed_files_never_give_wrong_kv_after_a_restart(manager, tmp_pat
 
 
 async def test_full_disk_costs_only_caches_and_spilling_resumes(manager, monkeypatch):
-    def raise_no_space(*_arguments):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    monkeypatch.setattr(manager_module, "DISK_RETRY_INTERVAL_S", 0.2)
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pwritev", raise_no_space)
+    monkeypatch.setattr(spill_writer, "DISK_RETRY_INTERVAL_S", 0.2)
+    with fail_writes(manager):
         await run_turn(manager, "a", TOKEN_IDS[:1500])
         await wait_until(lambda: manager.get_usage().failed_writes)
         assert await run_turn(manager, "a", TOKEN_IDS[:1600]) == 1500
@@ -215,36 +212,25 @@ async def test_drop_purges_memory_and_disk(manager, tmp_path, state):
 
 
 async def test_a_failed_deletion_is_retried(manager, tmp_path, monkeypatch):
-    def raise_no_space(*_arguments):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    monkeypatch.setattr(manager_module, "DELETE_RETRY_INTERVAL_S", 0.05)
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "unlink", raise_no_space)
+    monkeypatch.setattr(spill_writer, "DELETE_RETRY_INTERVAL_S", 0.05)
+    with redirect_files(manager, FileDeletion, head_path=str(tmp_path), tail_path=str(tmp_path)):
         manager.drop("a")
         await wait_for_writes(manager)
         assert len(list(tmp_path.iterdir())) == 2
     await wait_until(lambda: not list(tmp_path.iterdir()))
 
 
-@pytest.mark.parametrize("successful_write_count", [0, 1, 2])
-async def test_a_full_disk_leaves_no_file_behind(
-    manager, tmp_path, monkeypatch, successful_write_count
-):
-    """The writes of a cache are its first layers, its other layers and its manifest."""
-    call_indices, pwritev = itertools.count(), os.pwritev
-
-    def write_until_full(*arguments):
-        if next(call_indices) >= successful_write_count:
-            raise OSError(errno.ENOSPC, "No space left on device")
-        return pwritev(*arguments)
-
+@pytest.mark.parametrize("failed_part", ["head", "tail", "trailer"])
+async def test_a_failed_write_leaves_no_file_behind(manager, tmp_path, failed_part):
+    """A limit on the size of files ends the write within its first layers, others or trailer."""
+    layer_bytes = 2 * manager.pool.shape[2]
+    max_bytes = {"head": 0, "tail": layer_bytes, "trailer": 2 * layer_bytes}[failed_part]
     await run_turn(manager, "evicted-after-the-error", TOKEN_IDS[:200])
     await wait_for_writes(manager)
     manager.mark_used("evicted-after-the-error", idle_s=3600)
-    monkeypatch.setattr(os, "pwritev", write_until_full)
-    await run_turn(manager, "b", TOKEN_IDS[:500])
-    await wait_for_writes(manager)
+    with limit_file_size(max_bytes):
+        await run_turn(manager, "b", TOKEN_IDS[:500])
+        await wait_for_writes(manager)
     assert manager.get_usage().failed_writes == 1
     async with start_services([create_manager(tmp_path, 8, 100)]) as (restarted,):
         assert restarted.list_primary_keys() == ["a"]
@@ -263,23 +249,21 @@ async def test_blocks_stay_reserved_until_a_cancelled_load_ends(manager):
     assert await run_turn(manager, "a", TOKEN_IDS) == 1000
 
 
-async def test_blocks_reused_during_their_write_are_not_saved(manager, tmp_path, monkeypatch):
-    gate = block_system_call(monkeypatch, "pwritev")
-    await run_turn(manager, "a", TOKEN_IDS)
-    await asyncio.sleep(0.01)
-    await run_turn(manager, "b", TOKEN_IDS[:700])
-    gate.set()
+async def test_blocks_reused_during_their_write_are_not_saved(manager, tmp_path):
+    with hold_writes(manager) as jobs:
+        await run_turn(manager, "a", TOKEN_IDS)
+        await wait_until(lambda: any(isinstance(job, BlockWrite) for job in jobs))
+        await run_turn(manager, "b", TOKEN_IDS[:700])
     await manager.close()
     async with start_services([create_manager(tmp_path, 8, 100)]) as (restarted,):
         assert await run_turn(restarted, "a", TOKEN_IDS) == 5 * 256
 
 
-async def test_large_cache_is_not_discarded_while_it_is_written(tmp_path, monkeypatch):
+async def test_large_cache_is_not_discarded_while_it_is_written(tmp_path):
     token_ids = create_tokens(8000)
     async with start_services([create_manager(tmp_path, 32, 100)]) as (manager,):
-        gate = block_system_call(monkeypatch, "pwritev")
-        await run_turn(manager, "a", token_ids)
-        assert manager.acquire("b", token_ids, 8000) is None
-        gate.set()
+        with hold_writes(manager):
+            await run_turn(manager, "a", token_ids)
+            assert manager.acquire("b", token_ids, 8000) is None
         await evict_from_memory(manager)
         assert await run_turn(manager, "a", token_ids) == 7999

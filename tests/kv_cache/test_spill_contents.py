@@ -1,9 +1,7 @@
 """Spill files hold only the KV that their cache references."""
 
-import asyncio
 import os
 import struct
-import threading
 
 import numpy as np
 import pytest
@@ -11,6 +9,7 @@ import pytest
 from stickymoe.kernels.kv_blocks import write_row_kv
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.block_mask import compute_byte_positions
+from stickymoe.kv_cache.disk_jobs import BlockWrite
 from stickymoe.native.compiler import kernel
 from stickymoe.native.pointer import get_pointer
 from tests.support.kernels import KernelHarness, create_model, create_rows
@@ -20,10 +19,12 @@ from tests.support.kv_caches import (
     create_manager,
     create_tokens,
     get_byte_offsets,
+    hold_writes,
     run_turn,
     wait_for_writes,
 )
 from tests.support.transports import start_services
+from tests.support.waiting import wait_until
 
 OWN_BYTE, FOREIGN_BYTE = 0x11, 0xEE
 TOKEN_IDS = create_tokens(8192)
@@ -69,24 +70,17 @@ async def test_unused_positions_are_zero_while_a_cache_grows_and_shrinks(tmp_pat
             assert TOKEN_IDS[token_count : token_count + 4].tobytes() not in tail
 
 
-async def test_a_block_that_is_reused_before_its_write_never_reaches_the_disk(
-    tmp_path, monkeypatch
-):
-    written_bytes, pwritev, gate = bytearray(), os.pwritev, threading.Event()
-
-    def record_write(descriptor, buffers, offset):
-        written_bytes.extend(b"".join(buffers))
-        return pwritev(descriptor, buffers, offset)
-
-    monkeypatch.setattr(os, "pwritev", record_write)
+async def test_a_block_that_is_reused_before_its_write_never_reaches_the_disk(tmp_path):
+    """The second job, which cuts the files, is held."""
     async with start_services([create_manager(tmp_path, 8, 100)]) as (manager,):
-        manager._writer.submit(gate.wait, 30)
-        save_tokens(manager, 8 * BLOCK_SIZE)
-        await asyncio.sleep(0)
-        lease = manager.acquire("b", TOKEN_IDS[:700], 700)
-        manager.pool[:, lease.block_table] = FOREIGN_BYTE
-        gate.set()
-        await wait_for_writes(manager)
+        with hold_writes(manager) as jobs:
+            save_tokens(manager, 8 * BLOCK_SIZE)
+            await wait_until(lambda: any(isinstance(job, BlockWrite) for job in jobs))
+            lease = manager.acquire("b", TOKEN_IDS[:700], 700)
+            manager.pool[:, lease.block_table] = FOREIGN_BYTE
+        with hold_writes(manager) as jobs:
+            await wait_until(lambda: any(isinstance(job, BlockWrite) for job in jobs))
+            written_bytes = b"".join(path.read_bytes() for path in tmp_path.iterdir())
     assert bytes([OWN_BYTE] * 16) in written_bytes
     assert written_bytes.count(bytes([FOREIGN_BYTE] * 16)) == 0
 

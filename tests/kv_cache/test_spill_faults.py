@@ -2,24 +2,21 @@
 
 import asyncio
 import contextlib
-import errno
-import os
 import shutil
-import threading
-from types import SimpleNamespace
 
 import pytest
 
 from stickymoe.errors import UnavailableError
-from stickymoe.kv_cache import io_watchdog
-from stickymoe.kv_cache import manager as manager_module
+from stickymoe.kv_cache import disk_queue, spill_writer
 from stickymoe.kv_cache.entry import CacheEntry, SpillFile
 from stickymoe.kv_cache.index import CacheIndex
 from tests.support.kv_caches import (
     create_manager,
     create_tokens,
     evict_from_memory,
+    fail_writes,
     hold_reads,
+    hold_writes,
     run_turn,
     wait_for_writes,
 )
@@ -43,34 +40,20 @@ async def manager(tmp_path):
 @contextlib.contextmanager
 def shorten_io_timeout():
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(io_watchdog, "IO_TIMEOUT_S", 0.2)
-        patch.setattr(io_watchdog, "POLL_INTERVAL_S", 0.02)
+        patch.setattr(disk_queue, "IO_TIMEOUT_S", 0.2)
+        patch.setattr(disk_queue, "POLL_INTERVAL_S", 0.02)
         yield
 
 
-@contextlib.contextmanager
-def stall_system_call(monkeypatch, name):
-    gate, system_call = threading.Event(), getattr(os, name)
-    with shorten_io_timeout(), monkeypatch.context() as patch:
-        patch.setattr(os, name, lambda *arguments: gate.wait() and system_call(*arguments))
-        try:
-            yield
-        finally:
-            gate.set()
-
-
-async def test_a_write_error_deletes_a_tenth_of_the_spill_files(manager, tmp_path, monkeypatch):
-    def raise_no_space(*_arguments):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    monkeypatch.setattr(os, "pwritev", raise_no_space)
-    await run_turn(manager, "new", TOKEN_IDS)
-    await wait_for_writes(manager)
+async def test_a_write_error_deletes_a_tenth_of_the_spill_files(manager, tmp_path):
+    with fail_writes(manager):
+        await run_turn(manager, "new", TOKEN_IDS)
+        await wait_for_writes(manager)
     assert len(list(tmp_path.glob("*.kv"))) == CACHE_COUNT * 9 // 10
 
 
 async def test_spill_files_are_deleted_until_the_log_has_space(manager, tmp_path, monkeypatch):
-    monkeypatch.setattr(manager_module, "DISK_CHECK_INTERVAL_S", 0.01)
+    monkeypatch.setattr(spill_writer, "DISK_CHECK_INTERVAL_S", 0.01)
     manager.is_log_disk_full = lambda: manager.get_usage().cache_count > 16
     await wait_until(lambda: len(list(tmp_path.glob("*.kv"))) == 16)
 
@@ -87,9 +70,9 @@ async def test_a_stalled_read_frees_its_key_but_not_its_blocks(manager):
     assert [await run_turn(manager, key, TOKEN_IDS) for key in "012"] == [499] * 3
 
 
-async def test_a_stalled_write_blocks_neither_leases_nor_the_shutdown(manager, monkeypatch):
+async def test_a_stalled_write_blocks_neither_leases_nor_the_shutdown(manager):
     token_ids = create_tokens(48 * 256)
-    with stall_system_call(monkeypatch, "pwritev"):
+    with shorten_io_timeout(), hold_writes(manager):
         await run_turn(manager, "a", token_ids)
         await wait_until(lambda: manager.acquire("b", token_ids, len(token_ids)))
         assert manager.is_disk_stalled
@@ -100,9 +83,9 @@ async def test_spilling_resumes_after_an_unexpected_exception(manager, monkeypat
     def raise_memory_error(*_arguments):
         raise MemoryError
 
-    monkeypatch.setattr(manager_module, "DISK_RETRY_INTERVAL_S", 0.05)
+    monkeypatch.setattr(spill_writer, "DISK_RETRY_INTERVAL_S", 0.05)
     with monkeypatch.context() as patch:
-        patch.setattr(os, "pwritev", raise_memory_error)
+        patch.setattr(manager._store, "plan_write", raise_memory_error)
         await run_turn(manager, "new", TOKEN_IDS)
         await wait_until(lambda: manager.get_usage().failed_writes)
     await wait_until(lambda: not manager.get_entry("new").is_dirty)
@@ -139,13 +122,18 @@ async def test_a_read_times_out_although_its_caller_was_cancelled(manager):
 
 
 async def test_spill_files_leave_a_tenth_of_a_small_disk_free(manager, tmp_path, monkeypatch):
-    def measure_disk(_path):
+    def measure_disk(_measurement):
         used_bytes = file_bytes * (len(list(tmp_path.glob("*.kv"))) + log_file_count)
-        return SimpleNamespace(total=30 * file_bytes, free=30 * file_bytes - used_bytes)
+        return 30 * file_bytes, 30 * file_bytes - used_bytes
 
     file_bytes, log_file_count = manager.get_usage().disk_used_bytes // CACHE_COUNT, 9
-    monkeypatch.setattr(manager_module, "DISK_CHECK_INTERVAL_S", 0.01)
-    monkeypatch.setattr(shutil, "disk_usage", measure_disk)
+    monkeypatch.setattr(spill_writer, "DISK_CHECK_INTERVAL_S", 0.01)
+    monkeypatch.setattr(spill_writer, "get_disk_sizes", measure_disk)
     await wait_until(lambda: len(list(tmp_path.glob("*.kv"))) == 18)
     log_file_count = 2
     await wait_until(lambda: manager.get_usage().disk_bytes == 25 * file_bytes)
+
+
+async def test_the_measured_size_is_that_of_the_file_system(manager, tmp_path):
+    total_bytes, free_bytes = await manager._writer._measure_disk()
+    assert 0 < free_bytes <= total_bytes == shutil.disk_usage(tmp_path).total

@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-import threading
 
 import numpy as np
 import pytest
@@ -14,6 +13,7 @@ from tests.support.kv_caches import (
     create_manager,
     create_tokens,
     evict_from_memory,
+    hold_writes,
     run_turn,
     wait_for_writes,
 )
@@ -35,8 +35,11 @@ async def start_pair(root, link_fields=None, config=SMALL_CONFIG, transfer_index
     """Yield one end's transfer, the source with 9,000 tokens of "a", and the target."""
     managers = [create_manager(root / name, 40, 100, config) for name in ("source", "target")]
     topology = create_topology(link_fields=link_fields)
-    async with start_services(managers), start_transports(root, topology) as transports:
-        transfers = list(map(CacheTransfer, managers, transports))
+    async with (
+        start_services(managers),
+        start_transports(root, topology) as transports,
+        start_services(list(map(CacheTransfer, managers, transports))) as transfers,
+    ):
         await run_turn(managers[0], "a", TOKEN_IDS[:9000])
         yield transfers[transfer_index], *managers
 
@@ -192,12 +195,10 @@ async def test_a_turn_that_starts_during_a_copys_write_keeps_its_own_history(tmp
     async with start_pair(tmp_path) as (transfer, source, target):
         assert await transfer.send_cache(TARGET, "a", is_standby=True)
         await run_turn(source, "a", TOKEN_IDS[:9200])
-        disk_event = threading.Event()
-        target._writer.submit(disk_event.wait, 20)
-        copy = asyncio.create_task(transfer.send_cache(TARGET, "a", is_standby=True))
-        await wait_until(lambda: target.count_tokens("a") == 8960)
-        assert await run_turn(target, "a", other_ids) == 8960
-        disk_event.set()
+        with hold_writes(target):
+            copy = asyncio.create_task(transfer.send_cache(TARGET, "a", is_standby=True))
+            await wait_until(lambda: target.count_tokens("a") == 8960)
+            assert await run_turn(target, "a", other_ids) == 8960
         assert not await copy
         await evict_from_memory(target)
         assert await run_turn(target, "a", other_ids) == 9499

@@ -8,6 +8,7 @@ import numpy as np
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kv_cache.block_mask import compute_byte_positions
+from stickymoe.kv_cache.disk_jobs import BlockWrite
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.config import ModelConfig
 
@@ -83,9 +84,7 @@ async def run_turn(manager, key, token_ids):
 
 
 async def wait_for_writes(manager):
-    while manager._write_task:
-        await manager._write_task
-    manager._writer.submit(int).result()
+    await manager._writer.wait_for_writes()
 
 
 async def evict_from_memory(manager):
@@ -97,13 +96,47 @@ async def evict_from_memory(manager):
 
 
 @contextlib.contextmanager
-def hold_reads(manager):
-    """Start no read of `manager` until the block ends. Yields the list of held reads."""
-    reader, reads = manager._reader, []
-    reader._send_request = reads.append
+def intercept_jobs(queue, handle_job):
+    """Pass each job to `handle_job(job, send_job)` instead of to the threads of `queue`."""
+    send_job = queue.threads._send_job
+    queue.threads._send_job = lambda job: handle_job(job, send_job)
     try:
-        yield reads
+        yield
     finally:
-        del reader._send_request
-        for read in reads:
-            reader._send_request(read)
+        del queue.threads._send_job
+
+
+@contextlib.contextmanager
+def hold_jobs(queue):
+    """Start no job of `queue` until the block ends. Yields the list of held jobs."""
+    jobs = []
+    try:
+        with intercept_jobs(queue, lambda job, _send_job: jobs.append(job)):
+            yield jobs
+    finally:
+        for job in jobs if queue.threads._request_fd >= 0 else ():
+            queue.threads._send_job(job)
+
+
+def hold_reads(manager):
+    return hold_jobs(manager._reader.queue)
+
+
+def hold_writes(manager):
+    return hold_jobs(manager._writer.queue)
+
+
+def redirect_files(manager, job_class, **paths):
+    """Replace fields of `CacheFiles` in the writer's jobs. Writes to /dev/full raise ENOSPC."""
+
+    def redirect_job(job, send_job):
+        if isinstance(job, job_class):
+            for name, path in paths.items():
+                setattr(job.files, name, np.frombuffer(path.encode() + b"\0", np.uint8))
+        send_job(job)
+
+    return intercept_jobs(manager._writer.queue, redirect_job)
+
+
+def fail_writes(manager):
+    return redirect_files(manager, BlockWrite, head_path="/dev/full")

@@ -25,11 +25,15 @@ from stickymoe.experts.wire.sockets import attach_channel, detach_channel
 from stickymoe.kernels.packed_model import PackedModel, open_packed_model
 from stickymoe.kernels.sampling import select_token
 from stickymoe.kernels.structs import Decoder, Row
-from stickymoe.kv_cache.block_io import compute_checksums, serve_block_reads
+from stickymoe.kv_cache.block_io import serve_disk_jobs
+from stickymoe.kv_cache.block_mask import zero_block_tails
+from stickymoe.kv_cache.checksums import compute_checksum
+from stickymoe.kv_cache.disk_jobs import BlockRun
 from stickymoe.model.registry import Model
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.poller import Poller, register_reader
 from stickymoe.transport.membership.starvation import sum_wakeup_delays_ns
+from stickymoe.transport.sessions.bulk_io import serve_bulk_exchanges
 
 MAX_LAYERS = 256
 """`FrameHeader.layer` has one byte."""
@@ -43,13 +47,15 @@ def prepare_engine(model: Model) -> PackedModel:
         )
     delete_kernels_after_crash()
     integers = get_pointer(np.zeros(1, np.int64))
-    checksums = get_pointer(np.zeros(1, np.uint64))
+    data = get_pointer(np.zeros(1, np.uint8))
     entry_points: dict[Any, tuple[object, ...]] = {
         run_worker: (Scheduler(), Worker()),
         add_sequence: (Scheduler(), Sequence()),
         abort_sequence: (Scheduler(), Sequence()),
-        serve_block_reads: (0, 0, integers),
-        compute_checksums: (get_pointer(np.zeros(1, np.uint8)), 0, 0, checksums),
+        serve_disk_jobs: (0, 0, integers),
+        serve_bulk_exchanges: (0, 0, integers),
+        compute_checksum: (data, 0),
+        zero_block_tails: (BlockRun(), data, 0),
         set_kv_stream_open: (Scheduler(), 0, True),
         collect_updates: (Scheduler(), integers),
         collect_sampler_sequences: (Scheduler(), integers),

@@ -9,7 +9,10 @@ from numpy.typing import NDArray
 
 from stickymoe.kernels.kv_blocks import get_key_lane
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, GROUP_SIZE, VALUE_LANES, VALUE_RUN
+from stickymoe.kv_cache.disk_jobs import BlockRun
 from stickymoe.model.config import ModelConfig
+from stickymoe.native.compiler import kernel
+from stickymoe.native.pointer import Pointer
 
 
 def compute_byte_positions(config: ModelConfig) -> NDArray[np.uint8]:
@@ -25,16 +28,20 @@ def compute_byte_positions(config: ModelConfig) -> NDArray[np.uint8]:
     return np.tile(np.concatenate((keys_and_scales.ravel(), values)), config.num_key_value_heads)
 
 
-class BlockMask:
-    def __init__(self, config: ModelConfig) -> None:
-        self._byte_positions = compute_byte_positions(config)
+@kernel
+def zero_block_tail(
+    block: Pointer[np.uint8], byte_positions: Pointer[np.uint8], block_bytes: int, used_count: int
+) -> None:
+    """Keep the first `used_count` positions of one block of one layer."""
+    if used_count < BLOCK_SIZE:
+        limit = np.uint8(max(used_count, 0))
+        for index in range(block_bytes):
+            block[index] = block[index] if byte_positions[index] < limit else np.uint8(0)
 
-    def zero_unused_positions(self, blocks: NDArray[np.uint8], token_count: int) -> None:
-        """`blocks` is [layer, block, bytes]. Its first `token_count` positions are kept.
 
-        `token_count` must reach into the last block, and may go beyond it.
-        """
-        used_count = token_count - (blocks.shape[1] - 1) * BLOCK_SIZE
-        assert used_count > 0
-        if used_count < BLOCK_SIZE:
-            blocks[:, -1] *= (self._byte_positions < used_count).view(np.uint8)
+@kernel
+def zero_block_tails(run: BlockRun, byte_positions: Pointer[np.uint8], used_count: int) -> None:
+    """Apply `zero_block_tail` to each layer of the first block of `run`."""
+    for layer in range(run.end_layer - run.first_layer):
+        block = run.pool + (layer * run.layer_bytes + run.block_ids[0] * run.block_bytes)
+        zero_block_tail(block, byte_positions, run.block_bytes, used_count)

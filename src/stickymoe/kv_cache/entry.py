@@ -50,6 +50,8 @@ class CacheEntry:
     version: int = 0
     is_standby: bool = False
     """A copy of another home's cache. It leaves memory once it is saved, and is discarded early."""
+    mirrored_count: int = 0
+    """So many tokens were in a sibling's copy after the last transfer. It is only a hint."""
 
     @property
     def saved_token_count(self) -> int:
@@ -89,6 +91,8 @@ class CacheLease:
     num_cached_tokens: int
     prefix: SharedPrefix = NO_PREFIX
     is_dropped: bool = False
+    load_times_ns: tuple[int, int] = (0, 0)
+    """From the start of an intact load to its first and its last layer."""
 
     @property
     def needs_load(self) -> bool:

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.block_allocator import BlockAllocator
@@ -54,7 +55,16 @@ class SpillWrite:
     file: SpillFile
     first_block: int
     block_ids: list[int]
-    token_count: int
+    intact_count: NDArray[np.int64]
+    """Holds `token_count`, for the thread that writes."""
+
+    @property
+    def token_count(self) -> int:
+        return int(self.intact_count[0])
+
+    @token_count.setter
+    def token_count(self, token_count: int) -> None:
+        self.intact_count[0] = token_count
 
 
 class CacheIndex:
@@ -290,7 +300,8 @@ class CacheIndex:
         self.disk_used_bytes += added_bytes
         file.token_count = round_down_to_block(file.token_count)
         first = file.token_count // BLOCK_SIZE
-        self._write = SpillWrite(entry, file, first, entry.block_ids[first:], len(entry.token_ids))
+        intact_count = np.array([len(entry.token_ids)], np.int64)
+        self._write = SpillWrite(entry, file, first, entry.block_ids[first:], intact_count)
         return self._write
 
     def finish_write(self, write: SpillWrite) -> None:

@@ -1,13 +1,14 @@
-"""The spill file format. Every method that does I/O blocks, and is called from an I/O thread.
+"""The spill file format: describes the jobs that use the files, and recovers them at a start.
 
 A cache has two files, each in block order. Prefill starts once the small head file is read, and
 its first layers hide the time to read the other.
 
     NAME.kvhead   block 0: first layers | block 1: first layers | ...
-    NAME.kv       block 0: other layers | block 1: other layers | ... | manifest, padding, footer
+    NAME.kv       block 0: other layers | block 1: other layers | ... | trailer
+    trailer       checksums by block and layer, manifest, padding, footer
 
-A growing cache overwrites its last, partial block and its manifest. Nothing is synced: the
-manifest states which checksums the KV of its tokens has, so any torn state is detected.
+A growing cache overwrites its last, partial block and its trailer. Nothing is synced: the
+trailer states which checksums the KV of its tokens has, so any torn state is detected.
 """
 
 import logging
@@ -15,23 +16,33 @@ import math
 import os
 import struct
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
-import xxhash
+from numpy.typing import NDArray
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION, get_block_bytes
-from stickymoe.kv_cache.block_io import BlockRead, SegmentFile, compute_checksums
-from stickymoe.kv_cache.block_mask import BlockMask
+from stickymoe.kv_cache.block_mask import compute_byte_positions
+from stickymoe.kv_cache.checksums import compute_checksum
 from stickymoe.kv_cache.direct_io import (
     ALIGNMENT_BYTES,
     MAX_BUFFERS_PER_CALL,
+    allocate_aligned_bytes,
     map_anonymous_pages,
-    open_uncached,
-    transfer_buffers,
+)
+from stickymoe.kv_cache.disk_jobs import (
+    DELETE_FILES,
+    MEASURE_DISK,
+    READ_BLOCKS,
+    WRITE_BLOCKS,
+    BlockRead,
+    BlockRun,
+    BlockWrite,
+    CacheFiles,
+    DiskMeasurement,
+    FileDeletion,
 )
 from stickymoe.kv_cache.entry import (
     CacheEntry,
@@ -43,16 +54,17 @@ from stickymoe.kv_cache.entry import (
     count_blocks,
 )
 from stickymoe.model.config import ModelConfig
-from stickymoe.native.pointer import get_pointer
+from stickymoe.native.pointer import Pointer, get_pointer
 
 logger = logging.getLogger(__name__)
 
-_FORMAT_VERSION = 4
+_FORMAT_VERSION = 5
 _HEAD_LAYER_FRACTION = 1 / 6
-_FOOTER = struct.Struct("<IIQ")  # format version, manifest bytes, manifest checksum
-_MAX_MANIFEST_BYTES = 4 << 20
+_SUFFIXES = ".kvhead", ".kv"
+_FOOTER = struct.Struct("<IHHQ")  # format version, block count, trailer pages, trailer checksum
 _MIN_READ_BYTES = 256 << 10
 _WRITE_BUFFER_BYTES = 8 << 20
+_STATVFS_WORDS = 32
 
 
 class DamagedSpillError(OSError):
@@ -60,18 +72,24 @@ class DamagedSpillError(OSError):
 
 
 class _Manifest(msgspec.Struct):
-    fingerprint: str
     key: str
     token_ids: bytes
-    checksums: bytes
-    epoch: str = ""
+    epoch: str
+    fingerprint: str
 
 
-class _Segment(NamedTuple):
-    """The layers in one of a cache's files."""
-
-    suffix: str
-    layers: range
+def describe_blocks(pool: Pool, block_ids: Sequence[int], first_layer: int = 0) -> BlockRun:
+    """`pool` begins with `first_layer`."""
+    layer_count, block_count, block_bytes = pool.shape
+    return BlockRun(
+        pool=pool,
+        first_layer=first_layer,
+        end_layer=first_layer + layer_count,
+        layer_bytes=block_count * block_bytes,
+        block_bytes=block_bytes,
+        block_ids=np.array(block_ids, np.int32),
+        block_count=len(block_ids),
+    )
 
 
 class SpillStore:
@@ -79,203 +97,173 @@ class SpillStore:
 
     def __init__(self, directory: Path, model_config: ModelConfig, fingerprint: str) -> None:
         self._directory = directory
+        self._directory_path = _encode_path(str(directory))
         self._fingerprint = f"{fingerprint}/layout-{LAYOUT_VERSION}"
         self._layers = range(model_config.num_layers)
         self._block_bytes = get_block_bytes(model_config)
-        head_layer_count = math.ceil(_HEAD_LAYER_FRACTION * len(self._layers))
-        self._head = _Segment(".kvhead", self._layers[:head_layer_count])
-        self._tail = _Segment(".kv", self._layers[head_layer_count:])
-        self._segments = self._head, self._tail
+        self._head_layer_count = math.ceil(_HEAD_LAYER_FRACTION * len(self._layers))
         group_size = math.ceil(_MIN_READ_BYTES / self._block_bytes)
         self.layer_groups = [
             self._layers[first : first + group_size] for first in self._layers[::group_size]
         ]
-        self._mask = BlockMask(model_config)
-        buffer_bytes = max(_WRITE_BUFFER_BYTES, len(self._layers) * self._block_bytes)
-        self._write_buffer = map_anonymous_pages(buffer_bytes)
+        self.byte_positions = get_pointer(compute_byte_positions(model_config))
+        self._write_buffer_bytes = max(_WRITE_BUFFER_BYTES, len(self._layers) * self._block_bytes)
+        self._write_buffer = get_pointer(map_anonymous_pages(self._write_buffer_bytes))
+        self._write_vectors = get_pointer(np.zeros(2, np.int64))
 
     def get_file_bytes(self, block_count: int) -> int:
         """Return an upper bound on the disk space of a cache whose key is under 1 KiB."""
-        manifest_bytes_per_block = 4 * BLOCK_SIZE + 8 * len(self._layers)
+        trailer_bytes_per_block = 4 * BLOCK_SIZE + 8 * len(self._layers)
         kv_bytes_per_block = len(self._layers) * self._block_bytes
-        return block_count * (kv_bytes_per_block + manifest_bytes_per_block) + 2 * ALIGNMENT_BYTES
+        return block_count * (kv_bytes_per_block + trailer_bytes_per_block) + 2 * ALIGNMENT_BYTES
 
-    def write_blocks(
+    def plan_write(
         self,
         file: SpillFile,
-        first_block: int,
-        pool: Pool,
-        block_ids: Sequence[int],
-        get_token_count: Callable[[], int],
-    ) -> Checksums:
-        """Write `block_ids` from index `first_block`, and return the whole cache's checksums.
+        source: BlockRun,
+        key: str,
+        token_ids: TokenIds,
+        epoch: str,
+        intact_count: NDArray[np.int64],
+    ) -> tuple[BlockWrite, Checksums]:
+        """Describe the write of the last blocks of `token_ids`. One write runs at a time.
 
-        Only the KV of the first `get_token_count()` tokens reaches the disk. Another thread must
-        lower that count before it reuses a block. One write runs at a time.
+        The files end after them. The returned checksums are those of the whole cache afterwards.
         """
-        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        checksums = np.zeros((first_block + len(block_ids), len(self._layers)), np.uint64)
+        block_count = count_blocks(len(token_ids))
+        first_block = block_count - source.block_count
+        manifest = _Manifest(key, token_ids.tobytes(), epoch, self._fingerprint)
+        encoded = msgspec.msgpack.encode(manifest)
+        offset = 8 * block_count * len(self._layers)
+        page_count = math.ceil((offset + 4 + len(encoded) + _FOOTER.size) / ALIGNMENT_BYTES)
+        trailer = allocate_aligned_bytes(page_count * ALIGNMENT_BYTES)
+        checksums = trailer[:offset].view(np.uint64).reshape(block_count, len(self._layers))
         if first_block:
             checksums[:first_block] = file.checksums[:first_block]
-        for segment in self._segments:
-            layers = slice(segment.layers.start, segment.layers.stop)
-            runs = self._copy_runs(first_block, pool[layers], block_ids, get_token_count)
-            path = self._get_path(file, segment)
-            with open_uncached(path, os.O_WRONLY | os.O_CREAT) as descriptor:
-                for start, blocks in runs:
-                    offset = self._get_offset(segment, start)
-                    transfer_buffers(os.pwritev, descriptor, [blocks.reshape(-1).data], offset)
-                    written = np.empty(blocks.shape[:2], np.uint64)
-                    compute_checksums(
-                        get_pointer(blocks), self._block_bytes, written.size, get_pointer(written)
-                    )
-                    checksums[start:, layers][: len(blocks)] = written
-        return checksums
-
-    def write_manifest(self, file: SpillFile, key: str, token_ids: TokenIds, epoch: str) -> None:
-        """End both files after the blocks of `token_ids`, which makes the cache recoverable."""
-        block_count = count_blocks(len(token_ids))
-        checksums = file.checksums[:block_count].tobytes()
-        manifest = _Manifest(self._fingerprint, key, token_ids.tobytes(), checksums, epoch)
-        encoded = msgspec.msgpack.encode(manifest)
-        buffer = _allocate_trailer(len(encoded))
-        buffer[: len(encoded)] = encoded
-        checksum = xxhash.xxh3_64_intdigest(encoded)
-        buffer[-_FOOTER.size :] = _FOOTER.pack(_FORMAT_VERSION, len(encoded), checksum)
-        offset = self._get_offset(self._tail, block_count)
-        with open_uncached(self._get_path(file, self._tail), os.O_WRONLY) as descriptor:
-            transfer_buffers(os.pwritev, descriptor, [buffer], offset)
-            os.ftruncate(descriptor, offset + len(buffer))
-        os.truncate(self._get_path(file, self._head), self._get_offset(self._head, block_count))
+        struct.pack_into(f"<I{len(encoded)}s", trailer.data, offset, len(encoded), encoded)
+        _FOOTER.pack_into(trailer.data, -_FOOTER.size, _FORMAT_VERSION, block_count, page_count, 0)
+        write = BlockWrite(
+            kind=WRITE_BLOCKS,
+            files=self._describe_files(file),
+            first_block=first_block,
+            source=source,
+            token_count=len(token_ids),
+            intact_count=intact_count,
+            byte_positions=self.byte_positions,
+            buffer=self._write_buffer,
+            buffer_bytes=self._write_buffer_bytes,
+            trailer=trailer,
+            trailer_bytes=len(trailer),
+            vectors=self._write_vectors,
+        )
+        return write, checksums
 
     def plan_read(
         self,
         file: SpillFile,
         first_block: int,
-        pool: Pool,
-        block_ids: Sequence[int],
-        layers: range,
+        target: BlockRun,
         progress: LoadProgress | None = None,
         token_count: int = 0,
     ) -> BlockRead:
-        """Describe the read of a run of blocks into `pool`, which has only `layers`.
-
-        `progress` gets `token_count` for each verified layer, in order.
-        """
-        checksums = file.checksums[first_block : first_block + len(block_ids)]
-        assert len(checksums) == len(block_ids)
+        """`progress` gets `token_count` for each verified layer, in order."""
+        checksums = file.checksums[first_block : first_block + target.block_count]
+        assert len(checksums) == target.block_count
         progress = progress or LoadProgress(np.zeros(len(self._layers), np.int64), -1)
         return BlockRead(
-            head=self._describe_file(file, self._head),
-            tail=self._describe_file(file, self._tail),
-            first_layer=layers.start,
-            end_layer=layers.stop,
-            group_size=len(self.layer_groups[0]),
+            kind=READ_BLOCKS,
+            files=self._describe_files(file),
             first_block=first_block,
-            block_count=len(block_ids),
+            target=target,
+            group_size=len(self.layer_groups[0]),
             checksums=checksums,
-            pool=pool,
-            layer_bytes=pool.shape[1] * self._block_bytes,
-            block_bytes=self._block_bytes,
-            block_ids=np.array(block_ids, np.int32),
             vectors=np.empty(2 * MAX_BUFFERS_PER_CALL, np.int64),
             kv_lengths=progress.kv_lengths,
             token_count=token_count,
             wakeup_fd=progress.wakeup_fd,
         )
 
-    def delete_file(self, file: SpillFile) -> bool:
-        """Return whether both files are gone."""
-        is_deleted = True
-        for segment in self._segments:
+    def plan_deletion(self, file: SpillFile) -> FileDeletion:
+        return FileDeletion(kind=DELETE_FILES, files=self._describe_files(file))
+
+    def plan_measurement(self) -> DiskMeasurement:
+        statistics = np.zeros(_STATVFS_WORDS, np.int64)
+        return DiskMeasurement(
+            kind=MEASURE_DISK, directory=self._directory_path, statistics=statistics
+        )
+
+    def delete_files(self, name: str) -> None:
+        """Blocks. It is for the times before and after the I/O threads."""
+        for suffix in _SUFFIXES:
             try:
-                self._get_path(file, segment).unlink(missing_ok=True)
+                (self._directory / (name + suffix)).unlink(missing_ok=True)
             except OSError as error:
                 logger.warning("cannot delete a spill file", extra={"error": str(error)})
-                is_deleted = False
-        return is_deleted
 
     def recover_entries(self, epoch: str) -> list[CacheEntry]:
         """Return the caches that an earlier process left, oldest first. Delete unusable files."""
         entries = []
         for name in {path.stem for path in self._directory.glob("*.kv*")}:
             try:
-                entries.append(self._recover_entry(SpillFile(name), epoch))
+                entries.append(self._recover_entry(name, epoch))
             except (OSError, ValueError) as error:
                 logger.info("spill file discarded", extra={"error": str(error)})
-                self.delete_file(SpillFile(name))
+                self.delete_files(name)
         return sorted(entries, key=lambda entry: entry.last_used_s)
 
-    def _copy_runs(
-        self,
-        first_block: int,
-        pool: Pool,
-        block_ids: Sequence[int],
-        get_token_count: Callable[[], int],
-    ) -> Iterator[tuple[int, Pool]]:
-        """Yield each run's first block index, and its copy [block, layer, bytes] in the buffer."""
-        if not len(pool):
-            return
-        layer_count, pool_block_count, block_bytes = pool.shape
-        run_length = len(self._write_buffer) // (layer_count * block_bytes)
-        for index in range(0, len(block_ids), run_length):
-            run_ids = block_ids[index : index + run_length]
-            rows = np.add.outer(run_ids, np.arange(layer_count) * pool_block_count)
-            blocks = self._write_buffer[: rows.size * block_bytes].reshape(*rows.shape, block_bytes)
-            # The default mode copies through a temporary array.
-            pool.reshape(-1, block_bytes).take(rows, axis=0, out=blocks, mode="clip")
-            # Read after the copy, the count excludes every block that was reused before its end.
-            token_count = get_token_count() - (first_block + index) * BLOCK_SIZE
-            if token_count <= 0:
-                return
-            blocks = blocks[: count_blocks(token_count)]
-            self._mask.zero_unused_positions(blocks.swapaxes(0, 1), token_count)
-            yield first_block + index, blocks
-
-    def _describe_file(self, file: SpillFile, segment: _Segment) -> SegmentFile:
-        path = np.frombuffer(bytes(self._get_path(file, segment)) + b"\0", np.uint8)
-        return SegmentFile(
-            path=path, first_layer=segment.layers.start, end_layer=segment.layers.stop
+    def _describe_files(self, file: SpillFile) -> CacheFiles:
+        head_path, tail_path = (
+            _encode_path(f"{self._directory}/{file.name}{suffix}") for suffix in _SUFFIXES
+        )
+        return CacheFiles(
+            directory=self._directory_path,
+            head_path=head_path,
+            tail_path=tail_path,
+            head_layer_count=self._head_layer_count,
+            layer_count=len(self._layers),
         )
 
-    def _recover_entry(self, file: SpillFile, epoch: str) -> CacheEntry:
-        head_path, path = (self._get_path(file, segment) for segment in self._segments)
+    def _recover_entry(self, name: str, epoch: str) -> CacheEntry:
+        head_path, path = (self._directory / (name + suffix) for suffix in _SUFFIXES)
         status = path.stat()
-        manifest = _read_manifest(path, status.st_size)
+        trailer, block_count = _read_trailer(path, status.st_size)
+        offset = 8 * block_count * len(self._layers)
+        manifest_bytes = int.from_bytes(trailer[offset : offset + 4], "little")
+        manifest = msgspec.msgpack.decode(trailer[offset + 4 :][:manifest_bytes], type=_Manifest)
         if manifest.fingerprint != self._fingerprint:
             raise DamagedSpillError(f"{path} has the fingerprint {manifest.fingerprint}")
         if manifest.epoch != epoch:
             raise DamagedSpillError(f"{path} has the cache epoch {manifest.epoch!r}, not {epoch!r}")
         token_ids = np.frombuffer(manifest.token_ids, np.int32)
         shape = count_blocks(len(token_ids)), len(self._layers)
-        checksums = np.frombuffer(manifest.checksums, np.uint64).reshape(shape)
-        file = SpillFile(
-            file.name, head_path.stat().st_size + status.st_size, len(token_ids), checksums
-        )
+        checksums = np.frombuffer(trailer[:offset], np.uint64).reshape(shape)
+        file = SpillFile(name, head_path.stat().st_size + status.st_size, len(token_ids), checksums)
         last_used_s = time.monotonic() - max(0.0, time.time() - status.st_mtime)
         return CacheEntry(manifest.key, token_ids, file=file, last_used_s=last_used_s)
 
-    def _get_path(self, file: SpillFile, segment: _Segment) -> Path:
-        return self._directory / (file.name + segment.suffix)
 
-    def _get_offset(self, segment: _Segment, block_index: int) -> int:
-        return block_index * len(segment.layers) * self._block_bytes
-
-
-def _allocate_trailer(manifest_bytes: int) -> memoryview:
-    page_count = math.ceil((manifest_bytes + _FOOTER.size) / ALIGNMENT_BYTES)
-    return map_anonymous_pages(page_count * ALIGNMENT_BYTES).data
+def get_disk_sizes(measurement: DiskMeasurement) -> tuple[int, int]:
+    """Return the total and the available bytes, from `f_frsize`, `f_blocks` and `f_bavail`."""
+    statistics = measurement.statistics
+    return statistics[1] * statistics[2], statistics[1] * statistics[4]
 
 
-def _read_manifest(path: Path, file_bytes: int) -> _Manifest:
-    with open_uncached(path, os.O_RDONLY) as descriptor:
-        buffer = _allocate_trailer(0)
-        transfer_buffers(os.preadv, descriptor, [buffer], file_bytes - len(buffer))
-        version, manifest_bytes, checksum = _FOOTER.unpack(buffer[-_FOOTER.size :])
-        if version != _FORMAT_VERSION or manifest_bytes > _MAX_MANIFEST_BYTES:
+def _encode_path(path: str) -> Pointer[np.uint8]:
+    return get_pointer(np.frombuffer(os.fsencode(path) + b"\0", np.uint8))
+
+
+def _read_trailer(path: Path, file_bytes: int) -> tuple[bytes, int]:
+    """Return the verified trailer, and its block count."""
+    with path.open("rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        footer = os.pread(file.fileno(), _FOOTER.size, file_bytes - _FOOTER.size)
+        version, block_count, page_count, checksum = _FOOTER.unpack(footer)
+        if version != _FORMAT_VERSION or not page_count:
             raise DamagedSpillError(f"{path} has no footer of format version {_FORMAT_VERSION}")
-        buffer = _allocate_trailer(manifest_bytes)
-        transfer_buffers(os.preadv, descriptor, [buffer], file_bytes - len(buffer))
-    if xxhash.xxh3_64_intdigest(buffer[:manifest_bytes]) != checksum:
-        raise DamagedSpillError(f"checksum mismatch in the manifest of {path}")
-    return msgspec.msgpack.decode(buffer[:manifest_bytes], type=_Manifest)
+        trailer_bytes = page_count * ALIGNMENT_BYTES
+        trailer = os.pread(file.fileno(), trailer_bytes, file_bytes - trailer_bytes)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    pointer = get_pointer(np.frombuffer(trailer, np.uint8))
+    if compute_checksum(pointer, len(trailer) - 8) != checksum:
+        raise DamagedSpillError(f"checksum mismatch in the trailer of {path}")
+    return trailer, block_count

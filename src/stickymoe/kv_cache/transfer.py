@@ -1,8 +1,9 @@
-"""Copies a cache to another node, paced behind all other traffic.
+"""Copies a cache to another node, over a bulk connection (journal/cache-copies.md).
 
-The sender offers its token ids, and then sends the blocks that the receiver lacks. The receiver
-stores each chunk by itself and leases nothing in between, so no turn waits for a copy. A turn at
-either end stops the copy, and the next one resumes after its complete blocks.
+Each call has the cache's token ids and a chunk of its blocks. The response is the number of those
+tokens that the receiver then holds. The receiver stores each chunk by itself and leases nothing in
+between, so no turn waits for a copy. A turn at either end stops the copy, and the next one resumes
+after its complete blocks.
 """
 
 import logging
@@ -10,50 +11,66 @@ import sys
 
 import msgspec
 import numpy as np
+import xxhash
+from numpy.typing import NDArray
 
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
-from stickymoe.kv_cache.entry import count_blocks
+from stickymoe.kv_cache.entry import CacheEntry, TokenIds, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.transport.bulk import BulkService
 from stickymoe.transport.rpc.methods import ItemCallback, Method
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
 
 _CHUNK_BYTES = 2 << 20
+_CALL_TIMEOUT_S = 2.0
+_REFUSED = -1
 
 
-class _Prefix(msgspec.Struct, array_like=True):
-    """The first tokens of the sender's cache."""
+class _Chunk(msgspec.Struct, array_like=True):
+    """The payload is [layer, block, bytes] from index `first_block`, and may be empty."""
 
     key: str
     token_ids: bytes
+    first_block: int
+    is_standby: bool
     epoch: str
     layout_version: int = LAYOUT_VERSION
 
 
-class _Chunk(msgspec.Struct, array_like=True):
-    """`blocks` is [layer, block, bytes], and ends with the last token of `prefix`."""
-
-    prefix: _Prefix
-    blocks: memoryview
-    is_standby: bool
+class _PrefixQuery(msgspec.Struct, array_like=True):
+    key: str
+    token_count: int
+    digest: bytes
 
 
-_OFFER = Method("kv_cache.offer", _Prefix, int, is_bulk=True)
-_STORE = Method("kv_cache.store", _Chunk, bool, is_bulk=True)
-_REQUEST = Method("kv_cache.request", str, bool, is_bulk=True)
+_HAS_PREFIX = Method("kv_cache.has_prefix", _PrefixQuery, bool)
+# A stream without items, which has no timeout.
+_REQUEST = Method("kv_cache.request", str, bool)
+_CHUNK_DECODER = msgspec.msgpack.Decoder(_Chunk)
 
 
 class CacheTransfer:
-    """Both ends of a copy. Its calls are streams without items, which have no timeout."""
+    """Both ends of a copy."""
 
     def __init__(self, manager: KvCacheManager, transport: Transport) -> None:
         self._transport = transport
         self._manager = manager
-        transport.register_stream(_OFFER, self._count_held_tokens)
-        transport.register_stream(_STORE, self._store_chunk)
+        layer_count, _, block_bytes = manager.pool.shape
+        self._stride_bytes = layer_count * block_bytes
+        self._chunk_block_count = max(1, _CHUNK_BYTES // self._stride_bytes)
+        chunk_bytes = self._chunk_block_count * self._stride_bytes
+        self._bulk = BulkService(transport, "stickymoe-caches/1", chunk_bytes, self._receive_chunk)
+        transport.register(_HAS_PREFIX, self._has_prefix)
         transport.register_stream(_REQUEST, self._send_requested_cache)
+
+    async def start(self) -> None:
+        await self._bulk.start()
+
+    async def close(self) -> None:
+        await self._bulk.close()
 
     async def send_cache(
         self, peer: str, key: str, is_standby: bool = False, sufficient_count: int = sys.maxsize
@@ -63,8 +80,15 @@ class CacheTransfer:
         Return False if the copy is incomplete.
         """
         try:
-            await self._send_missing_blocks(peer, key, is_standby, sufficient_count)
-        except (ServiceError, OSError) as error:
+            if (entry := self._manager.get_entry(key)) is None or not len(entry.token_ids):
+                raise NotFoundError("this node has no cache of the key")
+            if sufficient_count < len(entry.token_ids):
+                digest = _hash_tokens(entry.token_ids[:sufficient_count])
+                query = _PrefixQuery(key, sufficient_count, digest)
+                if await self._transport.call(peer, _HAS_PREFIX, query, _CALL_TIMEOUT_S):
+                    return True
+            await self._send_missing_blocks(peer, key, entry, is_standby)
+        except (ServiceError, OSError, msgspec.DecodeError) as error:
             logger.debug("cache copy stopped", extra={"peer": peer, "error": str(error)})
             return False
         return True
@@ -72,65 +96,100 @@ class CacheTransfer:
     async def fetch_cache(self, peer: str, key: str) -> bool:
         """Like `send_cache`, from `peer` to this node."""
         try:
-            return await self._transport.call_stream(peer, _REQUEST, key, _ignore_item)
+            return await self._transport.call_stream(peer, _REQUEST, key, lambda _item: None)
         except ServiceError:
             return False
 
     async def _send_missing_blocks(
-        self, peer: str, key: str, is_standby: bool, sufficient_count: int
+        self, peer: str, key: str, entry: CacheEntry, is_standby: bool
     ) -> None:
-        manager = self._manager
-        if (entry := manager.get_entry(key)) is None or not len(entry.token_ids):
-            raise NotFoundError("this node has no cache of the key")
-        version, token_ids, epoch = entry.version, entry.token_ids, manager.epoch
-        offer = _Prefix(key, token_ids.tobytes(), epoch)
-        held_count = await self._transport.call_stream(peer, _OFFER, offer, _ignore_item)
-        if held_count >= min(len(token_ids), sufficient_count):
-            return
-        block_indices = range(held_count // BLOCK_SIZE, count_blocks(len(token_ids)))
-        step = max(1, _CHUNK_BYTES // manager.pool[:, 0].size)
+        """A mirror's first call has the blocks that it probably lacks. Any other's has none."""
+        manager, version, token_ids = self._manager, entry.version, entry.token_ids
+        chunk = _Chunk(key, token_ids.tobytes(), 0, is_standby, manager.epoch)
+        all_indices = range(count_blocks(len(token_ids)))
 
-        def check_source() -> None:
+        def is_source_unchanged() -> bool:
             is_current = manager.get_entry(key) is entry and entry.version == version
-            if not is_current or len(entry.token_ids) < len(token_ids):
-                raise NotFoundError("the cache changed during the copy")
+            return is_current and len(entry.token_ids) >= len(token_ids)
 
-        # One at a time: the fragments of concurrent calls alternate, so a short one would overtake.
-        for start in range(0, len(block_indices), step):
-            run = block_indices[start : start + step]
-            check_source()
-            blocks = await manager.read_blocks(entry, run, range(len(manager.pool)))
-            check_source()
-            prefix = _Prefix(key, token_ids[: run.stop * BLOCK_SIZE].tobytes(), epoch)
-            chunk = _Chunk(prefix, blocks.reshape(-1).data, is_standby)
-            if not await self._transport.call_stream(peer, _STORE, chunk, _ignore_item):
-                raise NotFoundError("the peer did not store a chunk")
+        async def send_chunk(run: range) -> int:
+            async with self._bulk.acquire_connection(peer) as connection:
+                blocks = self._reshape_blocks(connection.payload[: len(run) * self._stride_bytes])
+                if run and is_source_unchanged():
+                    await manager.export_blocks(entry, run, blocks)
+                if not is_source_unchanged():
+                    return _REFUSED
+                chunk.first_block = run.start
+                metadata = msgspec.msgpack.encode(chunk)
+                response, _ = await connection.exchange_messages(metadata, blocks.size)
+                return msgspec.msgpack.decode(response, type=int)
+
+        def select_run(held_count: int) -> range:
+            return all_indices[held_count // BLOCK_SIZE :][: self._chunk_block_count]
+
+        is_mirror = is_standby and self._is_sibling(peer)
+        held_count = await send_chunk(select_run(entry.mirrored_count) if is_mirror else range(0))
+        while 0 <= held_count < len(token_ids):
+            if is_mirror:
+                entry.mirrored_count = held_count
+            previous_count, held_count = held_count, await send_chunk(select_run(held_count))
+            if held_count <= previous_count:
+                held_count = _REFUSED
+        if held_count < 0:
+            raise NotFoundError("the cache changed during the copy, or the peer refused a chunk")
+        if is_mirror:
+            entry.mirrored_count = held_count
+
+    async def _receive_chunk(
+        self, peer: str, metadata: memoryview, payload: NDArray[np.uint8]
+    ) -> bytes:
+        try:
+            held_count = await self._store_chunk(peer, _CHUNK_DECODER.decode(metadata), payload)
+        except (NotFoundError, ValueError) as error:
+            logger.debug("cache chunk refused", extra={"peer": peer, "error": str(error)})
+            held_count = _REFUSED
+        return msgspec.msgpack.encode(held_count)
+
+    async def _store_chunk(self, peer: str, chunk: _Chunk, payload: NDArray[np.uint8]) -> int:
+        manager = self._manager
+        if chunk.layout_version != LAYOUT_VERSION:
+            raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {chunk.layout_version}")
+        if chunk.epoch != manager.epoch:
+            raise NotFoundError(f"cache epoch is {manager.epoch!r}, not {chunk.epoch!r}")
+        token_ids, blocks = np.frombuffer(chunk.token_ids, np.int32), self._reshape_blocks(payload)
+        end_block = chunk.first_block + blocks.shape[1]
+        if chunk.first_block < 0 or end_block > count_blocks(len(token_ids)):
+            raise ValueError(f"{len(token_ids)} tokens have no blocks up to index {end_block}")
+        entry = manager.get_entry(chunk.key)
+        held_count = entry.count_common_tokens(token_ids) if entry else 0
+        token_ids = token_ids[: end_block * BLOCK_SIZE]
+        if not chunk.first_block * BLOCK_SIZE <= held_count < len(token_ids):
+            return held_count
+        if not await manager.append_blocks(chunk.key, token_ids, blocks, chunk.is_standby):
+            return _REFUSED
+        if self._is_sibling(peer) and (entry := manager.get_entry(chunk.key)):
+            entry.mirrored_count = len(token_ids)
+        return len(token_ids)
+
+    async def _has_prefix(self, _peer: str, query: _PrefixQuery) -> bool:
+        entry = self._manager.get_entry(query.key)
+        if entry is None or _hash_tokens(entry.token_ids[: query.token_count]) != query.digest:
+            return False
+        self._manager.mark_used(query.key)  # Its dialogue has had a turn.
+        return True
 
     async def _send_requested_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
         return await self.send_cache(peer, key)
 
-    async def _count_held_tokens(self, _peer: str, prefix: _Prefix, _send: ItemCallback) -> int:
-        self._check_compatibility(prefix)
-        entry = self._manager.get_entry(prefix.key)
-        return entry.count_common_tokens(np.frombuffer(prefix.token_ids, np.int32)) if entry else 0
-
-    async def _store_chunk(self, _peer: str, chunk: _Chunk, _send: ItemCallback) -> bool:
+    def _reshape_blocks(self, payload: NDArray[np.uint8]) -> NDArray[np.uint8]:
+        """Raises ValueError unless `payload` has whole blocks."""
         layer_count, _, block_bytes = self._manager.pool.shape
-        if not chunk.blocks or len(chunk.blocks) % (layer_count * block_bytes):
-            raise NotFoundError(f"a chunk of {len(chunk.blocks)} bytes has no whole blocks")
-        blocks = np.frombuffer(chunk.blocks, np.uint8).reshape(layer_count, -1, block_bytes)
-        token_ids = np.frombuffer(chunk.prefix.token_ids, np.int32)
-        self._check_compatibility(chunk.prefix)
-        return await self._manager.append_blocks(
-            chunk.prefix.key, token_ids, blocks, chunk.is_standby
-        )
+        return payload.reshape(layer_count, len(payload) // self._stride_bytes, block_bytes)
 
-    def _check_compatibility(self, prefix: _Prefix) -> None:
-        if prefix.layout_version != LAYOUT_VERSION:
-            raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {prefix.layout_version}")
-        if prefix.epoch != self._manager.epoch:
-            raise NotFoundError(f"cache epoch is {self._manager.epoch!r}, not {prefix.epoch!r}")
+    def _is_sibling(self, peer: str) -> bool:
+        config = self._transport.config
+        return config.get_node(peer).site == config.address.site
 
 
-def _ignore_item(_item: object) -> None:
-    pass
+def _hash_tokens(token_ids: TokenIds) -> bytes:
+    return xxhash.xxh3_128_digest(token_ids.tobytes())

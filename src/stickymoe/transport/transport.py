@@ -32,6 +32,7 @@ from stickymoe.transport.rpc.outgoing import OutgoingConnection
 from stickymoe.transport.rpc.peer import Peer
 from stickymoe.transport.rpc.resolver import Resolver, create_listeners
 from stickymoe.transport.rpc.tls import create_tls_context
+from stickymoe.transport.sessions.endpoint import SessionEndpoint
 
 _HANDSHAKE_TIMEOUT_S = 5.0
 _CLOCK_REFRESH_INTERVAL_NS = 5_000_000_000
@@ -48,8 +49,9 @@ class Transport:
         self.config = node_config
         self._link_states = link_states or SharedLinkStates(node_config)
         self.resolver = Resolver(node.host for node in node_config.nodes)
+        self.sessions = SessionEndpoint(node_config, self.resolver)
         self.loop_delay = LoopDelay()
-        self._fingerprint = fingerprint
+        self.fingerprint = fingerprint
         self._client_tls_context = create_tls_context(node_config, is_server=False)
         self._handlers = Handlers()
         self._links: dict[str, SiteLink] = {}
@@ -68,7 +70,7 @@ class Transport:
         )
         listeners = self._create_listeners() if is_listening else []
         self._context = ConnectionContext(
-            self._fingerprint, PreciseTimer(), self.loop_delay, HandshakeLimiter(self.loop_delay)
+            self.fingerprint, PreciseTimer(), self.loop_delay, HandshakeLimiter(self.loop_delay)
         )
         self._server = Acceptor(listeners, _LISTEN_BACKLOG, serve_socket, self._context.tasks)
         self._is_running = True

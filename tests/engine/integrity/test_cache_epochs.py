@@ -42,11 +42,12 @@ async def test_a_new_epoch_ends_running_turns_and_keeps_none_of_their_kv(tmp_pat
 
 async def test_a_cache_is_not_copied_from_a_peer_in_another_epoch(tmp_path):
     async with start_engines(tmp_path) as (node, peer, _):
-        transfer, _ = (CacheTransfer(item.kv_cache, item.transport) for item in (node, peer))
+        transfers = [CacheTransfer(item.kv_cache, item.transport) for item in (node, peer)]
         await peer.generate(create_request("key", 300))
-        assert await transfer.fetch_cache(peer.name, "key")
-        node.engine.start_cache_epoch("next")
-        assert not await transfer.fetch_cache(peer.name, "key")
+        async with start_services(transfers) as (transfer, _):
+            assert await transfer.fetch_cache(peer.name, "key")
+            node.engine.start_cache_epoch("next")
+            assert not await transfer.fetch_cache(peer.name, "key")
         assert node.kv_cache.get_usage().cache_count == 0
 
 

@@ -11,7 +11,8 @@ import pytest
 
 from stickymoe.experts.wire import connector
 from stickymoe.experts.wire.frames import PROTOCOL_VERSIONS
-from stickymoe.experts.wire.handshake import Handshaker
+from stickymoe.transport.sessions import endpoint
+from stickymoe.transport.sessions.handshake import Handshaker
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.engines import assert_matches_reference, create_request, start_engines
 
@@ -66,8 +67,9 @@ async def test_a_handshake_selects_the_highest_common_version(tmp_path, versions
         handshakes = []
         for tcp_socket, item in zip((client, server), versions, strict=True):
             tcp_socket.setblocking(False)
-            handshaker = Handshaker(config, "model", item)
-            handshakes.append(handshaker.perform_handshake(tcp_socket, tcp_socket is server))
+            protocols = [b"stickymoe-experts/%d/model" % version for version in reversed(item)]
+            offered = protocols if tcp_socket is client else ()
+            handshakes.append(Handshaker(config, protocols).perform_handshake(tcp_socket, offered))
         for session, _ in await asyncio.gather(*handshakes):
             assert session.get_alpn_proto_negotiated() == b"stickymoe-experts/5/model"
 
@@ -130,7 +132,7 @@ async def test_a_node_without_link_emulation_ignores_a_peers_delivery_time(tmp_p
 
 async def test_connections_without_a_certificate_cannot_lock_out_a_member(tmp_path, monkeypatch):
     monkeypatch.setattr(connector, "CHANNEL_COUNT", connector.OUTBOUND_CHANNEL_COUNT + 4)
-    monkeypatch.setattr(connector, "_MAX_PENDING_HANDSHAKES", 4)
+    monkeypatch.setattr(endpoint, "_MAX_PENDING_HANDSHAKES", 4)
     async with start_engines(tmp_path) as (member, node, _), contextlib.AsyncExitStack() as stack:
         address = node.transport.config.address
         for _ in range(8):

@@ -5,40 +5,15 @@ Python performs the handshake (`connector.py`) and lends the OpenSSL session to 
 function runs inside it. A frame is a `FrameHeader` and a payload, padded to a multiple of 8 bytes.
 """
 
-import importlib
-from collections.abc import Callable
-
-import llvmlite.binding
 import numpy as np
-from OpenSSL import SSL
 
 from stickymoe.native.atomic import acquire_lock, release_lock
 from stickymoe.native.compiler import kernel
-from stickymoe.native.libc import copy_elements, declare_function
+from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer, cast_pointer
 from stickymoe.native.struct import Struct
 from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
-
-# The OpenSSL build that pyOpenSSL uses. Only this module exposes the addresses of its functions.
-_openssl = importlib.import_module("cryptography.hazmat.bindings._rust")._openssl
-_SSL_ERROR_WANT_READ = _openssl.lib.SSL_ERROR_WANT_READ
-_SSL_ERROR_WANT_WRITE = _openssl.lib.SSL_ERROR_WANT_WRITE
-
-
-def _declare_openssl_function(name: str) -> Callable[..., int]:
-    address = int(_openssl.ffi.cast("uintptr_t", _openssl.ffi.addressof(_openssl.lib, name)))
-    llvmlite.binding.add_symbol(f"stickymoe_{name}", address)
-    return declare_function(f"stickymoe_{name}")
-
-
-_ssl_read = _declare_openssl_function("SSL_read")
-_ssl_write = _declare_openssl_function("SSL_write")
-_ssl_get_error = _declare_openssl_function("SSL_get_error")
-_clear_openssl_errors = _declare_openssl_function("ERR_clear_error")
-
-
-def get_session_address(connection: SSL.Connection) -> int:
-    return int(_openssl.ffi.cast("uintptr_t", connection._ssl))
+from stickymoe.transport.sessions.openssl import transfer_session_bytes
 
 
 class FrameHeader(Struct):
@@ -136,20 +111,7 @@ def append_frame(channel: Channel, frame: FrameHeader, now_ns: int) -> None:
 @kernel
 def transfer_bytes(channel: Channel, data: Pointer[np.uint8], limit: int, is_send: bool) -> int:
     """Send or receive until the socket would block. Return the byte count, or -1 on failure."""
-    session = channel.session_address
-    byte_count = 0
     acquire_lock(channel.session_lock)
-    while byte_count < limit:
-        if is_send:
-            result = _ssl_write(session, data + byte_count, limit - byte_count)
-        else:
-            result = _ssl_read(session, data + byte_count, limit - byte_count)
-        if result <= 0:
-            error = _ssl_get_error(session, result)
-            if error != _SSL_ERROR_WANT_READ and error != _SSL_ERROR_WANT_WRITE:
-                _clear_openssl_errors()
-                byte_count = -1
-            break
-        byte_count += result
+    byte_count = transfer_session_bytes(channel.session_address, data, limit, is_send)
     release_lock(channel.session_lock)
     return byte_count

@@ -1,35 +1,30 @@
 """Accepts, dials and redials expert connections, and attaches each one to a `Channel`."""
 
 import asyncio
-import contextlib
 import logging
 import socket
 import sys
 from collections import Counter
 from dataclasses import dataclass, field
-from functools import partial
 
 import numpy as np
 from OpenSSL import SSL
 
-from stickymoe.config.node_config import NodeAddress, NodeConfig
+from stickymoe.config.node_config import NodeConfig
 from stickymoe.experts.exchange.allocation import CHANNEL_COUNT, OUTBOUND_CHANNEL_COUNT
-from stickymoe.experts.exchange.channel import ByteQueue, Channel, get_session_address
+from stickymoe.experts.exchange.channel import ByteQueue, Channel
 from stickymoe.experts.exchange.state import PEER_SLOT_COUNT, Exchange
-from stickymoe.experts.wire.handshake import Handshaker
+from stickymoe.experts.wire.frames import PROTOCOL_VERSIONS
 from stickymoe.experts.wire.sockets import attach_channel, detach_channel
 from stickymoe.native.atomic import create_lock
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.emulation.link_emulator import LinkState
-from stickymoe.transport.rpc.acceptor import Acceptor
-from stickymoe.transport.rpc.resolver import create_listeners, get_address_family
+from stickymoe.transport.sessions.endpoint import HANDSHAKE_TIMEOUT_S, Session, SessionService
+from stickymoe.transport.sessions.openssl import get_session_address
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
 
-_HANDSHAKE_TIMEOUT_S = 5.0
-_MAX_PENDING_HANDSHAKES = 1024
-_LISTEN_BACKLOG = 128
 _MAINTENANCE_INTERVAL_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
 _MAX_REDIAL_DELAY_S = 1.0
@@ -71,24 +66,22 @@ class Connector:
         self._config = config
         self._exchange = exchange
         self._transport = transport
-        self._handshaker = Handshaker(config, fingerprint)
         self._free_inbound_indices = list(range(OUTBOUND_CHANNEL_COUNT, CHANNEL_COUNT))
         self._attachments: dict[int, _Attachment] = {}
-        self._handshake_timeouts: dict[socket.socket, asyncio.Timeout] = {}
         self._tasks = TaskSet()
-        self._acceptor: Acceptor | None = None
+        protocols = [
+            f"stickymoe-experts/{version}/{fingerprint}".encode()
+            for version in reversed(PROTOCOL_VERSIONS)
+        ]
+        self._service = SessionService(protocols, self._serve_channel, self._tasks)
 
     def start(self) -> None:
-        address = self._config.address
-        listeners = create_listeners(address.host, address.expert_port)
-        self._acceptor = Acceptor(listeners, _LISTEN_BACKLOG, self._serve_channel, self._tasks)
+        self._transport.sessions.add_service(self._service)
         self._tasks.spawn_essential_task(self._maintain_channels())
         self._transport.subscribe_incoming_close(self._close_inbound_channels)
 
     async def close(self) -> None:
-        if self._acceptor is not None:
-            self._acceptor.close()
-        await self._tasks.cancel_tasks()
+        await self._transport.sessions.remove_service(self._service)
 
     def connect(self, node_name: str, peer_index: int) -> list[asyncio.Task[None]]:
         """Keep the peer's channels connected to `node_name` until the tasks are cancelled."""
@@ -109,32 +102,12 @@ class Connector:
             channel.sent_bytes = channel.received_bytes = 0
         return sent_bytes | received_bytes
 
-    async def _authenticate_peer(self, tcp_socket: socket.socket) -> tuple[SSL.Connection, str]:
-        """End the oldest handshake if too many are pending, so that idle ones block no member."""
-        timeouts = self._handshake_timeouts
-        if len(timeouts) >= _MAX_PENDING_HANDSHAKES:
-            oldest_timeout = timeouts.pop(next(iter(timeouts)))
-            if not oldest_timeout.expired():
-                oldest_timeout.reschedule(0)
-        try:
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S) as timeout:
-                timeouts[tcp_socket] = timeout
-                return await self._handshaker.perform_handshake(tcp_socket, True)
-        finally:
-            timeouts.pop(tcp_socket, None)
-
-    async def _serve_channel(self, tcp_socket: socket.socket) -> None:
-        channel_index = None
-        try:
-            session, node_name = await self._authenticate_peer(tcp_socket)
-            if self._free_inbound_indices:
-                channel_index = self._free_inbound_indices.pop()
-                await self._attach_session(session, node_name, channel_index)
-        except (OSError, KeyError) as error:
-            logger.info("expert connection refused", extra={"error": repr(error)})
-        finally:
-            tcp_socket.close()
-            if channel_index is not None:
+    async def _serve_channel(self, session: Session) -> None:
+        if self._free_inbound_indices:
+            channel_index = self._free_inbound_indices.pop()
+            try:
+                await self._attach_session(session.tls, session.peer_name, channel_index)
+            finally:
                 self._free_inbound_indices.append(channel_index)
 
     async def _redial_channel(self, node_name: str, channel_index: int) -> None:
@@ -149,33 +122,15 @@ class Connector:
             await asyncio.sleep(delay_s)
 
     async def _dial_channel(self, node_name: str, channel_index: int) -> None:
-        node = self._config.get_node(node_name)
-        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-            tcp_socket, session = await self._transport.resolver.connect_to_host(
-                node.host, partial(self._open_session, node)
-            )
-        with tcp_socket:
-            await self._attach_session(session, node_name, channel_index)
-
-    async def _open_session(
-        self, node: NodeAddress, ip_address: str
-    ) -> tuple[socket.socket, SSL.Connection]:
-        with contextlib.ExitStack() as stack:
-            tcp_socket = stack.enter_context(socket.socket(get_address_family(ip_address)))
-            tcp_socket.setblocking(False)
-            loop = asyncio.get_running_loop()
-            await loop.sock_connect(tcp_socket, (ip_address, node.expert_port))
-            session, peer_name = await self._handshaker.perform_handshake(tcp_socket, False)
-            if peer_name != node.name:
-                raise ConnectionError(f"expected a certificate for {node.name}, got {peer_name}")
-            stack.pop_all()
-        return tcp_socket, session
+        session = await self._transport.sessions.open_session(node_name, self._service)
+        with session.tcp_socket:
+            await self._attach_session(session.tls, node_name, channel_index)
 
     async def _attach_session(self, session: SSL.Connection, node_name: str, index: int) -> None:
         """Let the workers use `session` until it fails. On return they no longer touch it."""
         node = self._config.get_node(node_name)
         link = self._transport.get_link_state(node.site)
-        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             while link.is_emulated and self._transport.get_clock_offset_ns(node_name) is None:
                 await asyncio.sleep(_MIN_REDIAL_DELAY_S)
         exchange = self._exchange

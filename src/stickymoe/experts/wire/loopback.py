@@ -11,13 +11,14 @@ from OpenSSL import SSL
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.experts.exchange.allocation import PoolSizes, create_exchange
-from stickymoe.experts.exchange.channel import ByteQueue, Channel, get_session_address
+from stickymoe.experts.exchange.channel import ByteQueue, Channel
 from stickymoe.experts.exchange.state import LOCAL_PEER, WAKEUP_KEY, Exchange
 from stickymoe.experts.wire.sockets import attach_channel
 from stickymoe.kernels.structs import Decoder
 from stickymoe.native.atomic import create_lock
 from stickymoe.native.poller import create_poller, register_reader
 from stickymoe.transport.emulation.link_emulator import LinkState
+from stickymoe.transport.sessions.openssl import get_session_address
 
 PEER_INDICES = (1, 2)
 
