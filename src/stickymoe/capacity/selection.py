@@ -24,6 +24,8 @@ CACHE_FRACTION_LIMIT = 0.8
 LOCAL_LOAD_LIMIT = 1.05
 # A candidate's weight falls by a factor of e per this round-trip time from the entry node.
 RTT_SCALE_MS = 3.0
+# With large experts, a candidate's weight falls with this power of its time per token.
+STREAM_GAP_EXPONENT = 8
 # A node with less than this, and half of its memory free, keeps its own clients' dialogues.
 LIGHT_COMMITTED_TOKENS_PER_CORE = 250_000
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.
@@ -52,6 +54,8 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     has_expert_coverage: bool = True
     is_overloaded: bool = False
     is_draining: bool = False
+    stream_gap_s: float = 0.0
+    """The time per token that a new dialogue would get. 0 for a model with small experts."""
 
     @property
     def eligibility(self) -> tuple[bool, bool, bool]:
@@ -64,6 +68,7 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
             (self.committed_tokens_per_core, previous.committed_tokens_per_core),
             (self.saturation, previous.saturation),
             (self.mean_saturation, previous.mean_saturation),
+            (self.stream_gap_s, previous.stream_gap_s),
         )
         return (self.eligibility, self.is_overloaded) != (
             previous.eligibility,
@@ -91,6 +96,8 @@ def select_new_home(
     reports fill all candidates at the same relative rate.
     """
     reports = _filter_eligible(reports)
+    if all(report.stream_gap_s for report in reports.values()):
+        return _select_fastest_stream(key, reports, get_rtt_ms)
     loads = compute_relative_loads(reports)
     if entry_node in reports and (
         _is_lightly_loaded(reports[entry_node]) or loads[entry_node] <= 1
@@ -189,6 +196,16 @@ def _filter_eligible(reports: Reports) -> Reports:
     if fmean([report.mean_saturation for report in preferred.values()]) < 1:
         return preferred
     return {node: report for node, report in reports.items() if report.eligibility[:2] == best[:2]}
+
+
+def _select_fastest_stream(key: str, reports: Reports, get_rtt_ms: Callable[[str], float]) -> str:
+    """Drafts hide no wait of a large model, so homes with all its experts are much faster."""
+    log_weights = {
+        node: math.log(report.core_count / report.stream_gap_s**STREAM_GAP_EXPONENT)
+        - get_rtt_ms(node) / RTT_SCALE_MS
+        for node, report in reports.items()
+    }
+    return _select_by_rendezvous(key, log_weights)
 
 
 def _is_lightly_loaded(report: LoadReport) -> bool:

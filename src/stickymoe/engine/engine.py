@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 
 from stickymoe.capacity.interface import SAMPLE_INTERVAL_S, Sample
+from stickymoe.capacity.stream_model import StreamModel
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.engine.executor import Executor
 from stickymoe.engine.generation import EngineGeneration, EngineParts
@@ -21,7 +22,7 @@ from stickymoe.engine.interface import (
     TokenCallback,
 )
 from stickymoe.engine.load_control.batching_policy import choose_batching, compute_headroom
-from stickymoe.engine.load_control.costs import TurnCosts, estimate_costs
+from stickymoe.engine.load_control.costs import TurnCosts, estimate_costs, estimate_stream_model
 from stickymoe.engine.load_control.load_monitor import LoadMonitor
 from stickymoe.engine.load_control.prefill_planning import PrefillClass, PrefillPlanner
 from stickymoe.engine.load_control.prefill_split import PrefillNode
@@ -41,6 +42,7 @@ from stickymoe.engine.watchdog import (
 )
 from stickymoe.errors import BusyError, UnavailableError
 from stickymoe.experts.dispatcher import ExpertDispatcher
+from stickymoe.experts.exchange.allocation import LARGE_EXPERT_BYTES
 from stickymoe.kernels.packed_model import PackedModel
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.placement.planning.forecast import Forecast
@@ -204,6 +206,7 @@ class Engine:
             kv_fraction=self._kv_cache.get_leased_fraction(),
             queued_count=self._admission.queue.queued_count,
             is_hung=self._is_hung,
+            stream_model=self._estimate_stream_model(),
         )
 
     def count_waiting_sequences(self) -> int:
@@ -222,6 +225,12 @@ class Engine:
         forecast = self._get_forecast()
         expert_wait_s = max(forecast.prefill_s if forecast else 0.0, self._monitor.expert_wait_s)
         return PrefillNode(self._node_name, self._monitor.prefill_speed, expert_wait_s)
+
+    def _estimate_stream_model(self) -> StreamModel | None:
+        forecast, config = self._get_forecast(), self._model_config
+        if forecast is None or config.expert_bytes < LARGE_EXPERT_BYTES:
+            return None
+        return estimate_stream_model(config, len(self._workers), forecast.cohort_token_gap_s)
 
     def _get_sample(self) -> Sample:
         forecast = self._get_forecast()

@@ -9,6 +9,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from stickymoe.capacity.stream_model import StreamModel
 from stickymoe.errors import ContextLengthExceededError, InvalidRequestError
 from stickymoe.kv_cache.shared_prefix import SharedPrefix, hash_prefix
 from stickymoe.model.sampling import SamplingParams
@@ -130,6 +131,8 @@ class EngineLoad:
     """Of `running_count`, the turns that wait for prefill time or KV blocks."""
     is_hung: bool = False
     """A worker thread has stopped. The engine runs no turn until it continues."""
+    stream_model: StreamModel | None = None
+    """Only for a model with large experts."""
 
 
 class Generation(Protocol):

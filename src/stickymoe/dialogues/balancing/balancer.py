@@ -46,6 +46,7 @@ class HomeBalancer:
         self._get_forecast = get_forecast
         self._get_placement = get_placement
         self._saturation = self._mean_saturation = selection.MIN_SATURATION
+        self._mean_token_gap_s = 0.0
         self._is_draining = False
         self._first_branches = LruCache[str](_FIRST_BRANCH_CAPACITY)
         self._sites_by_node = {
@@ -64,11 +65,14 @@ class HomeBalancer:
         self._membership.publish(LOAD_TOPIC, self.report)
         for poll_index in itertools.count():
             load = self._engine.get_load()
-            utilization = max(load.decode_utilization, load.event_loop_utilization)
+            # With large experts, even a single stream occupies every worker.
+            worker_utilization = 0.0 if load.stream_model else load.decode_utilization
+            utilization = max(worker_utilization, load.event_loop_utilization)
             self._saturation = selection.compute_saturation(load.token_gap_s, utilization)
             # Starts as a running mean, or a restarted node would look idle at first.
             weight = max(1 / (poll_index + 1), POLL_INTERVAL_S / SATURATION_TIME_CONSTANT_S)
             self._mean_saturation += weight * (self._saturation - self._mean_saturation)
+            self._mean_token_gap_s += weight * (load.token_gap_s - self._mean_token_gap_s)
             self.committed_load.remove_expired()
             report = self._create_report()
             if poll_index % POLLS_PER_REPORT == 0 or report.eligibility != self.report.eligibility:
@@ -229,17 +233,23 @@ class HomeBalancer:
         forecast, load = self._get_forecast(), self._engine.get_load()
         kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
         committed_tokens = self.committed_load.committed_tokens
+        cache_fraction, stream_gap_s = kv_mib / (site.kv_memory_mib + site.kv_disk_mib), 0.0
+        if load.stream_model:
+            totals = self.committed_load.dialogue_count, self.committed_load.context_tokens
+            stream_gap_s = load.stream_model.forecast_token_gap_s(*totals, cache_fraction)
+            stream_gap_s = max(stream_gap_s, self._mean_token_gap_s)
         return LoadReport(
             core_count=site.cores_per_node,
             committed_tokens_per_core=committed_tokens / site.cores_per_node,
             saturation=self._saturation,
             mean_saturation=self._mean_saturation,
             memory_fraction=kv_mib / site.kv_memory_mib,
-            cache_fraction=kv_mib / (site.kv_memory_mib + site.kv_disk_mib),
+            cache_fraction=cache_fraction,
             meets_slo=is_preferred_home(forecast),
             has_expert_coverage=forecast is not None and not load.is_hung,
             is_overloaded=load.is_overloaded,
             is_draining=self._is_draining,
+            stream_gap_s=stream_gap_s,
         )
 
     def _publish_report(self, report: LoadReport) -> None:

@@ -1,5 +1,6 @@
 """Forecasts the compute time of a turn from the model's dimensions."""
 
+from stickymoe.capacity.stream_model import StreamModel
 from stickymoe.engine.step_loop.state import CostModel
 from stickymoe.model.config import GEMM_MACS_PER_NS, ModelConfig
 
@@ -27,6 +28,18 @@ def estimate_draft_row_s(config: ModelConfig) -> tuple[float, float]:
     costs, scale = estimate_costs(config), config.num_layers / 1e9
     expert_ns = config.num_experts_per_tok * config.expert_bytes / _MEMORY_BYTES_PER_NS
     return (2 * costs.dense_row_ns + expert_ns) * scale, costs.prefill_position_ns * scale
+
+
+def estimate_stream_model(config: ModelConfig, core_count: int, wait_s: float) -> StreamModel:
+    """`wait_s` is a cohort's wait for remote experts in one pass."""
+    costs = TurnCosts(config)
+    weight_bytes = config.num_layers * config.num_experts * config.expert_bytes
+    token_s = costs.estimate_decode_token_s(0)
+    return StreamModel(
+        fixed_pass_s=wait_s + weight_bytes / _MEMORY_BYTES_PER_NS / 1e9 / core_count,
+        token_s=token_s / core_count,
+        position_s=(costs.estimate_decode_token_s(1) - token_s) / core_count,
+    )
 
 
 class TurnCosts:
