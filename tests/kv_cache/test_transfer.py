@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from stickymoe.kv_cache.transfer import CacheTransfer
+from stickymoe.transport.bulk import BulkConnection
 from tests.support.configs import create_topology
 from tests.support.kv_caches import (
     SMALL_BLOCK_BYTES,
@@ -13,6 +14,7 @@ from tests.support.kv_caches import (
     create_manager,
     create_tokens,
     evict_from_memory,
+    hold_jobs,
     hold_writes,
     run_turn,
     wait_for_writes,
@@ -21,7 +23,7 @@ from tests.support.transports import start_services, start_transports
 from tests.support.waiting import wait_until
 
 TOKEN_IDS = create_tokens(10_000)
-SOURCE, TARGET = "edge-1-0", "edge-2-0"
+SOURCE, SIBLING, TARGET = "edge-1-0", "edge-1-1", "edge-2-0"
 SLOW_LINK = {"rtt_ms": 100, "bandwidth_mbps": 8}
 
 
@@ -31,10 +33,10 @@ def single_block_chunks(monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def start_pair(root, link_fields=None, config=SMALL_CONFIG, transfer_index=0):
+async def start_pair(root, link_fields=None, config=SMALL_CONFIG, transfer_index=0, node_count=1):
     """Yield one end's transfer, the source with 9,000 tokens of "a", and the target."""
     managers = [create_manager(root / name, 40, 100, config) for name in ("source", "target")]
-    topology = create_topology(link_fields=link_fields)
+    topology = create_topology(3, {"node_count": node_count}, link_fields)
     async with (
         start_services(managers),
         start_transports(root, topology) as transports,
@@ -214,3 +216,37 @@ async def test_a_standby_copy_displaces_only_inactive_caches(tmp_path, idle_s, i
         assert await transfer.send_cache(TARGET, "a", is_standby=True) == is_copied
         assert bool(target.count_tokens("b")) != is_copied and target.count_tokens("c")
         assert target.get_usage().disk_used_bytes <= target.get_usage().disk_bytes
+
+
+async def test_a_mirror_takes_one_call_per_turn_and_knows_the_history(tmp_path, monkeypatch):
+    calls, exchange_messages = [], BulkConnection.exchange_messages
+
+    async def count_calls(connection, metadata, *arguments):
+        calls.extend([metadata] * (len(metadata or b"") > 100))
+        return await exchange_messages(connection, metadata, *arguments)
+
+    monkeypatch.setattr(BulkConnection, "exchange_messages", count_calls)
+    monkeypatch.setattr("stickymoe.kv_cache.transfer._CHUNK_BYTES", 40 * SMALL_BLOCK_BYTES)
+    async with start_pair(tmp_path, node_count=2) as (transfer, source, target):
+        for turn_count, token_count in enumerate((9000, 9300, 9310), 1):
+            await run_turn(source, "a", TOKEN_IDS[:token_count])
+            source.set_history("a", turn_count, TOKEN_IDS[: token_count + 2])
+            assert await transfer.send_cache(SIBLING, "a", is_standby=True)
+            assert np.array_equal(target.get_history("a", turn_count), TOKEN_IDS[: token_count + 2])
+            assert len(calls) == turn_count and target.get_history("a", turn_count + 1) is None
+        assert target.get_usage().received_bytes == (36 + 2 + 1) * SMALL_BLOCK_BYTES
+        target.drop("a")
+        await run_turn(source, "a", TOKEN_IDS[:9600])
+        assert await transfer.send_cache(SIBLING, "a", is_standby=True)
+        assert await run_turn(target, "a", TOKEN_IDS) == 9600
+
+
+async def test_blocks_that_are_reused_during_their_export_never_reach_the_peer(tmp_path):
+    async with start_pair(tmp_path) as (transfer, source, target):
+        await wait_for_writes(source)
+        with hold_jobs(source._reader._background_queue) as jobs:
+            copy = asyncio.create_task(transfer.send_cache(TARGET, "a"))
+            await wait_until(lambda: jobs)
+            await evict_from_memory(source)
+        assert await copy
+        assert await run_turn(target, "a", TOKEN_IDS) == 9000

@@ -89,13 +89,14 @@ class FakeCopier:
     def _copy_cache(self, source, target, key):
         if has_cache := source.is_running and key in source.engine.caches:
             target.engine.caches[key] = list(source.engine.caches[key])
+            target.caches.histories[key] = source.caches.histories.get(key)
         return has_cache
 
 
 class FakeLocalCaches:
     def __init__(self, engine):
         self.standby_keys = engine.standby_keys
-        self.idle_times_s = {}
+        self.idle_times_s, self.histories = {}, {}
         self._engine = engine
 
     def subscribe_keys(self, on_added, on_removed):
@@ -115,6 +116,12 @@ class FakeLocalCaches:
 
     def mark_used(self, key, idle_s=0.0):
         self.idle_times_s[key] = idle_s
+
+    def set_history(self, key, turn_count, history_ids):
+        self.histories[key] = {turn_count: history_ids}
+
+    def get_history(self, key, turn_count):
+        return ((self.count_tokens(key) and self.histories.get(key)) or {}).get(turn_count)
 
     def set_standby(self, key, is_standby):
         (self.standby_keys.add if is_standby else self.standby_keys.discard)(key)

@@ -100,7 +100,7 @@ class DialogueLayer:
         self.shedder = TurnShedder(config.name, self.get_condition)
         membership.subscribe_liveness(lambda *_: self.shedder.shed_turns_if_slow())
         self._hints = HomeHints(transport)
-        mirror_switch = MirrorSwitch(self.home, standby, transport)
+        mirror_switch = MirrorSwitch(self.home, caches, transport)
         self.finder = finder = RunningTurnFinder(self.home, transport, membership)
         self._resolver = HomeResolver(transport, self.home, self.balancer, self._hints, turn_log)
         self._turn_server = TurnServer(

@@ -1,6 +1,7 @@
 """The state of one dialogue's cache."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,6 +33,17 @@ class SpillFile:
     checksums: Checksums = field(default_factory=lambda: np.empty((0, 0), np.uint64))
 
 
+class HistoryTail(NamedTuple):
+    """The history of `turn_count` turns is a cache's first `cached_count` tokens, and `token_ids`.
+
+    It lets a mirror start a turn before it has read the log, which must then confirm it.
+    """
+
+    turn_count: int
+    cached_count: int
+    token_ids: list[int]
+
+
 @dataclass(eq=False, slots=True)
 class CacheEntry:
     """Memory and disk each hold a prefix of `token_ids`, and at least one of them holds all.
@@ -52,6 +64,7 @@ class CacheEntry:
     """A copy of another home's cache. It leaves memory once it is saved, and is discarded early."""
     mirrored_count: int = 0
     """So many tokens were in a sibling's copy after the last transfer. It is only a hint."""
+    history_tail: HistoryTail | None = None
 
     @property
     def saved_token_count(self) -> int:
@@ -71,6 +84,18 @@ class CacheEntry:
     def count_reusable_tokens(self, prompt_token_ids: TokenIds) -> int:
         """Return the length of the common prefix, which leaves one prompt token to compute."""
         return self.count_common_tokens(prompt_token_ids[:-1])
+
+    def set_history(self, turn_count: int, history_ids: TokenIds) -> None:
+        cached_count = self.count_common_tokens(history_ids)
+        if len(history_ids) - cached_count < BLOCK_SIZE:
+            tail_ids = history_ids[cached_count:].tolist()
+            self.history_tail = HistoryTail(turn_count, cached_count, tail_ids)
+
+    def get_history(self, turn_count: int) -> TokenIds | None:
+        tail = self.history_tail
+        if tail is None or tail.turn_count != turn_count or tail.cached_count > len(self.token_ids):
+            return None
+        return np.append(self.token_ids[: tail.cached_count], np.array(tail.token_ids, np.int32))
 
     def truncate_tokens(self, token_count: int) -> None:
         self.token_ids = self.token_ids[:token_count]

@@ -141,6 +141,16 @@ class KvCacheManager:
         if entry := self.get_entry(key):
             entry.last_used_s = time.monotonic() - idle_s
 
+    def set_history(self, key: str, turn_count: int, history_ids: TokenIds) -> None:
+        """Record the tokens that precede the next turn. Copies of the cache take them along."""
+        if entry := self.get_entry(key):
+            entry.set_history(turn_count, history_ids)
+
+    def get_history(self, key: str, turn_count: int) -> TokenIds | None:
+        """Return the recorded history if the cache has nearly all of it. It may be wrong."""
+        entry = self.get_entry(key)
+        return entry.get_history(turn_count) if entry else None
+
     def set_standby(self, key: str, is_standby: bool) -> None:
         self._index.set_standby(key, is_standby)
 

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
-from stickymoe.kv_cache.entry import CacheEntry, TokenIds, count_blocks
+from stickymoe.kv_cache.entry import CacheEntry, HistoryTail, TokenIds, count_blocks
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.transport.bulk import BulkService
 from stickymoe.transport.rpc.methods import ItemCallback, Method
@@ -37,6 +37,7 @@ class _Chunk(msgspec.Struct, array_like=True):
     first_block: int
     is_standby: bool
     epoch: str
+    history_tail: HistoryTail | None
     layout_version: int = LAYOUT_VERSION
 
 
@@ -105,7 +106,7 @@ class CacheTransfer:
     ) -> None:
         """A mirror's first call has the blocks that it probably lacks. Any other's has none."""
         manager, version, token_ids = self._manager, entry.version, entry.token_ids
-        chunk = _Chunk(key, token_ids.tobytes(), 0, is_standby, manager.epoch)
+        chunk = _Chunk(key, token_ids.tobytes(), 0, is_standby, manager.epoch, entry.history_tail)
         all_indices = range(count_blocks(len(token_ids)))
 
         def is_source_unchanged() -> bool:
@@ -162,14 +163,15 @@ class CacheTransfer:
             raise ValueError(f"{len(token_ids)} tokens have no blocks up to index {end_block}")
         entry = manager.get_entry(chunk.key)
         held_count = entry.count_common_tokens(token_ids) if entry else 0
-        token_ids = token_ids[: end_block * BLOCK_SIZE]
-        if not chunk.first_block * BLOCK_SIZE <= held_count < len(token_ids):
-            return held_count
-        if not await manager.append_blocks(chunk.key, token_ids, blocks, chunk.is_standby):
-            return _REFUSED
-        if self._is_sibling(peer) and (entry := manager.get_entry(chunk.key)):
-            entry.mirrored_count = len(token_ids)
-        return len(token_ids)
+        stored_ids = token_ids[: end_block * BLOCK_SIZE]
+        if chunk.first_block * BLOCK_SIZE <= held_count < len(stored_ids):
+            if not await manager.append_blocks(chunk.key, stored_ids, blocks, chunk.is_standby):
+                return _REFUSED
+            held_count = len(stored_ids)
+        if held_count == len(token_ids) and (entry := manager.get_entry(chunk.key)):
+            entry.history_tail = chunk.history_tail
+            entry.mirrored_count = held_count if self._is_sibling(peer) else 0
+        return held_count
 
     async def _has_prefix(self, _peer: str, query: _PrefixQuery) -> bool:
         entry = self._manager.get_entry(query.key)

@@ -7,6 +7,7 @@ import random
 import pytest
 
 from stickymoe.errors import BusyError
+from stickymoe.turn_log.service import DialogueLog
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster, set_token_gap, verify_history
 from tests.support.waiting import wait_until
@@ -74,7 +75,34 @@ async def test_a_duplicate_joins_its_turn_at_a_home_that_has_become_slow(cluster
     await duplicate.wait_for_tokens(3)
     home.engine.token_limit = math.inf
     assert (await original).reply == (await duplicate).reply
-    assert count_requests(home, mirror) == [2, 0]
+    assert (await duplicate).home == home.site and count_requests(home) == [2]
+    assert not mirror.dialogues.home.is_home_of(KEY) and mirror.caches.list_standby_keys() == [KEY]
+
+
+async def test_a_mirror_starts_before_its_log_read_and_streams_after_it(cluster, monkeypatch):
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    await set_token_gap(cluster, home, 0.1)
+    read_event, read_log = asyncio.Event(), DialogueLog.read
+
+    async def read_after_event(view):
+        await read_event.wait()
+        return await read_log(view)
+
+    monkeypatch.setattr(DialogueLog, "read", read_after_event)
+    turn = other.put_turn("a", 1)
+    await wait_until(lambda: mirror.engine.requests)
+    assert turn.token_count == 0
+    read_event.set()
+    assert (await turn).usage.cached_tokens > 1000 and count_requests(home, mirror) == [1, 1]
+
+
+async def test_a_mirror_with_a_wrong_history_leaves_the_turn_to_the_home(cluster):
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    mirror.caches.histories[KEY] = {1: mirror.caches.get_history(KEY, 1)[:-1]}
+    await set_token_gap(cluster, home, 0.1)
+    await other.put_turn("a", 1)
+    assert count_requests(home, mirror) == [2, 1]
+    await verify_history(other, "a", 2)
 
 
 async def test_a_crashed_homes_dialogue_resumes_at_its_mirror(cluster):

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from stickymoe.config.node_config import NodeConfig
+from stickymoe.model.arrays import Int32Array
 from stickymoe.model.config import ModelConfig
 
 # A nominal rate of one core. The two estimates usually differ by an order of magnitude.
@@ -26,6 +27,10 @@ class LocalCaches(Protocol):
     def list_standby_keys(self) -> list[str]: ...
 
     def mark_used(self, key: str, idle_s: float = 0.0) -> None: ...
+
+    def set_history(self, key: str, turn_count: int, history_ids: Int32Array) -> None: ...
+
+    def get_history(self, key: str, turn_count: int) -> Int32Array | None: ...
 
     def set_standby(self, key: str, is_standby: bool) -> None: ...
 

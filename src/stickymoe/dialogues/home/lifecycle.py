@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -67,6 +69,14 @@ SOURCE_CHECK_INTERVAL_S = 10.0
 DELETED_DIALOGUE = "the dialogue was deleted"
 
 
+class PresumedHistory(NamedTuple):
+    """Lets a mirror start a turn's prefill before it has a view of the log."""
+
+    token_ids: Int32Array
+    confirm: Callable[[DialogueLog], Awaitable[bool]]
+    """Reads the view, and returns whether this node may replace `TurnCall.replaced_home`."""
+
+
 @dataclass(slots=True)
 class _Request:
     call: TurnCall
@@ -74,6 +84,7 @@ class _Request:
     arrival_ns: int
     prompt_ids: Int32Array
     match: HistoryMatch
+    presumed_history: PresumedHistory | None
     prefix: PrefixExtent | None = None
 
 
@@ -139,7 +150,7 @@ class Home:
         return self._views.get(key) or self._turn_log.open_dialogue(key)
 
     async def run_turn(
-        self, call: TurnCall, sink: EventSink | None, view: DialogueLog | None = None
+        self, call: TurnCall, sink: EventSink | None, history: PresumedHistory | None = None
     ) -> TurnOutcome:
         """Run, join or replay the turn, or redirect the caller. Raises ServiceError."""
         arrival_ns = time.monotonic_ns()
@@ -156,8 +167,8 @@ class Home:
             match = await self._matcher.match_history(call, len(prompt_ids), may_redirect)
         if isinstance(match, Redirect):
             return match
-        request = _Request(call, sink, arrival_ns, prompt_ids, match)
-        outcome = await self._run_steps(request, view or self.open_view(call.key), None)
+        request = _Request(call, sink, arrival_ns, prompt_ids, match, history)
+        outcome = await self._run_steps(request, self.open_view(call.key), None)
         assert outcome is not None
         return outcome
 
@@ -255,10 +266,14 @@ class Home:
         return None if is_first_attempt else await self.read_saved_turn(call)
 
     async def _run_steps(
-        self, request: _Request, view: DialogueLog, own_turn: RunningTurn | None
+        self,
+        request: _Request,
+        view: DialogueLog,
+        own_turn: RunningTurn | None,
+        progress: Progress = Progress.NONE,
     ) -> TurnOutcome | None:
         """Returns None only for `own_turn`, once its history is confirmed."""
-        call, progress = request.call, Progress.NONE
+        call = request.call
         while True:
             match choose_step(call, self._describe_situation(request, view, progress, own_turn)):
                 case Step.READ_LOG:
@@ -276,7 +291,7 @@ class Home:
                 case Step.WAIT:
                     await self._running[call.key].wait_for_outcome()
                     view, progress = self.open_view(call.key), Progress.NONE
-                case Step.START if request.prefix is None:
+                case Step.START if request.prefix is None and request.presumed_history is None:
                     await self._encoder.cache_history(view)
                     request.prefix = await self._prefixes.find_prefix(
                         call, view, request.prompt_ids
@@ -320,14 +335,15 @@ class Home:
             running = classify_running_turn(self.codec, call, self._running.get(call.key))
         else:
             running = Running.OWN if own_turn.was_admitted else Running.OWN_REFUSED
+        is_presumed = request.presumed_history is not None and progress is Progress.NONE
         return Situation(
             progress=progress,
             running=running,
-            turn_count=len(payloads),
+            turn_count=max(len(payloads), call.index if is_presumed else 0),
             is_deleted=view.is_deleted,
             has_full_replica=view.has_full_replica,
             is_home=is_home,
-            is_replacing_home=home == call.replaced_home and home in call.excluded_nodes,
+            is_replacing_home=is_presumed,
             has_home=home is not None,
             other_home=home if can_follow else None,
             is_stopping=self._is_stopping,
@@ -343,7 +359,9 @@ class Home:
 
     async def _start_turn(self, request: _Request, view: DialogueLog) -> TurnOutcome:
         call, match, prefix = request.call, request.match, request.prefix or PrefixExtent()
-        context_ids = np.concatenate((self.codec.get_history(view), request.prompt_ids))
+        presumed = request.presumed_history
+        history_ids = presumed.token_ids if presumed else self.codec.get_history(view)
+        context_ids = np.concatenate((history_ids, request.prompt_ids))
         try:
             resolved_input = self.codec.apply_defaults(
                 call.turn_input, len(context_ids), runs_to_end=bool(call.origin.request_id)
@@ -399,8 +417,15 @@ class Home:
     async def _complete_turn(
         self, request: _Request, turn: RunningTurn, view: DialogueLog, history: HistoryToken
     ) -> TurnOutcome:
-        call = request.call
-        if (outcome := await self._run_steps(request, view, turn)) is not None:
+        call, progress = request.call, Progress.NONE
+        if presumed := request.presumed_history:
+            if not (turn.was_admitted and await presumed.confirm(view)):
+                return Redirect(call.replaced_home)
+            history, progress = view.get_history_token(), Progress.READ
+            await self._encoder.cache_history(view)
+            if not np.array_equal(self.codec.get_history(view), presumed.token_ids):
+                return Redirect(call.replaced_home)
+        if (outcome := await self._run_steps(request, view, turn, progress)) is not None:
             return outcome
         view.check_history(history)
         turn.report_start()
@@ -416,6 +441,7 @@ class Home:
         assert saved is not None
         if not call.origin.request_id:
             self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
+            self._caches.set_history(call.key, len(view.payloads), self.codec.get_history(view))
         return saved
 
     def _retain_view(self, key: DialogueKey, view: DialogueLog, idle_s: float = 0.0) -> None:

@@ -66,7 +66,7 @@ class Situation(NamedTuple):
     is_home: bool
     """Whether the view's home hint names this node."""
     is_replacing_home: bool
-    """Whether it names the home that this node, its mirror, was asked to replace."""
+    """Whether this node, a mirror, presumes the history. `turn_count` is then presumed too."""
     has_home: bool
     other_home: str | None
     """The view's home hint, if it names another node that the request may go to."""

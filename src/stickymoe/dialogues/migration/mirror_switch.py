@@ -1,7 +1,7 @@
 """Runs a turn at its mirror, which becomes the home, while the former home is alive but slower.
 
-    entry -> mirror:  quorum read -------+-> prefill from the local disk -> decode
-                      release at home ---+   takeover ---------------------^
+    entry -> mirror:  prefill from the local disk, with the cache's tokens as history -+-> stream
+                      quorum read, and release at the home -> compare -> takeover -----^
 
 No cache moves. A mirror that lags or is busy redirects the turn to its home (journal/mirrors.md).
 """
@@ -10,16 +10,16 @@ import asyncio
 import contextlib
 
 from stickymoe.dialogues.events import EventSink, TurnOutcome
-from stickymoe.dialogues.home.lifecycle import Home
-from stickymoe.dialogues.home.standby import StandbyCaches
+from stickymoe.dialogues.home.cache_copies import LocalCaches
+from stickymoe.dialogues.home.lifecycle import Home, PresumedHistory
 from stickymoe.dialogues.keys import (
     DialogueKey,
 )
 from stickymoe.dialogues.messages import Redirect, TurnCall
-from stickymoe.dialogues.storage.records import count_context_tokens
 from stickymoe.errors import BusyError, RetryableError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
+from stickymoe.turn_log.service import DialogueLog
 
 # A home that answers later is no better a place for a duplicate of its running turn.
 RELEASE_TIMEOUT_S = 0.15
@@ -30,9 +30,9 @@ RELEASE = Method("dialogues.release_to_mirror", DialogueKey, bool)
 class MirrorSwitch:
     """Stands in front of `Home.run_turn`."""
 
-    def __init__(self, home: Home, standby: StandbyCaches, transport: Transport) -> None:
+    def __init__(self, home: Home, caches: LocalCaches, transport: Transport) -> None:
         self._home = home
-        self._standby = standby
+        self._caches = caches
         self._transport = transport
         transport.register(RELEASE, self._release_dialogue)
 
@@ -45,19 +45,25 @@ class MirrorSwitch:
             with contextlib.suppress(BusyError):
                 return await self._home.run_turn(call, sink)
             return Redirect(former_home)
-        view = self._home.open_view(call.key)
-        release = asyncio.create_task(self._request_release(former_home, call.key))
-        try:
-            await view.read()
-            if view.home != former_home or call.index != len(view.payloads) or view.is_deleted:
-                return await self._home.run_turn(call, sink)
-            token_count = count_context_tokens(view.payloads)
-            if self._standby.has_whole_cache(call.key, token_count) and await release:
-                with contextlib.suppress(BusyError):
-                    return await self._home.run_turn(call.exclude_node(former_home), sink, view)
+        if (history_ids := self._caches.get_history(call.key, call.index)) is None:
             return Redirect(former_home)
+
+        async def confirm_switch(view: DialogueLog) -> bool:
+            release = asyncio.create_task(self._request_release(former_home, call.key))
+            try:
+                await view.read()
+                is_next_turn = call.index == len(view.payloads) and not view.is_deleted
+                return is_next_turn and view.home == former_home and await release
+            finally:
+                release.cancel()
+
+        was_standby = not self._caches.has_primary_cache(call.key)
+        try:
+            history = PresumedHistory(history_ids, confirm_switch)
+            return await self._home.run_turn(call.exclude_node(former_home), sink, history)
         finally:
-            release.cancel()
+            if was_standby and not self._home.is_home_of(call.key):  # The lease made it primary.
+                self._caches.set_standby(call.key, True)
 
     async def _request_release(self, former_home: str, key: DialogueKey) -> bool:
         try:
