@@ -17,8 +17,10 @@ from pathlib import Path
 import numpy as np
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.eviction import EvictionPolicy, get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex
+from stickymoe.kv_cache.lease_manager import LeaseManager
 from stickymoe.kv_cache.spill_store import SpillStore
 from stickymoe.model.registry import load_model
 from stickymoe.slo import LONG_CONTEXT_TOKENS
@@ -42,7 +44,9 @@ class NodeSimulation:
         config = load_model("synthetic-small").config
         block_count = 2**30 // (BLOCK_SIZE * config.kv_bytes_per_token)
         get_file_bytes = SpillStore(Path(), config, "").get_file_bytes
-        self.index = CacheIndex(block_count, 3 * 2**30, policy, get_file_bytes, lambda _file: None)
+        self.index = CacheIndex(block_count, policy, lambda _file: None)
+        self.leases = LeaseManager(self.index)
+        self.disk = DiskPlanner(self.index, 3 * 2**30, get_file_bytes)
         self.counts: Counter[str] = Counter()
         self.now_s, self.token_gap_s = 0.0, TOKEN_GAP_S
 
@@ -65,21 +69,21 @@ class NodeSimulation:
                 yield draw_value("think_time_s")
 
     def run_turn(self, key: str, history: int, prompt: int, total: int) -> Iterator[float]:
-        while not (lease := self.index.acquire(key, TOKEN_IDS[:prompt], total, self.now_s)):
+        while not (lease := self.leases.acquire(key, TOKEN_IDS[:prompt], total, self.now_s)):
             self.counts["refusals"] += 1
             yield 1
         rebuilt_count = history - lease.num_cached_tokens
         is_miss, is_long = rebuilt_count > LATE_TOKEN_COUNT, prompt > LONG_CONTEXT_TOKENS
         self.counts.update(turns=1, misses=is_miss, rebuilt_tokens=rebuilt_count)
         self.counts.update(reloads=lease.needs_load, long=is_long, long_misses=is_long and is_miss)
-        self.index.finish_load(lease, is_intact=True)
+        self.leases.finish_load(lease, is_intact=True)
         yield (total - prompt) * self.token_gap_s
-        self.index.release(lease, TOKEN_IDS[:total], self.now_s)
+        self.leases.release(lease, TOKEN_IDS[:total], self.now_s)
 
     def run_writes(self) -> None:
-        while write := self.index.start_write(self.now_s):
+        while write := self.disk.start_write(self.now_s):
             self.counts["written_blocks"] += len(write.block_ids)
-            self.index.finish_write(write)
+            self.disk.finish_write(write)
 
 
 def simulate_node(policy: EvictionPolicy, dialogue_count: int, seed: int) -> Counter[str]:

@@ -15,9 +15,11 @@ from pathlib import Path
 from benchmarks.kv_cache_eviction import TOKEN_IDS, NodeSimulation, format_counts
 from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex
+from stickymoe.kv_cache.lease_manager import LeaseManager
 from stickymoe.kv_cache.spill_store import SpillStore
 from stickymoe.model.registry import load_model
 
@@ -34,7 +36,9 @@ class SiteNodeSimulation(NodeSimulation):
         super().__init__(get_cost_aware_weight)
         get_file_bytes = SpillStore(Path(), CONFIG, "").get_file_bytes
         block_count = MEMORY_BYTES // BLOCK_BYTES
-        self.index = CacheIndex(block_count, disk_bytes, get_cost_aware_weight, get_file_bytes, id)
+        self.index = CacheIndex(block_count, get_cost_aware_weight, id)
+        self.leases = LeaseManager(self.index)
+        self.disk = DiskPlanner(self.index, disk_bytes, get_file_bytes)
         self.token_gap_s = TOKEN_GAP_S
         self.live_keys: dict[str, str] = {}
 
@@ -58,7 +62,7 @@ class SiteNodeSimulation(NodeSimulation):
                 entry.last_used_s = self.now_s
             return
         first_block, block_count = held_count // BLOCK_SIZE, count_blocks(total)
-        if entry := self.index.start_append(key, first_block, block_count, self.now_s):
+        if entry := self.disk.start_append(key, first_block, block_count, self.now_s):
             entry.token_ids, entry.file.token_count = TOKEN_IDS[:total], total
             self.index.set_standby(key, True)
             self.counts[f"{key[0]}_copied_blocks"] += block_count - first_block

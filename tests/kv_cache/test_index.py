@@ -3,27 +3,30 @@
 import pytest
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.index import CacheIndex
+from stickymoe.kv_cache.lease_manager import LeaseManager
 from tests.support.kv_caches import create_tokens
 
 TOKEN_IDS = create_tokens(BLOCK_SIZE)
 
 
-def save_turn(index, key, now_s):
-    index.release(index.acquire(key, TOKEN_IDS, BLOCK_SIZE, now_s), TOKEN_IDS, now_s)
-    while write := index.start_write(now_s):
-        index.finish_write(write)
+def save_turn(leases, disk, key, now_s):
+    leases.release(leases.acquire(key, TOKEN_IDS, BLOCK_SIZE, now_s), TOKEN_IDS, now_s)
+    while write := disk.start_write(now_s):
+        disk.finish_write(write)
 
 
 @pytest.mark.parametrize(("has_traffic", "is_kept"), [(False, True), (True, False)])
 def test_a_cache_is_abandoned_only_while_the_node_serves_other_turns(has_traffic, is_kept):
     """The disk is full. Either an idle cache or the file of the leased one must make room."""
-    index = CacheIndex(3, 8, lambda _token_count: 1.0, int, lambda _file: None)
+    index = CacheIndex(3, lambda _token_count: 1.0, lambda _file: None)
+    leases, disk = LeaseManager(index), DiskPlanner(index, 8, int)
     for number in range(8):
-        save_turn(index, f"old-{number}", 0)
+        save_turn(leases, disk, f"old-{number}", 0)
     for now_s in range(0, 2000, 50) if has_traffic else ():
-        save_turn(index, "old-7", now_s)
-    lease = index.acquire("old-7", TOKEN_IDS, BLOCK_SIZE, 2000)
-    assert index.free_disk_space(1, 2000, kept_file=None)
+        save_turn(leases, disk, "old-7", now_s)
+    lease = leases.acquire("old-7", TOKEN_IDS, BLOCK_SIZE, 2000)
+    assert disk.free_disk_space(1, 2000, kept_file=None)
     assert (len(index.entries) == 8) == is_kept
     assert (lease.entry.file is None) == is_kept

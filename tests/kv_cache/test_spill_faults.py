@@ -8,6 +8,7 @@ import pytest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.kv_cache import disk_queue, spill_writer
+from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.entry import CacheEntry, SpillFile
 from stickymoe.kv_cache.index import CacheIndex
 from tests.support.kv_caches import (
@@ -100,16 +101,17 @@ def test_evictions_do_not_rank_every_cache_for_each_victim():
             return idle_s
 
     cache_count, weight = 6400, CountedWeight()
-    index = CacheIndex(1, cache_count, lambda _token_count: weight, int, lambda _file: None)
+    index = CacheIndex(1, lambda _token_count: weight, lambda _file: None)
+    disk = DiskPlanner(index, cache_count, int)
     for number in range(cache_count):
         file = SpillFile(str(number), 1, len(TOKEN_IDS))
         index.add_recovered_entry(CacheEntry(file.name, TOKEN_IDS, [], file, number / 100))
     for byte_count in range(100, 151):
-        assert index.free_disk_space(byte_count, 100, kept_file=None)
+        assert disk.free_disk_space(byte_count, 100, kept_file=None)
     assert list(index.entries) == list(map(str, range(150, cache_count)))
     assert weight.use_count <= cache_count
     index.entries["150"].last_used_s = 100
-    assert index.free_disk_space(151, 100, kept_file=None)
+    assert disk.free_disk_space(151, 100, kept_file=None)
     assert "150" in index.entries and "151" not in index.entries
 
 

@@ -78,6 +78,13 @@ class CacheEntry:
     def is_resident(self) -> bool:
         return len(self.block_ids) * BLOCK_SIZE >= len(self.token_ids)
 
+    @property
+    def own_block_count(self) -> int:
+        return max(0, len(self.block_ids) - self.shared_block_count)
+
+    def get_eviction_score(self, now_s: float) -> float:
+        return (now_s - self.last_used_s) * self.eviction_weight
+
     def count_common_tokens(self, token_ids: TokenIds) -> int:
         return count_common_prefix(self.token_ids, token_ids)
 

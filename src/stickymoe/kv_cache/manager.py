@@ -13,6 +13,7 @@ import numpy as np
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kv_cache.block_mask import zero_block_tails
 from stickymoe.kv_cache.direct_io import map_anonymous_pages
+from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.entry import (
     CacheEntry,
     CacheLease,
@@ -24,6 +25,7 @@ from stickymoe.kv_cache.entry import (
 )
 from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex
+from stickymoe.kv_cache.lease_manager import LeaseManager
 from stickymoe.kv_cache.prefault import Prefaulter
 from stickymoe.kv_cache.shared_prefix import NO_PREFIX, SharedPrefix
 from stickymoe.kv_cache.spill_reader import SpillReader
@@ -72,13 +74,15 @@ class KvCacheManager:
         self.prefaulter = Prefaulter(self.pool)
         self._store = store = SpillStore(directory, model_config, fingerprint)
         self.layer_groups = store.layer_groups
-        self._index = index = CacheIndex(
-            block_count, disk_bytes, get_cost_aware_weight, store.get_file_bytes, self._delete_file
-        )
+        self._index = index = CacheIndex(block_count, get_cost_aware_weight, self._delete_file)
+        self._leases = LeaseManager(index)
+        self._disk = DiskPlanner(index, disk_bytes, store.get_file_bytes)
         self._counters: Counter[str] = Counter()
-        parts = store, index, self.pool, self._counters
-        self._reader: SpillReader = SpillReader(*parts, lambda: self.is_disk_stalled)
-        self._writer = SpillWriter(*parts, lambda: self.epoch, lambda: self._reader.is_stalled)
+        parts = store, self.pool, self._counters
+        self._reader: SpillReader = SpillReader(*parts, self._leases, lambda: self.is_disk_stalled)
+        self._writer = SpillWriter(
+            *parts, index, self._disk, lambda: self.epoch, lambda: self._reader.is_stalled
+        )
         self.epoch = ""
         """Identifies the known integrity failures. KV from another epoch may be wrong."""
         self.is_log_disk_full: Callable[[], bool] = lambda: False
@@ -92,7 +96,7 @@ class KvCacheManager:
         """Recover the caches that an earlier process spilled. Call it before the first lease."""
         for entry in await asyncio.to_thread(self._store.recover_entries, self.epoch):
             self._index.add_recovered_entry(entry)
-        self._index.free_disk_space(0, time.monotonic(), kept_file=None)
+        self._disk.free_disk_space(0, time.monotonic(), kept_file=None)
         self.prefaulter.extend_resident_range(0)
         await self.prefaulter.wait_until_resident()
         self._reader.queue.threads.start()
@@ -167,7 +171,7 @@ class KvCacheManager:
         `prefix` is that of `prompt_token_ids`, and ends before their last token.
         """
         arguments = total_token_count, time.monotonic(), may_discard, prefix
-        if lease := self._index.acquire(key, prompt_token_ids, *arguments):
+        if lease := self._leases.acquire(key, prompt_token_ids, *arguments):
             self._prefault_blocks(lease)
             self._copy_partial_prefix_block(lease)
         self._writer.start_writes()
@@ -175,11 +179,11 @@ class KvCacheManager:
 
     def share_prefix(self, lease: CacheLease, token_count: int) -> None:
         """Let other caches use the prefix of `lease`, whose first `token_count` tokens have KV."""
-        self._index.share_prefix(lease, token_count)
+        self._leases.share_prefix(lease, token_count)
 
     def extend_lease(self, lease: CacheLease, total_token_count: int) -> bool:
         """Append blocks to `lease.block_table`, or return False if there is no space."""
-        is_extended = self._index.extend_lease(lease, total_token_count, time.monotonic())
+        is_extended = self._leases.extend_lease(lease, total_token_count, time.monotonic())
         self._prefault_blocks(lease)
         self._writer.start_writes()
         return is_extended
@@ -201,7 +205,7 @@ class KvCacheManager:
             task.add_done_callback(lambda _task: self.release(lease, lease.entry.token_ids))
         else:
             self._reader.detach_stalled_blocks(lease)
-            self._index.release(lease, np.array(computed_token_ids, np.int32), time.monotonic())
+            self._leases.release(lease, np.array(computed_token_ids, np.int32), time.monotonic())
             self._writer.start_writes()
 
     def drop(self, key: str) -> None:
@@ -282,7 +286,7 @@ class KvCacheManager:
             memory_bytes=self.pool.size,
             memory_used_bytes=self.pool.size - index.allocator.free_count * self._stride_bytes,
             leased_bytes=index.leased_block_count * self._stride_bytes,
-            disk_bytes=index.disk_limit_bytes,
+            disk_bytes=self._disk.disk_limit_bytes,
             disk_used_bytes=index.disk_used_bytes,
             cache_count=len(index.entries),
             lease_count=len(index.leases),

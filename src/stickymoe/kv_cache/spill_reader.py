@@ -12,7 +12,7 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.disk_jobs import COPY_BLOCKS, BlockCopy
 from stickymoe.kv_cache.disk_queue import DiskQueue
 from stickymoe.kv_cache.entry import CacheEntry, CacheLease, LoadProgress, Pool, count_blocks
-from stickymoe.kv_cache.index import CacheIndex
+from stickymoe.kv_cache.lease_manager import LeaseManager
 from stickymoe.kv_cache.spill_store import SpillStore, describe_blocks
 from stickymoe.native.job_threads import BACKGROUND_NICENESS
 
@@ -27,16 +27,16 @@ class SpillReader:
     def __init__(
         self,
         store: SpillStore,
-        index: CacheIndex,
         pool: Pool,
         counters: Counter[str],
+        leases: LeaseManager,
         is_disk_stalled: Callable[[], bool],
     ) -> None:
         self.queue = DiskQueue("kv-reader", _LOAD_THREAD_COUNT)
         self.load_tasks: dict[CacheLease, asyncio.Task[bool]] = {}
         self._background_queue = DiskQueue("kv-copier", _COPY_THREAD_COUNT, BACKGROUND_NICENESS)
         self._store = store
-        self._index = index
+        self._leases = leases
         self._pool = pool
         self._counters = counters
         self._is_disk_stalled = is_disk_stalled
@@ -61,7 +61,7 @@ class SpillReader:
     def detach_stalled_blocks(self, lease: CacheLease) -> None:
         """Call before the release of `lease`, whose load may have timed out."""
         if lease in self._running_reads:
-            self._running_reads[lease] = self._index.detach_blocks(lease)
+            self._running_reads[lease] = self._leases.detach_blocks(lease)
 
     async def copy_blocks(
         self, entry: CacheEntry, indices: range, layers: range, target: Pool, is_background: bool
@@ -113,7 +113,7 @@ class SpillReader:
         def finish_read() -> None:
             if progress:
                 os.close(progress.wakeup_fd)
-            self._index.free_detached_blocks(self._running_reads.pop(lease))
+            self._leases.free_detached_blocks(self._running_reads.pop(lease))
             if not read.status:
                 self._counters["loaded_bytes"] += byte_count
                 lease.load_times_ns = read.first_layer_ns - start_ns, read.last_layer_ns - start_ns
@@ -137,5 +137,5 @@ class SpillReader:
                 raise UnavailableError(f"the home cannot load the cache: {error}") from None
         finally:
             del self.load_tasks[lease]
-            self._index.finish_load(lease, is_intact)
+            self._leases.finish_load(lease, is_intact)
         return is_intact

@@ -1,4 +1,4 @@
-"""Runs the writes and deletions that `CacheIndex` plans, and fits its disk limit to the disk."""
+"""Runs the writes and deletions that `DiskPlanner` plans, and fits its disk limit to the disk."""
 
 import asyncio
 import contextlib
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.kv_cache.disk_jobs import BlockRun
+from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.disk_queue import DiskQueue
 from stickymoe.kv_cache.entry import CacheEntry, Checksums, Pool, SpillFile, TokenIds, count_blocks
 from stickymoe.kv_cache.index import CacheIndex, SpillWrite
@@ -36,20 +37,22 @@ class SpillWriter:
     def __init__(
         self,
         store: SpillStore,
-        index: CacheIndex,
         pool: Pool,
         counters: Counter[str],
+        index: CacheIndex,
+        planner: DiskPlanner,
         get_epoch: Callable[[], str],
         is_read_stalled: Callable[[], bool],
     ) -> None:
         self.queue = DiskQueue("kv-writer", 1, BACKGROUND_NICENESS)
         self._store = store
         self._index = index
+        self._planner = planner
         self._pool = pool
         self._counters = counters
         self._get_epoch = get_epoch
         self._is_read_stalled = is_read_stalled
-        self._disk_bytes = self._max_disk_bytes = index.disk_limit_bytes
+        self._disk_bytes = self._max_disk_bytes = self._planner.disk_limit_bytes
         self._write_task: asyncio.Task[None] | None = None
         self._restore_timer: asyncio.TimerHandle | None = None
         self._are_writes_paused = self._is_closing = self._is_closed = False
@@ -65,7 +68,7 @@ class SpillWriter:
 
     async def close(self) -> None:
         """Write the recent caches, so that the next process finds them on disk."""
-        self._index.require_writes()
+        self._planner.require_writes()
         self.start_writes()
         if self._write_task:
             await asyncio.wait([self._write_task], timeout=_CLOSE_TIMEOUT_S)
@@ -88,7 +91,7 @@ class SpillWriter:
 
     def rewrite_manifest(self, entry: CacheEntry) -> None:
         """Call after a change of the key, or a cut of the tokens, of an idle cache."""
-        if entry.file and not self._index.is_writing(entry):  # A running write ends with this.
+        if entry.file and not self._planner.is_writing(entry):  # A running write ends with this.
             self._tasks.spawn_task(self._drop_unless_written(entry, self._submit_manifest(entry)))
 
     async def append_to_file(
@@ -99,7 +102,7 @@ class SpillWriter:
         first_block = block_count - blocks.shape[1]
         if not self._can_write():
             return False
-        entry = self._index.start_append(key, first_block, block_count, time.monotonic())
+        entry = self._planner.start_append(key, first_block, block_count, time.monotonic())
         if entry is None or (file := entry.file) is None:
             return False
         version, entry.is_standby = entry.version, is_standby
@@ -155,7 +158,7 @@ class SpillWriter:
         return self._submit_write(entry.file, source, entry.key, token_ids, intact_count)[0]
 
     def _plan_write(self) -> SpillWrite | None:
-        return self._index.start_write(time.monotonic()) if self._can_write() else None
+        return self._planner.start_write(time.monotonic()) if self._can_write() else None
 
     def _can_write(self) -> bool:
         return not (self._is_closing or self._are_writes_paused or self.is_disk_stalled)
@@ -169,7 +172,7 @@ class SpillWriter:
                     self._counters["failed_writes"] += 1
                     logger.warning("cannot spill a cache", extra={"error": str(error)})
                     # If the lower limit has not helped, further attempts would delete every file.
-                    self._are_writes_paused = self._index.disk_limit_bytes < self._disk_bytes
+                    self._are_writes_paused = self._planner.disk_limit_bytes < self._disk_bytes
                     if not self._are_writes_paused:
                         self._reduce_disk_limit()
                 write = self._plan_write()
@@ -179,7 +182,7 @@ class SpillWriter:
     async def _write_cache(self, write: SpillWrite) -> None:
         entry, file, key = write.entry, write.file, write.entry.key
         if entry.file is not file or not write.token_count:  # It was dropped, or cut to nothing.
-            self._index.finish_write(write)
+            self._planner.finish_write(write)
             return
         token_ids = entry.token_ids[: write.token_count]
         block_ids = write.block_ids[: max(count_blocks(len(token_ids)) - write.first_block, 0)]
@@ -192,7 +195,7 @@ class SpillWriter:
             write.token_count = 0
             raise
         finally:
-            self._index.finish_write(write)
+            self._planner.finish_write(write)
         self._counters["written_bytes"] += len(block_ids) * self._pool[:, :1].size
         if entry.file is file and (entry.key, file.token_count) != (key, len(token_ids)):
             await self._submit_manifest(entry)  # The cache was cut or renamed during the write.
@@ -221,28 +224,28 @@ class SpillWriter:
         return get_disk_sizes(measurement)
 
     async def _fit_limit_to_disk(self) -> None:
-        index, used_bytes = self._index, self._index.disk_used_bytes
+        used_bytes = self._index.disk_used_bytes
         try:
             total_bytes, free_bytes = await self._measure_disk()
         except OSError:
             return
         spare_bytes = free_bytes - min(MIN_FREE_BYTES, int(total_bytes * MIN_FREE_FRACTION))
-        is_reduced = index.disk_limit_bytes < self._disk_bytes
+        is_reduced = self._planner.disk_limit_bytes < self._disk_bytes
         self._disk_bytes = min(max(used_bytes + spare_bytes, 0), self._max_disk_bytes)
-        if not is_reduced or self._disk_bytes < index.disk_limit_bytes:
-            index.disk_limit_bytes = self._disk_bytes
-            index.free_disk_space(0, time.monotonic(), kept_file=None)
+        if not is_reduced or self._disk_bytes < self._planner.disk_limit_bytes:
+            self._planner.disk_limit_bytes = self._disk_bytes
+            self._planner.free_disk_space(0, time.monotonic(), kept_file=None)
 
     def _reduce_disk_limit(self) -> None:
         """Lower the limit below the current use for a while, to leave space for the turn log."""
-        self._index.disk_limit_bytes = self._index.disk_used_bytes * 9 // 10
-        self._index.free_disk_space(0, time.monotonic(), kept_file=None)
+        self._planner.disk_limit_bytes = self._index.disk_used_bytes * 9 // 10
+        self._planner.free_disk_space(0, time.monotonic(), kept_file=None)
         if self._restore_timer is not None:
             self._restore_timer.cancel()
         loop = asyncio.get_running_loop()
         self._restore_timer = loop.call_later(DISK_RETRY_INTERVAL_S, self._restore_disk_limit)
 
     def _restore_disk_limit(self) -> None:
-        self._index.disk_limit_bytes = self._disk_bytes
+        self._planner.disk_limit_bytes = self._disk_bytes
         self._are_writes_paused = False
         self.start_writes()

@@ -1,0 +1,178 @@
+"""Decides which caches are written and which files are deleted, free of I/O and clocks.
+
+While the disk has space, every idle cache is written behind, so its memory can be reused at once.
+When the disk is full, recently used caches give up their disk copies, and only enough idle
+caches are written to keep a reserve of reusable memory. The capacity is then nearly the sum of
+both budgets. Only beyond it does the eviction policy discard a cache.
+"""
+
+import heapq
+import itertools
+import math
+import random
+import uuid
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.kv_cache.entry import CacheEntry, SpillFile, count_blocks, round_down_to_block
+from stickymoe.kv_cache.index import STANDBY_EVICTION_FACTOR, CacheIndex, SpillWrite
+
+# The reserve covers two of the largest leases: a lease that exceeds it discards unsaved caches.
+_MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 1 / 16, 1 / 3
+# Keeping a cache that is idle for longer is not worth writing whole caches instead of new blocks.
+_ABANDONED_AFTER_S = 1200
+# A copy that displaced a cache in use would cause more copying, or a rebuild.
+_MIN_IDLE_S_DISPLACED_BY_COPY = 300
+# A ranking reads every entry on the event loop, so it selects this fraction of them as victims.
+_RANKED_VICTIM_FRACTION = 1 / 32
+
+
+class DiskPlanner:
+    """`get_file_bytes` maps a block count to a file size."""
+
+    def __init__(
+        self, index: CacheIndex, disk_bytes: int, get_file_bytes: Callable[[int], int]
+    ) -> None:
+        self.disk_limit_bytes = disk_bytes
+        self._index = index
+        self._get_file_bytes = get_file_bytes
+        self._are_writes_required = False
+        # The next victims' keys and `last_used_s` when they were ranked, in reverse order.
+        self._ranked_victims: list[tuple[str, float]] = []
+
+    def start_append(
+        self, key: str, first_block: int, block_count: int, now_s: float
+    ) -> CacheEntry | None:
+        """Cut the idle cache `key` to `first_block` saved blocks, and size its file for more.
+
+        Return None if the file lacks those blocks, or the disk has no room for `block_count`.
+        """
+        index = self._index
+        entry = index.entries.get(key) or CacheEntry(key)
+        kept_count = first_block * BLOCK_SIZE
+        if entry.saved_token_count < kept_count or (index.write and index.write.entry is entry):
+            return None
+        entry.last_used_s = now_s
+        file = entry.file or SpillFile(uuid.uuid4().hex)
+        added_bytes = max(0, self._get_file_bytes(block_count) - file.size_bytes)
+        while index.disk_used_bytes + added_bytes > self.disk_limit_bytes:
+            victim = self._find_disk_victim(now_s)
+            if not victim or _get_weighted_idle_s(victim, now_s) < _MIN_IDLE_S_DISPLACED_BY_COPY:
+                return None
+            index.discarded_token_count += len(victim.token_ids)
+            index.drop(victim.key)
+        entry.file, entry.version = file, random.getrandbits(63)
+        file.size_bytes += added_bytes
+        index.disk_used_bytes += added_bytes
+        entry.truncate_tokens(kept_count)
+        index.free_blocks(entry, first_block)
+        index.dequeue_entry(entry)
+        if entry.block_ids:
+            index.clean_entries[key] = entry
+        index.add_entry(entry)
+        return entry
+
+    def is_writing(self, entry: CacheEntry) -> bool:
+        return self._index.write is not None and self._index.write.entry is entry
+
+    def require_writes(self) -> None:
+        """Make every unsaved cache due for a write, at the expense of the idlest files."""
+        self._are_writes_required = True
+
+    def start_write(self, now_s: float) -> SpillWrite | None:
+        """Reserve disk space for the next write, if one is due. One write runs at a time."""
+        index = self._index
+        for entry in index.dirty_entries.values():
+            size_bytes = self._get_file_bytes(len(entry.block_ids))
+            if size_bytes <= self.disk_limit_bytes:
+                break
+        else:
+            return None
+        file = entry.file or SpillFile(uuid.uuid4().hex)
+        added_bytes = max(0, size_bytes - file.size_bytes)
+        is_full = index.disk_used_bytes + added_bytes > self.disk_limit_bytes
+        if is_full and (self._has_reserve() or not self.free_disk_space(added_bytes, now_s, file)):
+            return None
+        entry.file = file
+        file.size_bytes += added_bytes
+        index.disk_used_bytes += added_bytes
+        file.token_count = round_down_to_block(file.token_count)
+        first = file.token_count // BLOCK_SIZE
+        intact_count = np.array([len(entry.token_ids)], np.int64)
+        index.write = SpillWrite(entry, file, first, entry.block_ids[first:], intact_count)
+        return index.write
+
+    def finish_write(self, write: SpillWrite) -> None:
+        """Mark the first `write.token_count` tokens as saved. The file is cut to that length."""
+        index = self._index
+        index.write = None
+        if write.entry.file is not write.file:
+            return
+        if write.token_count == 0:
+            index.remove_file(write.entry)
+        else:
+            size_bytes = self._get_file_bytes(count_blocks(write.token_count))
+            index.disk_used_bytes += size_bytes - write.file.size_bytes
+            write.file.size_bytes, write.file.token_count = size_bytes, write.token_count
+        index.requeue_entry(write.entry)
+
+    def free_disk_space(self, byte_count: int, now_s: float, kept_file: SpillFile | None) -> bool:
+        """Delete files until `byte_count` more bytes fit. Return False if they cannot."""
+        index = self._index
+        redundant_copies = self._iterate_redundant_copies(kept_file)
+        while index.disk_used_bytes + byte_count > self.disk_limit_bytes:
+            victim = self._find_disk_victim(now_s)
+            is_abandoned = victim is not None and _is_abandoned(victim, now_s)
+            if not is_abandoned and (redundant := next(redundant_copies, None)):
+                index.remove_file(redundant)
+            elif victim is not None:
+                index.discarded_token_count += len(victim.token_ids)
+                index.drop(victim.key)
+            else:
+                return False
+        return True
+
+    def _find_disk_victim(self, now_s: float) -> CacheEntry | None:
+        index = self._index
+
+        def is_candidate(entry: CacheEntry) -> bool:
+            return entry.key not in index.leases and entry.key not in index.dirty_entries
+
+        while self._ranked_victims:
+            key, last_used_s = self._ranked_victims[-1]
+            entry = index.entries.get(key)
+            if entry and entry.last_used_s == last_used_s and is_candidate(entry):
+                return entry
+            self._ranked_victims.pop()
+        if len(index.entries) == len(index.leases) + len(index.dirty_entries):
+            return None
+        victims = heapq.nlargest(
+            math.ceil(len(index.entries) * _RANKED_VICTIM_FRACTION),
+            filter(is_candidate, index.entries.values()),
+            key=lambda entry: (_is_abandoned(entry, now_s), entry.get_eviction_score(now_s)),
+        )
+        self._ranked_victims = [(entry.key, entry.last_used_s) for entry in reversed(victims)]
+        return victims[0]
+
+    def _iterate_redundant_copies(self, kept_file: SpillFile | None) -> Iterator[CacheEntry]:
+        """Yield the entries whose files do not make their memory reusable, most recent first."""
+        leased_entries = [lease.entry for lease in self._index.leases.values()]
+        for entry in itertools.chain(leased_entries, reversed(self._index.dirty_entries.values())):
+            if entry.file and entry.file is not kept_file and entry.is_resident:
+                yield entry
+
+    def _has_reserve(self) -> bool:
+        index, block_count = self._index, self._index.allocator.block_count
+        reserve_count = min(2 * index.max_lease_block_count, block_count * _MAX_RESERVE_FRACTION)
+        reserve_count = max(reserve_count, block_count * _MIN_RESERVE_FRACTION)
+        return not self._are_writes_required and index.count_reusable_blocks() >= reserve_count
+
+
+def _is_abandoned(entry: CacheEntry, now_s: float) -> bool:
+    return _get_weighted_idle_s(entry, now_s) > _ABANDONED_AFTER_S
+
+
+def _get_weighted_idle_s(entry: CacheEntry, now_s: float) -> float:
+    return (now_s - entry.last_used_s) * (STANDBY_EVICTION_FACTOR if entry.is_standby else 1)
