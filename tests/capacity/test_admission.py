@@ -160,9 +160,12 @@ def test_retry_after_is_the_rank_over_the_rate_at_which_turns_end():
 
 def test_a_prefill_is_refused_by_its_predicted_wait_and_told_the_excess():
     node = Node()
+    reply = node.admit()
     node.advance_time(1, Sample(prefill_share=0.5))
     assert [node.request(prefill_s=3) for _ in range(2)] == [Admitted(), Queued()]
     assert node.request(prefill_s=3) == Refused("the home has 12.0 s of prefill queued", 4)
+    node.release(reply)
+    assert node.request(prefill_s=3) == Queued()
 
 
 @pytest.mark.parametrize("fields", [{"tenant": "quiet"}, {"is_rebuild": True}, {"prefill_s": 1}])

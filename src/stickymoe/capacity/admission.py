@@ -156,7 +156,8 @@ class Admission:
         return Refused(reason, delay_s)
 
     def _check_prefill_wait(self, demand: Demand, now_s: float) -> Refused | None:
-        share = self._sample.prefill_share
+        # The sample lags: replies that have ended leave their time to prefills.
+        share = self._sample.prefill_share if self.queue.has_foreground_turn() else 1.0
         wait_s = self.queue.predict_prefill_wait_s(demand, share, now_s)
         refusals, is_long_wait = self._lane_refusals[get_lane(demand)], wait_s > MAX_WAIT_S
         if is_long_wait and not refusals.is_exempt(demand.key):

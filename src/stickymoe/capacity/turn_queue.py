@@ -64,6 +64,9 @@ class TurnQueue:
     def has_background_prefill(self) -> bool:
         return bool(self._prefilling or self._queued)
 
+    def has_foreground_turn(self) -> bool:
+        return len(self._running) > len(self._prefilling)
+
     def has_queued_rebuild(self) -> bool:
         return any(demand.is_rebuild for demand in self._queued)
 

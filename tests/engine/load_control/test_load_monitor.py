@@ -34,3 +34,15 @@ def test_token_gap_is_the_pass_over_its_tokens_and_the_forecast_when_idle():
     for _ in range(20):
         monitor.record_sample()
     assert monitor.get_sample(forecast_pass_s=0.06).pass_s == 0.06
+
+
+@pytest.mark.parametrize(("prefill_tokens", "expected_speed"), [(0, 0.5), (1000, 1.0)])
+def test_only_the_expert_calls_of_other_work_slow_a_prefill(prefill_tokens, expected_speed):
+    counters = EngineStatistics().get_fields()
+    counters["decode_expert_wait_ns"] = 0
+    monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0, token_ns=1e9)
+    for _ in range(30):
+        counters["expert_ns"] += 10**12
+        counters["prefill_tokens"] += prefill_tokens
+        monitor.record_sample()
+    assert monitor.prefill_speed == pytest.approx(expected_speed, rel=0.01)

@@ -81,6 +81,8 @@ class LoadMonitor:
         utilization -= change["prefill_attention_ns"] / (change["wall_ns"] * self._core_count)
         self.decode_utilization += SMOOTHING * (utilization - self.decode_utilization)
         serving_ns = change["expert_ns"] + change["send_ns"] + change["receive_ns"]
+        # The cost of a prefill includes its own expert calls.
+        serving_ns = max(serving_ns - int(change["prefill_tokens"] * self._token_ns), 0)
         serving_fraction = min(
             serving_ns / change["wall_ns"] / self._core_count, _MAX_SERVING_FRACTION
         )
