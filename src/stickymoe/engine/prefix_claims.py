@@ -4,15 +4,18 @@ A turn waits only for blocks that precede all of its own claims, so no cycle can
 """
 
 import asyncio
+import sys
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from stickymoe.engine.executor import RunningSequence
 from stickymoe.engine.interface import GenerationRequest
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
-from stickymoe.kv_cache.manager import KvCacheManager
+from stickymoe.kv_cache.manager import CacheLease, KvCacheManager
 
+_POLL_INTERVAL_S = 0.02
 _MIN_AWAITED_TOKENS = BLOCK_SIZE
 """Fewer are computed again: that is quicker than the other turn's pass through all layers."""
 
@@ -49,8 +52,8 @@ class PrefixClaims:
 
     def find_awaited_claim(self, request: GenerationRequest, cached_count: int) -> Claim | None:
         """Return the last of other turns' consecutive claims that follow the cached tokens."""
-        last_claim = None
-        for block_hash in _list_missing_hashes(request, cached_count):
+        prefix, last_claim = request.shared_prefix, None
+        for block_hash in prefix.hashes[prefix.count_complete_blocks(cached_count) :]:
             if (claim := self._claims.get(block_hash)) is None or claim.owner is request:
                 break
             last_claim = claim
@@ -66,14 +69,27 @@ class PrefixClaims:
                 token_count = prefix.count_tokens(index + 1)
                 self._claims[block_hash] = Claim(request, token_count, loop.create_future())
 
-    def release_claims(self, request: GenerationRequest, token_count: int) -> None:
+    def claim_while_queued(self, request: GenerationRequest, token_ids: NDArray[np.int32]) -> None:
+        """A turn with much text of its own may queue far longer than those that would wait."""
+        if 2 * request.shared_token_count >= len(token_ids):
+            self.claim_blocks(request, self.count_cached_tokens(request, token_ids))
+
+    async def share_computed_blocks(
+        self, request: GenerationRequest, lease: CacheLease, sequence: RunningSequence
+    ) -> None:
+        """Share each block once it is computed, so that no turn waits for this one's own text."""
+        token_count = 0
+        while token_count < lease.prefix.token_count:
+            await asyncio.wait([sequence.first_update], timeout=_POLL_INTERVAL_S)
+            token_count = int(sequence.kv_lengths[-1])
+            self._kv_cache.share_prefix(lease, token_count)
+            self.release_claims(request, token_count)
+            if sequence.first_update.done():
+                return
+
+    def release_claims(self, request: GenerationRequest, token_count: int = sys.maxsize) -> None:
         """Release the claims of `request` on its first `token_count` tokens."""
         prefix = request.shared_prefix
         for block_hash in prefix.hashes[: prefix.count_complete_blocks(token_count)]:
             if (claim := self._claims.get(block_hash)) and claim.owner is request:
                 self._claims.pop(block_hash).released.set_result(None)
-
-
-def _list_missing_hashes(request: GenerationRequest, cached_count: int) -> tuple[bytes, ...]:
-    prefix = request.shared_prefix
-    return prefix.hashes[prefix.count_complete_blocks(cached_count) :]
