@@ -99,13 +99,32 @@ async def test_first_layers_are_reported_before_the_others_are_read(manager, tmp
     assert await load_with_progress(manager, lease) == (False, [1000, 0, 0], 1)
 
 
-async def test_large_blocks_are_loaded_layer_by_layer(tmp_path):
+async def test_large_blocks_are_loaded_layer_by_layer(tmp_path, monkeypatch):
+    monkeypatch.setattr("stickymoe.kv_cache.spill_store._MIN_READ_BYTES", 256 << 10)
     async with start_services([create_manager(tmp_path, 4, 10, WIDE_CONFIG)]) as (manager,):
         await run_turn(manager, "a", TOKEN_IDS[:700])
         await evict_from_memory(manager)
         lease = manager.acquire("a", TOKEN_IDS[:800], 800)
         assert await load_with_progress(manager, lease) == (True, [700] * 3, 3)
         write_and_verify_kv(manager, lease, TOKEN_IDS[:800])
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+async def test_a_layer_of_a_shared_load_is_reported_once_all_parts_are_intact(
+    tmp_path, monkeypatch, is_damaged
+):
+    monkeypatch.setattr("stickymoe.kv_cache.spill_reader._MIN_LARGE_LOAD_BYTES", 0)
+    token_ids = create_tokens(5000)
+    async with start_services([create_manager(tmp_path, 20, 100)]) as (manager,):
+        await run_turn(manager, "a", token_ids[:4800])
+        await evict_from_memory(manager)
+        with next(tmp_path.glob("*.kv")).open("r+b") as file:
+            file.seek(21 * manager.pool.shape[2])  # The last layer of block 10.
+            file.write(b"damage" * is_damaged)
+        lease = manager.acquire("a", token_ids, 5000)
+        is_intact, kv_lengths, _ = await load_with_progress(manager, lease)
+        assert (is_intact, kv_lengths) == (not is_damaged, [4800, 4800, 4800 * is_intact])
+        write_and_verify_kv(manager, lease, token_ids)
 
 
 @pytest.mark.parametrize("supports_direct_io", [True, False])

@@ -127,7 +127,8 @@ def _verify_group(read: BlockRead, start: int, end: int) -> int:
             checksum = compute_checksum(_get_block(target, index, layer), target.block_bytes)
             if checksum != read.checksums[index * read.files.layer_count + layer]:
                 return CHECKSUM_MISMATCH
-        fetch_and_add(read.kv_lengths + layer, read.token_count)
+        if fetch_and_add(read.pending_counts + layer, -1) == 1:
+            fetch_and_add(read.kv_lengths + layer, read.token_count)
         read.last_layer_ns = get_monotonic_ns()
         read.first_layer_ns = read.first_layer_ns or read.last_layer_ns
     if read.wakeup_fd >= 0:

@@ -52,6 +52,8 @@ class BlockRead(DiskJob):
     kv_lengths: Pointer[np.int64]
     """Each layer's element is increased by `token_count` once the layer is verified."""
     token_count: int
+    pending_counts: Pointer[np.int64]
+    """By layer, the jobs of one load that have yet to verify it. The last one reports it."""
     wakeup_fd: int
     """An eventfd that is written after each group of layers, or -1."""
     first_layer_ns: int

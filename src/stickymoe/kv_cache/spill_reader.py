@@ -1,11 +1,15 @@
 """Reloads leases from their spill files, and copies the blocks of a cache out of either tier."""
 
 import asyncio
+import itertools
 import logging
+import math
 import os
 import time
 from collections import Counter
 from collections.abc import Callable
+
+import numpy as np
 
 from stickymoe.errors import UnavailableError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
@@ -19,6 +23,8 @@ from stickymoe.native.job_threads import BACKGROUND_NICENESS
 logger = logging.getLogger(__name__)
 
 _LOAD_THREAD_COUNT, _COPY_THREAD_COUNT = 4, 2
+# One thread's requests leave the disk idle, so several threads share a load of at least this size.
+_MIN_LARGE_LOAD_BYTES, _LARGE_LOAD_THREAD_COUNT = 32 << 20, 8
 
 
 class SpillReader:
@@ -35,6 +41,8 @@ class SpillReader:
         self.queue = DiskQueue("kv-reader", _LOAD_THREAD_COUNT)
         self.load_tasks: dict[CacheLease, asyncio.Task[bool]] = {}
         self._background_queue = DiskQueue("kv-copier", _COPY_THREAD_COUNT, BACKGROUND_NICENESS)
+        self._large_load_queue = DiskQueue("kv-reader", _LARGE_LOAD_THREAD_COUNT)
+        self._queues = self.queue, self._background_queue, self._large_load_queue
         self._store = store
         self._leases = leases
         self._pool = pool
@@ -45,17 +53,17 @@ class SpillReader:
 
     @property
     def is_stalled(self) -> bool:
-        return self.queue.is_stalled or self._background_queue.is_stalled
+        return any(queue.is_stalled for queue in self._queues)
 
     async def close(self) -> None:
         if self.load_tasks:
             await asyncio.wait(self.load_tasks.values())
-        self.queue.close()
-        self._background_queue.close()
+        for queue in self._queues:
+            queue.close()
 
     async def load_lease(self, lease: CacheLease, progress: LoadProgress | None) -> bool:
-        read = self._start_read(lease, progress)
-        task = self.load_tasks[lease] = asyncio.create_task(self._finish_load(lease, read))
+        reads = self._start_reads(lease, progress)
+        task = self.load_tasks[lease] = asyncio.create_task(self._finish_load(lease, reads))
         return await asyncio.shield(task)
 
     def detach_stalled_blocks(self, lease: CacheLease) -> None:
@@ -97,37 +105,50 @@ class SpillReader:
                 return
         raise OSError("the cache changed during the read")
 
-    def _start_read(
+    def _start_reads(
         self, lease: CacheLease, progress: LoadProgress | None
-    ) -> asyncio.Future[None] | None:
-        if lease.entry.file is None or self._is_disk_stalled():
-            return None
+    ) -> list[asyncio.Future[None]]:
+        if (file := lease.entry.file) is None or self._is_disk_stalled():
+            return []
         # A stalled read may outlive the caller's descriptor, whose number would then be reused.
         progress = progress and LoadProgress(progress.kv_lengths, os.dup(progress.wakeup_fd))
-        first_block, token_count = len(lease.entry.block_ids), lease.num_cached_tokens
-        block_ids = lease.block_table[first_block : count_blocks(token_count)].tolist()
-        target = describe_blocks(self._pool, block_ids)
-        read = self._store.plan_read(lease.entry.file, first_block, target, progress, token_count)
-        byte_count, start_ns = len(block_ids) * self._pool[:, :1].size, time.monotonic_ns()
+        indices = range(len(lease.entry.block_ids), count_blocks(lease.num_cached_tokens))
+        byte_count, start_ns = len(indices) * self._pool[:, :1].size, time.monotonic_ns()
+        queue, step = self.queue, len(indices)
+        if byte_count >= _MIN_LARGE_LOAD_BYTES:
+            queue, step = self._large_load_queue, math.ceil(step / _LARGE_LOAD_THREAD_COUNT)
+        pending_counts = np.full(len(self._pool), len(indices[::step]), np.int64)
+        reads = []
+        for start in indices[::step]:
+            target = describe_blocks(self._pool, lease.block_table[start : indices.stop][:step])
+            arguments = progress, lease.num_cached_tokens, pending_counts
+            reads.append(self._store.plan_read(file, start, target, *arguments))
+        finished_counts = itertools.count(1)
 
         def finish_read() -> None:
+            if next(finished_counts) < len(reads):
+                return
             if progress:
                 os.close(progress.wakeup_fd)
-            self._leases.free_detached_blocks(self._running_reads.pop(lease))
-            if not read.status:
+            if detached_ids := self._running_reads.pop(lease):
+                self._leases.free_detached_blocks(detached_ids)
+            if not pending_counts.any():
                 self._counters["loaded_bytes"] += byte_count
-                lease.load_times_ns = read.first_layer_ns - start_ns, read.last_layer_ns - start_ns
+                lease.load_times_ns = (
+                    max(read.first_layer_ns for read in reads) - start_ns,
+                    max(read.last_layer_ns for read in reads) - start_ns,
+                )
 
-        result = self.queue.submit_job(read, byte_count, finish_read)
         self._running_reads[lease] = []
-        return result
+        return [queue.submit_job(read, byte_count, finish_read) for read in reads]
 
-    async def _finish_load(self, lease: CacheLease, read: asyncio.Future[None] | None) -> bool:
+    async def _finish_load(self, lease: CacheLease, reads: list[asyncio.Future[None]]) -> bool:
         is_intact = False
         try:
-            if read is None:
+            if not reads:
                 raise OSError("the cache was dropped, or the disk is stalled")
-            await read
+            for result in filter(None, await asyncio.gather(*reads, return_exceptions=True)):
+                raise OSError(str(result))
             is_intact = True
         except OSError as error:
             if not lease.is_dropped:

@@ -62,7 +62,7 @@ _FORMAT_VERSION = 5
 _HEAD_LAYER_FRACTION = 1 / 6
 _SUFFIXES = ".kvhead", ".kv"
 _FOOTER = struct.Struct("<IHHQ")  # format version, block count, trailer pages, trailer checksum
-_MIN_READ_BYTES = 256 << 10
+_MIN_READ_BYTES = 512 << 10
 _WRITE_BUFFER_BYTES = 8 << 20
 _STATVFS_WORDS = 32
 
@@ -78,7 +78,9 @@ class _Manifest(msgspec.Struct):
     fingerprint: str
 
 
-def describe_blocks(pool: Pool, block_ids: Sequence[int], first_layer: int = 0) -> BlockRun:
+def describe_blocks(
+    pool: Pool, block_ids: Sequence[int] | NDArray[np.int32], first_layer: int = 0
+) -> BlockRun:
     """`pool` begins with `first_layer`."""
     layer_count, block_count, block_bytes = pool.shape
     return BlockRun(
@@ -165,11 +167,14 @@ class SpillStore:
         target: BlockRun,
         progress: LoadProgress | None = None,
         token_count: int = 0,
+        pending_counts: NDArray[np.int64] | None = None,
     ) -> BlockRead:
-        """`progress` gets `token_count` for each verified layer, in order."""
+        """`progress` gets `token_count` for each verified layer."""
         checksums = file.checksums[first_block : first_block + target.block_count]
         assert len(checksums) == target.block_count
         progress = progress or LoadProgress(np.zeros(len(self._layers), np.int64), -1)
+        if pending_counts is None:
+            pending_counts = np.ones(len(self._layers), np.int64)
         return BlockRead(
             kind=READ_BLOCKS,
             files=self._describe_files(file),
@@ -180,6 +185,7 @@ class SpillStore:
             vectors=np.empty(2 * MAX_BUFFERS_PER_CALL, np.int64),
             kv_lengths=progress.kv_lengths,
             token_count=token_count,
+            pending_counts=pending_counts,
             wakeup_fd=progress.wakeup_fd,
         )
 

@@ -36,6 +36,23 @@ async def test_a_new_home_restores_the_cache_from_the_standby_node(cluster):
     await verify_history(other, "a", 2)
 
 
+async def test_a_turn_goes_to_a_standby_copy_that_is_slow_to_fetch(cluster, monkeypatch):
+    home, standby, other = await start_long_dialogue(cluster)
+    monkeypatch.setattr("stickymoe.dialogues.home.standby.MAX_FETCH_S", 0)
+    monkeypatch.setattr(other.dialogues.balancer, "select_home", lambda *_: other.config.name)
+    await home.stop()
+    event = await other.put_turn("a", 1)
+    assert event.home == standby.site and event.usage.cached_tokens > MAX_REBUILD_TOKENS
+    assert not other.engine.requests
+
+
+async def test_a_copy_lags_less_if_its_missing_tokens_are_slow_to_compute(cluster, monkeypatch):
+    monkeypatch.setattr("stickymoe.dialogues.home.cache_copies.PREFILL_MACS_PER_S", 1e9)
+    home, standby, _ = await start_long_dialogue(cluster)
+    await home.put_turn("a", 1, message="x" * 1000)
+    await wait_until(lambda: standby.caches.count_tokens(KEY) > MAX_REBUILD_TOKENS + 1000)
+
+
 async def test_a_copy_is_extended_only_when_its_missing_tokens_are_costly(cluster):
     home, standby, other = await start_long_dialogue(cluster)
     copied_count = len(standby.engine.caches[KEY])

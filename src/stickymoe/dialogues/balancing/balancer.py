@@ -91,6 +91,16 @@ class HomeBalancer:
         """A slow node is treated as a lost one: its dialogues resume elsewhere."""
         return node in self._rtts_ms and self._membership.is_available(node)
 
+    def is_same_site(self, node: str, other_node: str) -> bool:
+        return self._sites_by_node.get(node) == self._sites_by_node.get(other_node)
+
+    def is_equally_eligible(self, node: str) -> bool:
+        """Return whether `node` admits turns, and is no worse a home than this node."""
+        report = self._get_report(node)
+        if report is None or report.is_overloaded:
+            return False
+        return report.eligibility >= self.report.eligibility
+
     def can_follow_hint(self, home: str | None, excluded_nodes: Set[str]) -> bool:
         """Return whether a turn should go to the dialogue's previous `home`.
 

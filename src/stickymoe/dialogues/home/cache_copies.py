@@ -46,7 +46,7 @@ class CacheCopier(Protocol):
 
 
 class CopyCosts:
-    """Estimates for copies from this node to `peer`."""
+    """Estimates for copies between this node and `peer`, and for computing their KV instead."""
 
     def __init__(self, config: NodeConfig, model_config: ModelConfig) -> None:
         self._config = config
@@ -56,16 +56,21 @@ class CopyCosts:
         return token_count * self._model.kv_bytes_per_token
 
     def estimate_copy_s(self, peer: str, token_count: int) -> float:
+        """A node gets an equal share of its site's links."""
         config = self._config
         link = config.topology.get_link(config.address.site, config.get_node(peer).site)
-        return self.get_size_bytes(token_count) * 8 / (link.bandwidth_mbps * 1e6)
+        bits_per_s = link.bandwidth_mbps * 1e6 / config.site.node_count
+        return self.get_size_bytes(token_count) * 8 / bits_per_s
 
-    def is_copy_faster(self, peer: str, token_count: int) -> bool:
-        """Compare sending a cache of `token_count` tokens with computing it again."""
+    def estimate_token_prefill_s(self, position: int) -> float:
+        """Return one core's time for the token at `position`."""
         model = self._model
         query_size = model.num_attention_heads * model.head_dim
         key_size = model.num_key_value_heads * model.head_dim
         expert_size = 3 * model.num_experts_per_tok * model.moe_intermediate_size
         weight_macs = model.hidden_size * (2 * query_size + 2 * key_size + expert_size)
-        macs_per_token = model.num_layers * (weight_macs + query_size * token_count)
-        return self.estimate_copy_s(peer, 1) < macs_per_token / PREFILL_MACS_PER_S
+        return model.num_layers * (weight_macs + 2 * query_size * position) / PREFILL_MACS_PER_S
+
+    def is_copy_faster(self, peer: str, token_count: int) -> bool:
+        """Compare sending a cache of `token_count` tokens with computing it again."""
+        return self.estimate_copy_s(peer, 1) < self.estimate_token_prefill_s(token_count // 2)

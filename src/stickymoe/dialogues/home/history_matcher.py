@@ -70,6 +70,12 @@ class HistoryMatcher:
         )
         if may_redirect and call.replaced_home is not None and not is_whole:
             return Redirect(call.replaced_home)
+        held_count = self._caches.count_tokens(cache.key if cache else call.key)
+        standby_home = self._standby.find_standby_home(
+            call, history.placement.standby_key, call.history_home, history_token_count, held_count
+        )
+        if may_redirect and standby_home is not None:
+            return Redirect(standby_home)
         if call.history_home is not None and not (is_whole or (is_primary and call.history_hint)):
             await self._standby.restore_history(call, history, history_token_count)
         if (cache := self._checkpoints.find_match(digests)) is None:

@@ -324,7 +324,12 @@ class Home:
         if is_alias(payloads):
             raise TurnConflictError("index=0 holds a different request")
         is_home = home == self._node_name
-        can_follow = not is_home and self._balancer.can_follow_hint(home, call.excluded_nodes)
+        other_home = None
+        if not is_home and self._balancer.can_follow_hint(home, call.excluded_nodes):
+            other_home = home
+        elif not is_home and own_turn is None and call.index == len(payloads):
+            token_counts = count_context_tokens(payloads), self._caches.count_tokens(call.key)
+            other_home = self._standby.find_standby_home(call, call.key, home, *token_counts)
         # A draining node serves the conversations that it has yet to move, and no others.
         has_state = (
             self._views.get(call.key) is not None
@@ -345,7 +350,7 @@ class Home:
             is_home=is_home,
             is_replacing_home=is_presumed,
             has_home=home is not None,
-            other_home=home if can_follow else None,
+            other_home=other_home,
             is_stopping=self._is_stopping,
             is_declining=not has_state and self._balancer.is_declining(call.excluded_nodes),
         )

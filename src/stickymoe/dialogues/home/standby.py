@@ -6,7 +6,8 @@ A *mirror* is a copy at a sibling, extended after every turn, so either node can
 A long cache also has a copy at another site, to bound the rebuild after a site's loss. A rebuild's
 cost grows with the square of its length, and a copy's only with its length. So that copy is
 extended whenever the tokens that it lacks would cost more than `MAX_REBUILD_TOKENS` from
-position 0: at 10,000, 14,142 and 17,321 tokens, and so on (journal/site-loss.md).
+position 0: at 10,000, 14,142 and 17,321 tokens, and so on (journal/site-loss.md). With a large
+model, `MAX_REBUILD_S` makes it sooner.
 """
 
 import asyncio
@@ -31,7 +32,11 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.tasks import TaskSet
 
 MAX_REBUILD_TOKENS = 10_000
+MAX_REBUILD_S = 2.0
 RESTORE_TIMEOUT_S = 8.0
+"""For fetching a cache, in addition to twice its time on the slowest link."""
+MAX_FETCH_S = 0.25
+"""A displaced turn goes to its standby copy, unless fetching that is about as fast."""
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 16.0
 
 
@@ -59,7 +64,10 @@ class StandbyCaches:
 
     def update_copies(self, key: DialogueKey, token_count: int) -> None:
         """At the home, after a turn: extend the copies in the background, if that is due."""
-        for node in filter(None, (self._get_mirror(key), self._get_remote_node(key, token_count))):
+        remote_node = self._get_remote_node(key, token_count, self._config.name)
+        if remote_node and not self._costs.is_copy_faster(remote_node, token_count):
+            remote_node = None
+        for node in filter(None, (self._get_mirror(key), remote_node)):
             if (key, node) not in self._pending_token_counts:
                 self._tasks.spawn_task(self._repeat_until_copied(key, node))
             self._pending_token_counts[key, node] = token_count
@@ -67,6 +75,23 @@ class StandbyCaches:
     def has_whole_cache(self, key: DialogueKey, token_count: int) -> bool:
         """A cache lacks its last sampled token, and a few more if its reply was tokenized again."""
         return self._caches.count_tokens(key) + BLOCK_SIZE > token_count
+
+    def find_standby_home(
+        self,
+        call: TurnCall,
+        standby_key: str,
+        former_home: str | None,
+        token_count: int,
+        held_count: int,
+    ) -> str | None:
+        """Return the node that should replace a lost `former_home` because it has the copy."""
+        if former_home is None or former_home not in call.excluded_nodes:
+            return None
+        node = self._get_remote_node(standby_key, token_count, former_home)
+        if node is None or node == self._config.name or node in call.excluded_nodes:
+            return None
+        is_slow = self._costs.estimate_copy_s(node, token_count - held_count) > MAX_FETCH_S
+        return node if is_slow and self._balancer.is_equally_eligible(node) else None
 
     async def restore_cache(self, key: DialogueKey, payloads: Sequence[bytes]) -> None:
         """Before a rebuild: fetch what other nodes have. An incomplete copy is kept.
@@ -90,7 +115,7 @@ class StandbyCaches:
             return
         sources = self._list_sources(call.key, token_count, call.history_home, history.placement)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(RESTORE_TIMEOUT_S):
+            async with asyncio.timeout(self._get_restore_timeout_s(sources, token_count)):
                 for node in sources:
                     if (
                         self._costs.is_copy_faster(node, token_count)
@@ -104,14 +129,23 @@ class StandbyCaches:
     def _get_mirror(self, key: str) -> str | None:
         return self._balancer.get_mirror(key, self._config.name)
 
-    def _get_remote_node(self, key: DialogueKey, token_count: int) -> str | None:
+    def _get_remote_node(self, key: str, token_count: int, home: str) -> str | None:
+        nodes = self._balancer.list_standby_nodes(key) if token_count > MAX_REBUILD_TOKENS else []
+        return next((node for node in nodes if not self._balancer.is_same_site(node, home)), None)
+
+    def _count_sufficient_tokens(self, token_count: int) -> int:
+        """Return the prefix after which the rest is within both limits on a rebuild."""
         if token_count <= MAX_REBUILD_TOKENS:
-            return None
-        site = self._config.address.site
-        for node in self._balancer.list_standby_nodes(key):
-            if self._config.get_node(node).site != site:
-                return node if self._costs.is_copy_faster(node, token_count) else None
-        return None
+            return 0
+        token_s = self._costs.estimate_token_prefill_s(token_count)
+        affordable_count = int(MAX_REBUILD_S * self._config.site.cores_per_node / token_s)
+        prefix_count = math.ceil(math.sqrt(token_count**2 - MAX_REBUILD_TOKENS**2))
+        return max(prefix_count, token_count - max(affordable_count, BLOCK_SIZE))
+
+    def _get_restore_timeout_s(self, sources: Sequence[str], token_count: int) -> float:
+        nodes = (node for node in sources if self._costs.is_copy_faster(node, token_count))
+        times_s = (self._costs.estimate_copy_s(node, token_count) for node in nodes)
+        return RESTORE_TIMEOUT_S + 2 * max(times_s, default=0.0)
 
     def _list_sources(
         self, key: DialogueKey, token_count: int, former_home: str, placement: Placement
@@ -125,14 +159,15 @@ class StandbyCaches:
             former_home,
         )
         nodes = [node for node in holders if node and balancer.is_available(node)]
-        if self._caches.count_tokens(key) < _count_sufficient_tokens(token_count):
+        if self._caches.count_tokens(key) < self._count_sufficient_tokens(token_count):
             nodes += filter(balancer.is_alive, balancer.list_standby_nodes(standby_key))
         return [node for node in dict.fromkeys(nodes) if node != self._config.name]
 
     async def _fetch_copies(self, key: DialogueKey, token_count: int, former_home: str) -> None:
+        sources = self._list_sources(key, token_count, former_home, Placement(key, key))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(RESTORE_TIMEOUT_S):
-                for node in self._list_sources(key, token_count, former_home, Placement(key, key)):
+            async with asyncio.timeout(self._get_restore_timeout_s(sources, token_count)):
+                for node in sources:
                     if self.has_whole_cache(key, token_count):
                         return
                     if self._costs.is_copy_faster(node, token_count):
@@ -159,7 +194,7 @@ class StandbyCaches:
     async def _send_copy(self, key: DialogueKey, node: str, token_count: int) -> bool:
         """Return False if another attempt is needed."""
         is_mirror = node == self._get_mirror(key)
-        sufficient_count = token_count if is_mirror else _count_sufficient_tokens(token_count)
+        sufficient_count = token_count if is_mirror else self._count_sufficient_tokens(token_count)
         async with self._copy_locks[node]:
             return (
                 self._caches.has_primary_cache(key)
@@ -167,8 +202,3 @@ class StandbyCaches:
                 and await self._names.send_name(node, key)
                 and await self._copier.send_cache(node, key, True, sufficient_count)
             )
-
-
-def _count_sufficient_tokens(token_count: int) -> int:
-    """Return the prefix after which the rest costs as much as `MAX_REBUILD_TOKENS` from 0."""
-    return math.ceil(math.sqrt(max(0, token_count**2 - MAX_REBUILD_TOKENS**2)))

@@ -69,7 +69,10 @@ class Situation(NamedTuple):
     """Whether this node, a mirror, presumes the history. `turn_count` is then presumed too."""
     has_home: bool
     other_home: str | None
-    """The view's home hint, if it names another node that the request may go to."""
+    """The view's home hint, if it names another node that the request may go to.
+
+    Or the node with the standby copy of that lost home's large cache.
+    """
     is_stopping: bool
     is_declining: bool
     """This node is draining, and has no state for the turn's conversation."""
