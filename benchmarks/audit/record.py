@@ -9,6 +9,7 @@ import msgspec
 from stickymoe.bench.history import Violation
 from stickymoe.cluster.keys import DEFAULT_TENANT
 from stickymoe.dialogues.storage.request_ids import parse_public_id
+from stickymoe.model.reference import OUTPUT_FIELDS
 from stickymoe.schema import CompleteEvent, Turn, TurnRequest
 
 FRESH_SEED = -1
@@ -110,7 +111,7 @@ def convert_violations(violations: Iterable[Violation]) -> list[Finding]:
 
 def create_turn(request: TurnRequest, index: int, event: CompleteEvent | None = None) -> Turn:
     """Return the turn that GET would show. Without `event`, its outputs are missing."""
-    outputs = msgspec.structs.asdict(event) if event else {}
+    outputs = {name: getattr(event, name) for name in OUTPUT_FIELDS} if event else {}
     return msgspec.convert(msgspec.to_builtins(request) | outputs | {"index": index}, Turn)
 
 

@@ -132,7 +132,7 @@ async def verify_replies(node, dialogue_id):
     context_ids = []
     for turn in (await node.client.get_dialogue(dialogue_id)).turns:
         context_ids.extend(encode_messages(MODEL, to_chat_input(turn).messages, turn.index == 0))
-        sampling = msgspec.convert(turn, SamplingParams, from_attributes=True)
+        sampling = msgspec.convert(to_chat_input(turn), SamplingParams, from_attributes=True)
         expected = compute_undecodable_reply(context_ids, sampling)
         assert (turn.reply_token_ids, turn.state_digest) == expected
         context_ids.extend([*turn.reply_token_ids, *MODEL.tokenizer.reply_suffix_token_ids])
