@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.home import lifecycle
+from stickymoe.dialogues.home import aborted_turns
 from stickymoe.dialogues.messages import MAX_REPEATED_MESSAGE_CHARACTERS
 from stickymoe.errors import BusyError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
@@ -106,8 +106,8 @@ async def test_stopped_turn_leaves_the_cache_to_the_next_and_hides_its_message(c
 
 
 async def test_stopped_turn_gives_the_cache_back_without_its_text(cluster, monkeypatch):
-    monkeypatch.setattr(lifecycle, "UNSAVED_CACHE_TTL_S", 0)
-    monkeypatch.setattr(lifecycle, "RELEASE_DELAY_S", 0)
+    monkeypatch.setattr(aborted_turns, "UNSAVED_CACHE_TTL_S", 0)
+    monkeypatch.setattr(aborted_turns, "RELEASE_DELAY_S", 0)
     home, message = cluster.nodes[0], "x" * BLOCK_SIZE
     first = await SENDER.send(home, build_messages(message))
     async with run_paused_response(cluster, build_messages(message, first.text, "secret")):
@@ -123,7 +123,7 @@ async def test_cache_of_a_stopped_turn_ends_with_its_sources_deletion(
     cluster, monkeypatch, is_copied
 ):
     for name, value in (("SOURCE_CHECK_INTERVAL_S", 0.05), ("UNSAVED_CACHE_TTL_S", 3600)):
-        monkeypatch.setattr(lifecycle, name, value)
+        monkeypatch.setattr(aborted_turns, name, value)
     home, message = cluster.nodes[0], "x" * BLOCK_SIZE
     source = await SENDER.send(home, build_messages(message))
     messages = build_messages(message, source.text, "next")

@@ -101,8 +101,8 @@ async def cancel_first_turn(cluster, home):
 
 
 async def test_a_home_keeps_the_cache_of_a_cancelled_first_turn_for_its_retry(cluster, monkeypatch):
-    monkeypatch.setattr("stickymoe.dialogues.home.lifecycle.RELEASE_DELAY_S", 0)
-    monkeypatch.setattr("stickymoe.dialogues.home.lifecycle.UNSAVED_CACHE_TTL_S", 3)
+    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.RELEASE_DELAY_S", 0)
+    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.UNSAVED_CACHE_TTL_S", 3)
     home = cluster.nodes[0]
     await cancel_first_turn(cluster, home)
     await asyncio.sleep(0.2)
@@ -115,8 +115,8 @@ async def test_a_home_keeps_the_cache_of_a_cancelled_first_turn_for_its_retry(cl
 async def test_the_cache_of_a_dialogue_that_is_never_saved_expires(
     cluster, monkeypatch, is_isolated
 ):
-    monkeypatch.setattr("stickymoe.dialogues.home.lifecycle.RELEASE_DELAY_S", 0.2)
-    monkeypatch.setattr("stickymoe.dialogues.home.lifecycle.UNSAVED_CACHE_TTL_S", 0.5)
+    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.RELEASE_DELAY_S", 0.2)
+    monkeypatch.setattr("stickymoe.dialogues.home.aborted_turns.UNSAVED_CACHE_TTL_S", 0.5)
     home = cluster.nodes[0]
     await cancel_first_turn(cluster, home)
     home.set_isolated(is_isolated)

@@ -185,7 +185,7 @@ async def test_tenant_limit_refuses_new_turns_but_not_replays(cluster):
 
 
 async def test_home_state_is_bounded_and_evicted_dialogues_keep_their_home(tmp_path, monkeypatch):
-    monkeypatch.setattr("stickymoe.dialogues.home.lifecycle.VIEW_CACHE_BYTES_PER_CORE", 10_000)
+    monkeypatch.setattr("stickymoe.dialogues.home.state.VIEW_CACHE_BYTES_PER_CORE", 10_000)
     async with run_dialogue_cluster(tmp_path) as cluster:
         home = cluster.nodes[0]
         for number in range(6):

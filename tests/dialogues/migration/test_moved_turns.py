@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from stickymoe.dialogues.home import lifecycle, turn_finder
+from stickymoe.dialogues.home import lifecycle, state, turn_finder
 from stickymoe.errors import BusyError
 from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import MODEL_NAME, TurnSender, build_messages, create_client
@@ -14,7 +14,7 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture(autouse=True)
 def move_at_once(monkeypatch):
-    monkeypatch.setattr(lifecycle, "MOVE_DELAY_S", 0.01)
+    monkeypatch.setattr(state, "MOVE_DELAY_S", 0.01)
 
 
 def get_forced_counts(cluster):

@@ -110,7 +110,7 @@ async def test_drain_after_a_restart_moves_every_cache_with_its_idle_time(cluste
 
 
 async def test_a_draining_node_serves_a_cache_that_has_no_view(cluster, monkeypatch):
-    monkeypatch.setattr("stickymoe.dialogues.home.lifecycle.VIEW_OVERHEAD_BYTES", 1 << 40)
+    monkeypatch.setattr("stickymoe.dialogues.home.state.VIEW_OVERHEAD_BYTES", 1 << 40)
     source = cluster.nodes[0]
     await source.put_turn("d", 0)
     assert not source.dialogues.home.is_home_of("alice/d")

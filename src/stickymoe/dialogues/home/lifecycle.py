@@ -1,7 +1,6 @@
-"""Serves turns at a dialogue's home, by the steps of turn_steps.py, and holds their state."""
+"""Serves turns at a dialogue's home, by the steps of turn_steps.py."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -12,8 +11,8 @@ import numpy as np
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
-from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S
 from stickymoe.dialogues.events import EventSink, Saved, TurnOutcome
+from stickymoe.dialogues.home.aborted_turns import AbortedTurns
 from stickymoe.dialogues.home.cache_copies import LocalCaches
 from stickymoe.dialogues.home.checkpoints import CheckpointIndex
 from stickymoe.dialogues.home.duplicates import classify_running_turn, find_saved_turn
@@ -23,50 +22,27 @@ from stickymoe.dialogues.home.prefix_finder import PrefixExtent, PrefixFinder
 from stickymoe.dialogues.home.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.home.running_turn import RunningTurn
 from stickymoe.dialogues.home.standby import StandbyCaches
+from stickymoe.dialogues.home.state import DELETED_DIALOGUE, HomeState
 from stickymoe.dialogues.home.turn_saver import TurnSaver
 from stickymoe.dialogues.home.turn_steps import Progress, Running, Situation, Step, choose_step
-from stickymoe.dialogues.keys import (
-    DialogueKey,
-    build_dialogue_key,
-    get_tenant_name,
-    parse_dialogue_keys,
-)
 from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.key_aliases import is_alias
-from stickymoe.dialogues.storage.records import HistoryCodec, count_context_tokens, decode_record
+from stickymoe.dialogues.storage.records import HistoryCodec, count_context_tokens
 from stickymoe.dialogues.storage.user_index import UserIndex
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
 from stickymoe.errors import (
     ContextLengthExceededError,
     InvalidRequestError,
     NotFoundError,
-    RetryableError,
     ServiceError,
     TurnConflictError,
-    UnavailableError,
 )
-from stickymoe.lru import LruCache
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.tasks import TaskSet
 from stickymoe.turn_log.service import DialogueLog, HistoryToken, TurnLog
-
-# About 1,000 dialogues of the standard workload. An evicted view costs one more quorum read.
-VIEW_CACHE_BYTES_PER_CORE = 24 << 20
-VIEW_OVERHEAD_BYTES = 4096
-CACHED_TOKEN_BYTES = 2
-# At shutdown, lets the last outcomes reach their entry nodes before the transport closes.
-RELAY_DELIVERY_TIME_S = 0.1
-# A move stalls its stream for a prefill, so a leaving node first lets most replies end.
-MOVE_DELAY_S = 10.0
-# Lets another node finish a takeover, and a retry return, before the log is read.
-RELEASE_DELAY_S = 2.0
-# The client of an unsaved first turn may retry it, but may have no id with which to delete it.
-UNSAVED_CACHE_TTL_S = 60.0
-SOURCE_CHECK_INTERVAL_S = 10.0
-DELETED_DIALOGUE = "the dialogue was deleted"
 
 
 class PresumedHistory(NamedTuple):
@@ -88,7 +64,7 @@ class _Request:
     prefix: PrefixExtent | None = None
 
 
-class Home:
+class Home(HomeState):
     """Serves turns as the home of their dialogues."""
 
     def __init__(
@@ -105,49 +81,17 @@ class Home:
         clock: ClusterClock,
         tasks: TaskSet,
     ) -> None:
+        super().__init__(config, engine, caches, turn_log, balancer, hints, checkpoints, clock)
         self.codec = codec
         self.user_index = UserIndex(turn_log)
-        self.checkpoints = checkpoints
-        self.hints = hints
         self.saver = TurnSaver(config.address, codec, turn_log, self.user_index, clock)
         self._encoder = PromptEncoder(codec)
         self._prefixes = PrefixFinder(codec, self._encoder)
         self._matcher = HistoryMatcher(
             config.name, self._encoder, checkpoints, caches, hints, balancer, standby
         )
-        self._node_name = config.name
-        self._engine = engine
-        self._caches = caches
-        self._turn_log = turn_log
-        self._balancer = balancer
         self._standby = standby
-        self._clock = clock
-        self._tasks = tasks
-        self._release_tasks: dict[DialogueKey, asyncio.Task[None]] = {}
-        self._views = LruCache[DialogueLog](VIEW_CACHE_BYTES_PER_CORE * config.site.cores_per_node)
-        self._running: dict[DialogueKey, RunningTurn] = {}
-        self._is_stopping = False
-
-    @property
-    def running_turn_count(self) -> int:
-        return len(self._running)
-
-    def list_dialogues(self) -> list[DialogueKey]:
-        """Return the keys that have a primary cache or a view here, most recently used first."""
-        names = self._caches.list_primary_keys() + self._views.list_keys()
-        return parse_dialogue_keys(dict.fromkeys(names))
-
-    def is_home_of(self, key: DialogueKey) -> bool:
-        return key in self._running or self._views.get(key) is not None
-
-    def has_running_turn(self, key: DialogueKey) -> bool:
-        return key in self._running
-
-    def get_running_turn(self, key: DialogueKey) -> RunningTurn | None:
-        return self._running.get(key)
-
-    def open_view(self, key: DialogueKey) -> DialogueLog:
-        return self._views.get(key) or self._turn_log.open_dialogue(key)
+        self._aborted_turns = AbortedTurns(config.name, self, tasks)
 
     async def run_turn(
         self, call: TurnCall, sink: EventSink | None, history: PresumedHistory | None = None
@@ -181,80 +125,6 @@ class Home:
         view = self.open_view(call.key)
         await view.read()
         return self._find_saved_turn(call, view)
-
-    async def wait_for_turn(self, key: DialogueKey) -> None:
-        """Wait until the dialogue's running turn, if any, has an outcome."""
-        if (turn := self._running.get(key)) is not None:
-            await asyncio.wait([turn.outcome])
-
-    async def finish_or_move_turn(self, key: DialogueKey) -> bool:
-        """Like `wait_for_turn`, but sends a long turn to another node. Returns whether it did."""
-        turn = self._running.get(key)
-        while turn is not None and not turn.outcome.done():
-            await asyncio.wait([turn.outcome], timeout=MOVE_DELAY_S)
-            if self._balancer.has_admitting_node({self._node_name}) and turn.redirect_clients():
-                return True
-        return False
-
-    def register_idle_dialogue(self, key: DialogueKey, view: DialogueLog) -> None:
-        """Date a recovered or adopted dialogue by its last saved turn: it may have ended."""
-        finished_at_s = decode_record(view.payloads[-1]).finished_at_s
-        idle_s = max(0.0, self._clock.get_time() - finished_at_s)
-        self._caches.set_standby(key, False)
-        self._caches.mark_used(key, idle_s)
-        self.hints.announce_home(self.add_checkpoint(key, view))
-        if idle_s < ACTIVE_WINDOW_S:
-            self._retain_view(key, view, idle_s)
-
-    def add_checkpoint(self, key: DialogueKey, view: DialogueLog) -> str:
-        """Let requests that resend the saved history find the cache `key`. Returns its digest."""
-        payloads = view.payloads
-        origin = decode_record(payloads[-1]).origin
-        history = self.checkpoints.get_history_hash(key).add_payloads(payloads)
-        digest = history.compute_digest(key, origin)
-        if self._caches.count_tokens(key):
-            placement = history.compute_placement(key, origin) if origin.request_id else None
-            self.checkpoints.add_checkpoint(key, digest, history, placement)
-        return digest
-
-    def release(self, key: DialogueKey, keeps_standby_copy: bool = False) -> None:
-        """Drop this node's state for a dialogue that is deleted or homed elsewhere."""
-        self._drop_view(key)
-        is_standby = self._caches.count_tokens(key) > 0 and not self._caches.has_primary_cache(key)
-        if not (is_standby and keeps_standby_copy):
-            self._engine.drop_cache(key)
-            self.checkpoints.remove_cache(key)
-
-    def release_to_mirror(self, key: DialogueKey) -> None:
-        """Like `release`, but the cache stays as the mirror of its former mirror."""
-        self._caches.set_standby(key, True)
-        self.release(key, keeps_standby_copy=True)
-
-    def discard_paused_turn(self, key: DialogueKey) -> None:
-        """Drop the tokens and KV of an aborted turn, with the rest of the dialogue's cache."""
-        if key not in self._running:
-            self._engine.drop_cache(key)
-
-    def purge(self, key: DialogueKey) -> None:
-        """Fail the running turn of a deleted dialogue, and drop its state."""
-        turn = self._running.get(key)
-        if turn is not None and not turn.outcome.done():
-            turn.abort_generation()
-            turn.outcome.set_exception(NotFoundError(DELETED_DIALOGUE))
-        self.release(key)
-
-    async def finish_running_turns(self, timeout_s: float) -> None:
-        """Send new and long turns to other nodes, and fail those that remain after `timeout_s`."""
-        self._is_stopping = True
-        self._balancer.set_draining(True)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                if any(await asyncio.gather(*map(self.finish_or_move_turn, self._running))):
-                    await asyncio.sleep(RELEASE_DELAY_S)  # The new homes may fetch their caches.
-        for turn in self._running.values():
-            if not turn.outcome.done():
-                turn.outcome.set_exception(UnavailableError("the home node is shutting down"))
-        await asyncio.sleep(RELAY_DELIVERY_TIME_S)
 
     async def _encode_prompt(self, call: TurnCall) -> Int32Array:
         # At the OpenAI endpoints, the token ids in a history come from saved turns only.
@@ -408,12 +278,7 @@ class Home:
             del self._running[call.key]
             task.cancel()
             turn.abort_generation()
-            is_unsaved = self.checkpoints.is_unsaved(call.key)
-            if turn.was_admitted and (is_unsaved or not self._has_saved_last_turn(view)):
-                self.checkpoints.mark_aborted(call)
-                if (retry_key := call.get_long_retry_key()) is not None:
-                    self.hints.announce_home(retry_key)
-                self._schedule_release(turn, match)
+            self._aborted_turns.record_end(turn, view, match)
 
         self._running[call.key] = turn
         turn.outcome.add_done_callback(clean_up)
@@ -448,67 +313,3 @@ class Home:
             self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
             self._caches.set_history(call.key, len(view.payloads), self.codec.get_history(view))
         return saved
-
-    def _retain_view(self, key: DialogueKey, view: DialogueLog, idle_s: float = 0.0) -> None:
-        payloads = view.payloads
-        token_count = count_context_tokens(payloads)
-        size = VIEW_OVERHEAD_BYTES + sum(map(len, payloads)) + CACHED_TOKEN_BYTES * token_count
-        self._views.put(key, view, size)
-        self._balancer.committed_load.record(key, token_count, idle_s)
-
-    def _drop_view(self, key: DialogueKey) -> None:
-        self._views.discard(key)
-        self._balancer.committed_load.remove(key)
-
-    def _has_saved_last_turn(self, view: DialogueLog) -> bool:
-        payloads = view.payloads
-        if not payloads or is_alias(payloads):
-            return False
-        return decode_record(payloads[-1]).home_node == self._node_name
-
-    def _schedule_release(self, turn: RunningTurn, match: HistoryMatch) -> None:
-        """Release an aborted turn's state later, unless this node is then its dialogue's home."""
-        key, origin = turn.call.key, turn.call.origin
-        if (task := self._release_tasks.get(key)) is not None:
-            task.cancel()
-        sources = {
-            self.checkpoints.get_saved_key(key) or (match.cache.key if match.cache else None),
-            build_dialogue_key(get_tenant_name(key), origin.source_id)
-            if origin.source_id
-            else None,
-        }
-        is_erasable = turn.is_indexed or not origin.user_keys
-        release = self._release_unless_home(key, list(filter(None, sources)), is_erasable)
-        self._release_tasks[key] = self._tasks.spawn_task(release)
-
-    async def _wait_for_deletion(self, keys: list[DialogueKey]) -> None:
-        while True:
-            for view in map(self.open_view, keys):
-                with contextlib.suppress(RetryableError):
-                    await view.read()
-                if view.is_deleted:
-                    return
-            await asyncio.sleep(SOURCE_CHECK_INTERVAL_S)
-
-    async def _release_unless_home(
-        self, key: DialogueKey, source_keys: list[DialogueKey], may_keep_cache: bool
-    ) -> None:
-        """The cache holds the text of `source_keys`, whose deletion no watch reports."""
-        await asyncio.sleep(RELEASE_DELAY_S)
-        view = self.open_view(key)
-        with contextlib.suppress(RetryableError):
-            await view.read()
-        is_unsaved = view.home == self._node_name and not (view.payloads or view.is_deleted)
-        if is_unsaved and may_keep_cache:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(UNSAVED_CACHE_TTL_S - RELEASE_DELAY_S):
-                    await self._wait_for_deletion(source_keys)
-        while key in self._running:
-            await self.wait_for_turn(key)
-        view = self._views.get(key) or view
-        if saved_key := self.checkpoints.restore_name(key):
-            self._balancer.committed_load.record(saved_key, self._caches.count_tokens(saved_key))
-        is_home = view.home == self._node_name and view.payloads and not is_alias(view.payloads)
-        if not is_home or saved_key or self.checkpoints.is_unsaved(key):
-            self.release(key, keeps_standby_copy=bool(view.payloads))
-        del self._release_tasks[key]

@@ -10,7 +10,7 @@ from collections import Counter, deque
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.home.cache_copies import LocalCaches
-from stickymoe.dialogues.home.lifecycle import Home
+from stickymoe.dialogues.home.state import HomeState
 from stickymoe.dialogues.keys import (
     DialogueKey,
     parse_dialogue_keys,
@@ -28,7 +28,7 @@ class CacheRecovery:
     """Until its log is read, a recovered cache counts as a primary cache, and serves turns."""
 
     def __init__(
-        self, node_name: str, home: Home, balancer: HomeBalancer, caches: LocalCaches
+        self, node_name: str, home: HomeState, balancer: HomeBalancer, caches: LocalCaches
     ) -> None:
         self._node_name = node_name
         self._home = home

@@ -16,8 +16,9 @@ from stickymoe.capacity.moves import MOVE_INTERVAL_S
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
-from stickymoe.dialogues.home.lifecycle import RELEASE_DELAY_S, Home
+from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.standby import StandbyCaches
+from stickymoe.dialogues.home.state import RELEASE_DELAY_S
 from stickymoe.dialogues.keys import (
     DialogueKey,
     parse_dialogue_keys,
