@@ -69,6 +69,18 @@ def get_monotonic_ns() -> int:
 
 
 @intrinsic
+def set_socket_option(_typing_context: Any, _fd: Any, _level: Any, _name: Any, _value: Any) -> Any:
+    """Call `setsockopt` with an `int` value."""
+
+    def emit(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        value = cgutils.alloca_once_value(builder, builder.trunc(arguments[3], _INT32))
+        words = [*arguments[:3], builder.ptrtoint(value, _INT64), _INT64(4)]
+        return _emit_call(builder, "setsockopt", words)
+
+    return types.int64(*[types.int64] * 4), emit
+
+
+@intrinsic
 def copy_elements(_typing_context: Any, target: Any, source: Any, _count: Any) -> Any:
     """Copy `count` elements of the type of `target`. The ranges may overlap."""
 

@@ -1,4 +1,4 @@
-"""epoll with a nanosecond timeout, for kernels. One `Poller` serves one thread at a time."""
+"""epoll with a nanosecond timeout, for kernels. One thread at a time may wait on a `Poller`."""
 
 import platform
 import select
@@ -7,7 +7,7 @@ import numpy as np
 
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import epoll_ctl, epoll_wait, ppoll
-from stickymoe.native.pointer import Pointer, cast_pointer
+from stickymoe.native.pointer import Pointer, cast_pointer, get_pointer
 from stickymoe.native.struct import Struct
 
 _MAX_EVENT_COUNT = 64
@@ -23,7 +23,6 @@ class Poller(Struct):
     epoll_fd: int
     poll_fd: Pointer[np.int32]
     timeout: Pointer[np.int64]
-    events: Pointer[np.int32]
     registration: Pointer[np.int32]
 
 
@@ -32,9 +31,13 @@ def create_poller(epoll_fd: int) -> Poller:
         epoll_fd=epoll_fd,
         poll_fd=np.array([epoll_fd, _READABLE], np.int32),
         timeout=np.zeros(2, np.int64),
-        events=np.zeros(_MAX_EVENT_COUNT * _EVENT_WORDS, np.int32),
         registration=np.full(_EVENT_WORDS, _READABLE, np.int32),
     )
+
+
+def allocate_events() -> Pointer[np.int32]:
+    """Return a buffer for one thread's `collect_events`."""
+    return get_pointer(np.zeros(_MAX_EVENT_COUNT * _EVENT_WORDS, np.int32))
 
 
 @kernel
@@ -57,11 +60,11 @@ def wait_until_readable(poller: Poller, timeout_ns: int) -> bool:
 
 
 @kernel
-def collect_events(poller: Poller) -> int:
+def collect_events(poller: Poller, events: Pointer[np.int32]) -> int:
     """Return the number of readable descriptors, without waiting."""
-    return max(0, epoll_wait(poller.epoll_fd, poller.events, _MAX_EVENT_COUNT, 0))
+    return max(0, epoll_wait(poller.epoll_fd, events, _MAX_EVENT_COUNT, 0))
 
 
 @kernel
-def get_event_key(poller: Poller, event_index: int) -> int:
-    return int(cast_pointer(poller.events + (event_index * _EVENT_WORDS + _DATA_WORD), np.int64)[0])
+def get_event_key(events: Pointer[np.int32], event_index: int) -> int:
+    return int(cast_pointer(events + (event_index * _EVENT_WORDS + _DATA_WORD), np.int64)[0])

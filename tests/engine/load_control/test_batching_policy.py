@@ -21,6 +21,11 @@ def test_cohort_count_of_an_edge_home_does_not_grow_with_load():
     assert loaded.max_cohort_count == busy.max_cohort_count
 
 
+def test_many_cores_get_more_cohorts_only_once_four_are_half_full():
+    counts = [choose_parameters(n, 0.07, 0.09, 8).max_cohort_count for n in (20, 200, 330, 700)]
+    assert counts == [4, 4, 6, 8]
+
+
 def test_cohorts_hold_every_sequence_with_its_drafts():
     for running_count in range(9, 2000):
         size, count, *_ = choose_parameters(running_count, 0.07, 0.09)
@@ -42,9 +47,9 @@ def test_home_that_holds_every_expert_forms_cohorts():
 
 @pytest.mark.parametrize("field", ["worker_utilization", "link_utilization"])
 @pytest.mark.parametrize(
-    ("utilization", "expected_counts"), [(0.1, (8, 4)), (0.7, (8, 4)), (0.8, (6, 2)), (0.9, (4, 0))]
+    ("utilization", "expected_counts"), [(0.1, (7, 4)), (0.7, (7, 4)), (0.8, (6, 2)), (0.9, (4, 0))]
 )
 def test_extra_cohorts_and_urgent_passes_end_near_saturation(field, utilization, expected_counts):
     headroom = compute_headroom(Sample(event_loop_utilization=1.0, **{field: utilization}))
-    parameters = choose_parameters(160, 0.07, 0.09, core_count=16, headroom=headroom)
+    parameters = choose_parameters(390, 0.07, 0.09, core_count=16, headroom=headroom)
     assert (parameters.max_cohort_count, parameters.max_urgent_cohort_count) == expected_counts

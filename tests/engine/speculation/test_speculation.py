@@ -8,6 +8,7 @@ from stickymoe.engine.load_control.speculation_policy import (
     SpeculationParameters,
     choose_speculation,
 )
+from stickymoe.engine.speculation.drafting import Drafter, choose_threshold
 from tests.support.configs import create_topology
 from tests.support.engines import (
     MODEL,
@@ -88,7 +89,7 @@ async def test_prompt_lookup_matches_reference(tmp_path, monkeypatch):
         assert_matches_reference(request, result)
 
 
-async def test_drafts_are_truncated_to_fit_a_cohort(tmp_path, monkeypatch):
+async def test_sequences_whose_drafts_exceed_a_cohort_wait_for_the_next(tmp_path, monkeypatch):
     parameters = BatchingParameters(max_cohort_size=64, max_cohort_count=1)
     monkeypatch.setattr("stickymoe.engine.engine.choose_batching", lambda *_: parameters)
     requests = [create_request(f"key-{index}", 5, seed=index % 2) for index in range(64)]
@@ -173,5 +174,14 @@ def test_long_passes_do_not_raise_the_threshold_if_paced_or_always(fields):
 
 def test_refill_drafts_end_with_the_headroom():
     options = [choose_parameters(decode_utilization=0.8, headroom=value) for value in (1, 0.5, 0)]
-    assert options[0].refill_ratio < options[1].refill_ratio < options[2].refill_ratio == 1
+    refills = [option.min_refill_probability for option in options]
+    assert refills[0] < refills[1] < refills[2] == pytest.approx(options[2].min_probability)
     assert choose_parameters(headroom=0) == options[2]  # A full link counts like full workers.
+
+
+def test_threshold_falls_with_the_required_tokens_as_far_as_the_cost_of_a_row_allows():
+    drafter = Drafter(min_probability=0.35, min_refill_probability=0.05)
+    thresholds = [choose_threshold(drafter, 5800, count) for count in (0.0, 1.5, 2.5, 3.0, 9.0)]
+    assert 0.35 == thresholds[0] == thresholds[1] > thresholds[2] > thresholds[3] > thresholds[4]
+    assert choose_threshold(drafter, 100, 9.0) < thresholds[4] == pytest.approx(0.05)
+    assert thresholds[4] < choose_threshold(drafter, 30_000, 9.0) < 0.35

@@ -21,6 +21,7 @@ from stickymoe.native.index_list import create_index_list
 @pytest.fixture(params=[0, 1], ids=["sleeping", "spinning"])
 def scheduler(request):
     exchange = Exchange(statistics=ExpertStatistics(), lock=create_lock(), wakeup_fd=os.eventfd(0))
+    exchange.next_delivery_ns = NEVER_NS
     yield Scheduler(
         exchange=exchange,
         statistics=EngineStatistics(),
@@ -74,4 +75,10 @@ def test_parking_with_an_earlier_deadline_wakes_the_poller(scheduler):
     woken_indices = start_parked_workers(scheduler, 1, deadline_ns=NEVER_NS - 1)
     offer_tasks(scheduler, 1)
     assert woken_indices.get() == 0
+    assert is_poller_woken(scheduler)
+
+
+def test_a_worker_that_has_read_an_early_frame_wakes_the_poller_to_time_it(scheduler):
+    scheduler.exchange.next_delivery_ns = time.monotonic_ns() + 10**12
+    offer_tasks(scheduler, 0)
     assert is_poller_woken(scheduler)

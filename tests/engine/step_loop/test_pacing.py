@@ -3,10 +3,12 @@ import time
 import numpy as np
 import pytest
 
+from stickymoe.engine.speculation.drafting import Drafter
 from stickymoe.engine.step_loop.pacing import (
     BATCH_INTERVAL_NS,
     choose_buffer_ns,
     collect_updates,
+    count_required_tokens,
     is_pass_urgent,
     mark_updated,
 )
@@ -104,6 +106,23 @@ def test_only_a_busy_or_slow_home_is_paced(running_count, pass_s, was_paced, exp
     assert (choose_buffer_ns(running_count, pass_s, was_paced) > 0) == expected
 
 
+def count_tokens_for_pass(pass_tokens, held_count, buffer_ns=BUFFER_NS):
+    scheduler = create_scheduler(buffer_ns)
+    scheduler.drafter = Drafter(pass_ns=pass_tokens * MEAN_RELEASE_GAP_NS)
+    sequence = Sequence(released_length=99, underflow_ns=(held_count - 1) * MEAN_RELEASE_GAP_NS)
+    return count_required_tokens(scheduler, sequence, 100)
+
+
+@pytest.mark.parametrize("pass_tokens", [1, 2, 3])
+def test_a_pass_replaces_the_tokens_that_leave_during_it_and_refills_a_low_buffer(pass_tokens):
+    assert count_tokens_for_pass(pass_tokens, 9 + pass_tokens) == pytest.approx(pass_tokens)
+    assert count_tokens_for_pass(pass_tokens, 1) > pass_tokens + 1
+
+
+def test_a_reply_without_a_buffer_requires_no_draft():
+    assert count_tokens_for_pass(3, 1, buffer_ns=0) == 0
+
+
 @pytest.mark.parametrize(
     ("length", "held_count", "cohort_count", "waiting_count", "expected"),
     [
@@ -122,6 +141,7 @@ def test_a_low_buffer_gets_an_urgent_pass_within_limits_that_spare_new_replies(
 ):
     scheduler = create_scheduler()
     scheduler.set_fields(
+        drafter=Drafter(pass_ns=2 * MEAN_RELEASE_GAP_NS),
         max_cohort_count=4,
         urgent_cohort_count=cohort_count,
         max_urgent_cohort_count=4,

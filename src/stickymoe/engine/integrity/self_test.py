@@ -82,7 +82,7 @@ class SelfTest:
         self.scheduler = create_scheduler(decoder, exchange, costs, self._kv_pool, batch_count)
         # A cooperative worker yields between tasks, so it delays the node's own by one at most.
         self.scheduler.set_fields(is_cooperative=True, max_cohort_size=3, max_cohort_count=2)
-        self.scheduler.drafter.set_fields(is_enabled=True, min_probability=0.05, refill_ratio=1.0)
+        self.scheduler.drafter.set_fields(is_enabled=True, min_probability=0.05)
         exchange.call_cost_ns = _CALL_TIMEOUT_NS
         workers = create_workers(self.packed_model, 1)
         self._executor = Executor(self.scheduler, workers, self._kv_pool, thread_name="self-test")

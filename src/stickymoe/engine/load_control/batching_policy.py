@@ -20,7 +20,7 @@ _MIN_COHORT_COUNT, _MAX_COHORT_COUNT = 4, 8
 _FULL_HEADROOM_UTILIZATION, _NO_HEADROOM_UTILIZATION = 0.7, 0.9
 _MAX_COHORT_WAIT_S = 0.19
 _SIZE_MARGIN = 1.15
-_MAX_MEAN_ROWS = 0.9 * MAX_BATCH_ROWS
+_PREFERRED_MEAN_ROWS, _MAX_MEAN_ROWS = 0.5 * MAX_BATCH_ROWS, 0.9 * MAX_BATCH_ROWS
 _INTERVAL_PER_SEQUENCE_NS = 100_000
 _MAX_INTERVAL_NS = 3_000_000
 
@@ -55,9 +55,9 @@ def choose_batching(
     """Return the parameters for `running_count` sequences.
 
     A large model's time goes to reading its weights, so all sequences share one cohort. A small
-    model's travel in a fixed number of cohorts, one per core while there is `headroom`. Where most
-    layers are local, each further row adds waits, so cohorts are smaller. Where those waits are
-    long, sequences travel alone and share socket writes.
+    model's travel in four cohorts. Once those are half full, there are up to eight, one per core,
+    while there is `headroom`. Where most layers are local, each further row adds waits, so cohorts
+    are smaller. Where those waits are long, sequences travel alone and share socket writes.
     """
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
         return BatchingParameters(MAX_BATCH_ROWS, 1)
@@ -65,14 +65,16 @@ def choose_batching(
         return BatchingParameters()
     urgent_count = round(headroom * MAX_URGENT_COHORT_COUNT)
     extra_count = max(min(core_count, _MAX_COHORT_COUNT) - _MIN_COHORT_COUNT, 0)
-    cohort_count = _MIN_COHORT_COUNT + round(headroom * extra_count)
+    slot_count = _SIZE_MARGIN * running_count
+    row_count = slot_count * monitor.rows_per_sequence
+    cohort_count = min(
+        max(round(row_count / _PREFERRED_MEAN_ROWS), _MIN_COHORT_COUNT),
+        _MIN_COHORT_COUNT + round(headroom * extra_count),
+    )
     if forecast is not None and forecast.is_mostly_local:
         if forecast.cohort_token_gap_s > _MAX_COHORT_WAIT_S:
             interval_ns = min(running_count * _INTERVAL_PER_SEQUENCE_NS, _MAX_INTERVAL_NS)
             return BatchingParameters(1, HOME_BATCH_COUNT, interval_ns, urgent_count)
         cohort_count = _MAX_COHORT_COUNT
-    slot_count = _SIZE_MARGIN * running_count
-    cohort_count = max(
-        cohort_count, math.ceil(slot_count * monitor.rows_per_sequence / _MAX_MEAN_ROWS)
-    )
+    cohort_count = max(cohort_count, math.ceil(row_count / _MAX_MEAN_ROWS))
     return BatchingParameters(math.ceil(slot_count / cohort_count), cohort_count, 0, urgent_count)

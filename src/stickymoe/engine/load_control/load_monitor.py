@@ -10,6 +10,8 @@ _MAX_SERVING_FRACTION = 0.5
 _MIN_CALIBRATION_NS = 20_000_000
 _MAX_SLOWDOWN_RATIO = 3.0
 """Clips a sample relative to the estimate: a pause of the process counts as attention time."""
+_MAX_SAMPLE_TOKENS_PER_PASS = 2.2
+"""Larger drafts hide slow passes from the token gaps, but not from the first token."""
 _PASS_COUNTERS = (
     "decode_rows",
     "drafted_tokens",
@@ -59,7 +61,7 @@ class LoadMonitor:
         spare_fraction = 1 - self.utilization + self._prefill_fraction
         return Sample(
             pass_s=forecast_pass_s if is_idle else self.pass_s,
-            tokens_per_pass=self.tokens_per_pass,
+            tokens_per_pass=min(self.tokens_per_pass, _MAX_SAMPLE_TOKENS_PER_PASS),
             worker_utilization=self.decode_utilization,
             event_loop_utilization=self.event_loop_utilization,
             link_utilization=self.link_utilization,

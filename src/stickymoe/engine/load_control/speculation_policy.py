@@ -16,6 +16,7 @@ _CONGESTED_DELAY_S = 0.08
 _IDLE_PROBABILITY = 0.09
 _BREAK_EVEN_PROBABILITY = 0.35
 """A less probable draft row in a large cohort costs more CPU time than it saves."""
+_MIN_REFILL_RATIO = 0.5
 _MOSTLY_LOCAL_PROBABILITY = 0.5
 _SATURATED_WAIT_FRACTION = 0.7
 
@@ -26,7 +27,8 @@ class SpeculationParameters(NamedTuple):
     is_enabled: bool
     min_probability: float = 1.0
     min_probability_per_position: float = 0.0
-    refill_ratio: float = 1.0
+    min_refill_probability: float = 1.0
+    pass_ns: int = 0
 
 
 def choose_speculation(
@@ -44,25 +46,36 @@ def choose_speculation(
     with congestion, and without one, under "auto", with the gap between passes. Where most layers
     are local, a draft row has its own waits and expert reads, so it must be more probable.
 
-    The extra drafts that refill a jitter buffer add work, so they end with the `headroom`.
+    A paced reply drafts more if its buffer is low or passes are slow. That adds work, so it ends
+    with the `headroom`.
     """
+    pass_ns = int(monitor.pass_s * 1e9)
     if policy == "off" or monitor.pass_s == 0:
-        return SpeculationParameters(is_enabled=False)
+        return SpeculationParameters(is_enabled=False, pass_ns=pass_ns)
     load = (monitor.decode_utilization - _IDLE_UTILIZATION) / (
         _BUSY_UTILIZATION - _IDLE_UTILIZATION
     )
+    load = max(load, 1 - headroom)
+    refill_probability = _interpolate_probability(load) * _MIN_REFILL_RATIO**headroom
     if forecast is not None and is_paced:
         load = max(load, (monitor.expert_wait_s - forecast.cohort_token_gap_s) / _CONGESTED_DELAY_S)
     if policy == "auto" and not is_paced:
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
-    growth = (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(max(load, 1 - headroom), 1)
-    probability, refill_ratio = _IDLE_PROBABILITY * growth, growth**-headroom
+    probability = _interpolate_probability(load)
     if forecast is not None and _do_rows_add_waits(monitor, forecast):
-        probability, refill_ratio = _MOSTLY_LOCAL_PROBABILITY, 1.0
+        probability = refill_probability = _MOSTLY_LOCAL_PROBABILITY
     row_s, position_s = estimate_draft_row_s(config)
     return SpeculationParameters(
-        True, probability + row_s / monitor.pass_s, position_s / monitor.pass_s, refill_ratio
+        is_enabled=True,
+        min_probability=probability + row_s / monitor.pass_s,
+        min_probability_per_position=position_s / monitor.pass_s,
+        min_refill_probability=refill_probability + row_s / monitor.pass_s,
+        pass_ns=pass_ns,
     )
+
+
+def _interpolate_probability(load: float) -> float:
+    return float(_IDLE_PROBABILITY * (_BREAK_EVEN_PROBABILITY / _IDLE_PROBABILITY) ** min(load, 1))
 
 
 def _do_rows_add_waits(monitor: LoadMonitor, forecast: Forecast) -> bool:

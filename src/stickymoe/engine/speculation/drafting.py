@@ -38,6 +38,11 @@ _SCORE_SCALE = 2.2
 _MIN_VARIANCE = 1e-6
 _REJECTED_ROW_VARIANCE = 0.4
 """The error of logits that were computed with wrong ancestors, in `noise_variance`s."""
+_TOKENS_PER_NAT = 0.82
+"""A tree with the threshold p has about this times ln(1 / p) accepted tokens, and 0.63 / p rows."""
+_ROW_COST_POSITIONS = 3000
+"""A row's cost besides attention, as the context length whose attention costs the same."""
+_MEAN_POSITION = 5800
 
 
 class DraftToken(Struct):
@@ -71,12 +76,27 @@ class Drafter(Struct):
     is_enabled: bool
     min_probability: float
     min_probability_per_position: float
-    refill_ratio: float
-    """The lowest factor on the threshold of a sequence whose jitter buffer is low."""
+    min_refill_probability: float
+    """Replaces `min_probability` at `_MEAN_POSITION` if a reply needs more tokens per pass."""
+    pass_ns: int
 
 
 def create_drafter(decoder: Decoder) -> Drafter:
     return Drafter(table=create_logit_table(decoder))
+
+
+@kernel
+def choose_threshold(drafter: Drafter, position: int, required_token_count: float) -> float:
+    """Return the probability that earns a row, in a pass that should yield `required_token_count`.
+
+    The more a row at `position` costs, the less the threshold may fall (journal/draft-sizes.md).
+    """
+    row_cost = (position + _ROW_COST_POSITIONS) / (_MEAN_POSITION + _ROW_COST_POSITIONS)
+    probability = math.exp((1 - required_token_count) / _TOKENS_PER_NAT)
+    probability = max(probability, drafter.min_refill_probability * math.sqrt(row_cost))
+    return (
+        min(probability, drafter.min_probability) + position * drafter.min_probability_per_position
+    )
 
 
 @kernel

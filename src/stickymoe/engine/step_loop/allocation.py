@@ -20,12 +20,13 @@ from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder, Row
 from stickymoe.kernels.workspace import allocate_aligned
 from stickymoe.native.atomic import create_semaphore
 from stickymoe.native.index_list import create_index_list
+from stickymoe.native.poller import allocate_events
 from stickymoe.native.struct import allocate_array
 
 MAX_NUM_SEQS = 4096
 MAX_URGENT_COHORT_COUNT = 4
 _SPIN_EXPERT_CALLS = 75
-"""Idle workers spin for about one task: 60 us for `synthetic-small`, 1 ms for Granite."""
+"""With large experts, idle workers spin for about one task: 1 ms for Granite."""
 
 
 def create_scheduler(
@@ -69,7 +70,7 @@ def create_scheduler(
         max_cohort_size=1,
         max_urgent_cohort_count=MAX_URGENT_COHORT_COUNT,
         max_cohort_count=batch_count,
-        max_spin_ns=int(_SPIN_EXPERT_CALLS * costs.expert_call_ns),
+        max_spin_ns=int(_SPIN_EXPERT_CALLS * costs.expert_call_ns) * has_large_experts(decoder),
         notification_ns=NEVER_NS,
         batches=batches,
         free_batches=create_index_list(batch_count, range(batch_count)),
@@ -84,6 +85,7 @@ def create_workers(model: PackedModel, worker_count: int) -> list[Worker]:
     return [
         Worker(
             workspace=model.create_workspace(),
+            events=allocate_events(),
             semaphore=create_semaphore(),
             wakeups=create_index_list(MAX_WAKEUP_COUNT),
             expert_addresses=addresses,

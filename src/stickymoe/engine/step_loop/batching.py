@@ -1,5 +1,7 @@
 """Forms prefill chunks and decode cohorts, and applies the result of a batch to its sequences."""
 
+import numpy as np
+
 from stickymoe.engine.step_loop.pacing import is_pass_urgent, mark_updated
 from stickymoe.engine.step_loop.state import (
     ATTEND,
@@ -29,6 +31,7 @@ from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import IndexList, append_index, pop_index, remove_index
 from stickymoe.native.libc import copy_elements, zero_elements
+from stickymoe.native.pointer import Pointer
 
 _PASS_BUDGET_NS = 200_000_000
 _URGENT_LEAD_NS = 2_000_000_000
@@ -130,15 +133,40 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
 
 
 @kernel
+def _count_attended_positions(sequence: Sequence) -> int:
+    return sequence.length * (sequence.draft.token_count + 1)
+
+
+@kernel
+def _sort_by_attention(scheduler: Scheduler, indices: Pointer[np.int64], count: int) -> None:
+    """A sequence's rows share a slice, and a stage ends soonest if the longest start first."""
+    for end in range(1, count):
+        index, position = indices[end], end
+        cost = _count_attended_positions(scheduler.sequences[index])
+        while position > 0:
+            if _count_attended_positions(scheduler.sequences[indices[position - 1]]) >= cost:
+                break
+            indices[position] = indices[position - 1]
+            position -= 1
+        indices[position] = index
+
+
+@kernel
 def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> None:
-    """Take up to `max_cohort_size` sequences from the front of `waiting`."""
-    sequence_count = min(waiting.count, scheduler.max_cohort_size)
+    """Take the first waiting sequences, up to `max_cohort_size`, that fit with their drafts."""
+    sequence_count = row_count = 0
+    while sequence_count < min(waiting.count, scheduler.max_cohort_size):
+        row_count += scheduler.sequences[waiting.values[sequence_count]].draft.token_count + 1
+        if row_count > MAX_BATCH_ROWS:
+            break
+        sequence_count += 1
+    _sort_by_attention(scheduler, waiting.values, sequence_count)
     batch = _create_batch(scheduler, 0, True)
     for position in range(sequence_count):
         sequence = scheduler.sequences[waiting.values[position]]
         _add_rows(batch, batch.experts.calls.row_count, 1, sequence)
         batch.experts.calls.row_count += 1
-        _add_draft_rows(batch, sequence, MAX_BATCH_ROWS - (sequence_count - 1 - position))
+        _add_draft_rows(batch, sequence, MAX_BATCH_ROWS)
     waiting.count -= sequence_count
     copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
     batch.is_urgent = is_urgent

@@ -50,7 +50,7 @@ def unlock_and_wake_workers(scheduler: Scheduler, worker: Worker, task_count: in
         append_index(wakeups, pop_index(scheduler.parked_workers))
         scheduler.waking_worker_count += 1
     needs_poller = wakeups.count < wakeup_count
-    unlock_and_wake_poller(scheduler, 0 if needs_poller else scheduler.poll_deadline_ns)
+    unlock_and_wake_poller(scheduler, 0 if needs_poller else scheduler.exchange.next_delivery_ns)
     for position in range(wakeups.count):
         release_semaphore(cast_pointer(wakeups.values[position], np.int64))
     wakeups.count = 0
@@ -68,7 +68,7 @@ def _continue_spin(scheduler: Scheduler, start_ns: int, max_spin_ns: int) -> boo
 
 
 @kernel
-def spin_on_sockets(scheduler: Scheduler, watched: Poller) -> None:
+def spin_on_sockets(scheduler: Scheduler, worker: Worker, watched: Poller) -> None:
     """As the poller, spin until `watched` has input or the poll's deadline."""
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
@@ -76,7 +76,7 @@ def spin_on_sockets(scheduler: Scheduler, watched: Poller) -> None:
     if spin_ns > 0:
         release_lock(exchange.lock)
         while _continue_spin(scheduler, start_ns, spin_ns):
-            if collect_events(watched):
+            if collect_events(watched, worker.events):
                 break
         lock_exchange(exchange)
         scheduler.statistics.spin_ns += exchange.now_ns - start_ns

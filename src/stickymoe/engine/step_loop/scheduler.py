@@ -123,16 +123,29 @@ def _get_slice_costs(scheduler: Scheduler, batch: Batch) -> tuple[int, float]:
 
 
 @kernel
+def _count_unclaimed_positions(batch: Batch) -> int:
+    position_count = 0
+    for row in range(batch.claimed_row_count, batch.experts.calls.row_count):
+        position_count += batch.rows[row].position
+    return position_count
+
+
+@kernel
+def count_unclaimed_slices(batch: Batch, worker: Worker) -> int:
+    """Return how many more slices like the one that `worker` has just claimed `batch` has."""
+    if batch.stage & ATTEND and batch.experts.is_decode:
+        return _count_unclaimed_positions(batch) // worker.position_count
+    return (batch.experts.calls.row_count - batch.claimed_row_count) // worker.row_count
+
+
+@kernel
 def _get_decode_slice_ns(scheduler: Scheduler, batch: Batch) -> int:
     """Attention fetches a slice's next sequence while it computes the drafts of the last one.
 
     So slices are long, but shrink towards the end of the stage to finish together.
     """
-    position_count = 0
-    for row in range(batch.claimed_row_count, batch.experts.calls.row_count):
-        position_count += batch.rows[row].position
     min_slice_ns, position_ns = _get_slice_costs(scheduler, batch)
-    share_ns = position_count * position_ns / scheduler.worker_count
+    share_ns = _count_unclaimed_positions(batch) * position_ns / scheduler.worker_count
     return min(max(int(share_ns), min_slice_ns), _MAX_DECODE_SLICE_NS)
 
 

@@ -191,6 +191,7 @@ class Worker(Struct):
     """The private buffers of one thread, and the slice that it has claimed."""
 
     workspace: Workspace
+    events: Pointer[np.int32]
     semaphore: Pointer[np.int64]
     next_yield_ns: int
     step_ns: int

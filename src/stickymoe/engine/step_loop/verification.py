@@ -6,9 +6,13 @@ rewrites its KV just before it attends, and the accepted path rewrites its KV af
 Rejected rows leave KV only beyond the sequence's length.
 """
 
-from stickymoe.engine.speculation.drafting import draft_from_table, learn_from_rows
+from stickymoe.engine.speculation.drafting import (
+    choose_threshold,
+    draft_from_table,
+    learn_from_rows,
+)
 from stickymoe.engine.speculation.prompt_lookup import draft_from_prompt
-from stickymoe.engine.step_loop.pacing import get_buffer_level, is_pass_urgent
+from stickymoe.engine.step_loop.pacing import count_required_tokens
 from stickymoe.engine.step_loop.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
@@ -17,10 +21,8 @@ from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer
 
-_ROW_COST_POSITIONS = 3000
-"""A row's cost besides attention, as the context length whose attention costs the same."""
-_REFILL_COST_POSITIONS = 14_000
-_MAX_REFILL_RATIO = 0.8
+_FIRST_PASS_TOKENS = 3.1
+"""A larger first draft would delay the first token by more than it saves in gaps."""
 
 
 @kernel
@@ -112,14 +114,9 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
 
 @kernel
 def _choose_threshold(scheduler: Scheduler, sequence: Sequence, position: int) -> float:
-    """A sequence drafts more the emptier its jitter buffer is, and the cheaper its rows are."""
-    drafter, length = scheduler.drafter, position + 2
-    threshold = drafter.min_probability + position * drafter.min_probability_per_position
-    min_ratio = min((position + _ROW_COST_POSITIONS) / _REFILL_COST_POSITIONS, _MAX_REFILL_RATIO)
-    ratio = min(max(get_buffer_level(scheduler, sequence, length) ** 2, min_ratio), 1.0)
-    if is_pass_urgent(scheduler, sequence, length):
-        ratio = 0.0
-    return threshold * max(ratio, drafter.refill_ratio)
+    """`position` is that of the row which sampled the sequence's last token."""
+    required_count = count_required_tokens(scheduler, sequence, position + 2)
+    return choose_threshold(scheduler.drafter, position, required_count)
 
 
 @kernel
@@ -136,13 +133,12 @@ def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: 
 
 @kernel
 def write_first_draft(scheduler: Scheduler, sequence: Sequence) -> None:
-    """Draft the tokens that follow the prompt, as for an empty jitter buffer. Holds the lock."""
+    """Draft the tokens that follow the prompt. Holds the lock."""
     drafter, draft, position = scheduler.drafter, sequence.draft, sequence.prompt_length - 1
     if drafter.is_enabled and drafter.table.size and not sequence.has_sampler:
         row = sequence.row_template[0]  # Each copy of it overwrites both fields.
         row.position, row.sampled_token_id = position - 1, sequence.token_ids[position]
-        threshold = drafter.min_probability + position * drafter.min_probability_per_position
-        threshold *= drafter.refill_ratio
+        threshold = choose_threshold(drafter, position, _FIRST_PASS_TOKENS)
         draft.computed_row_count = 0
         draft_from_table(
             drafter.table, scheduler.decoder, draft, row, sequence.max_length - 2, threshold

@@ -7,7 +7,7 @@ Only these functions release it, so any shared state may have changed when they 
 
 - here, `_run_local_request`, `_run_slice`, `_poll_until`, `_wait_for_work` and `_process_events`;
 - in `idle_workers.py`, all that wake, park, spin or yield;
-- in `experts/wire/sockets.py`, `flush_channels` and `poll_channels`.
+- in `experts/wire/sockets.py`, `flush_channels`, `read_channels` and `poll_channels`.
 
 `scheduler.py`, `batching.py`, `experts/calls/` and the queueing of frames never release it.
 """
@@ -22,6 +22,7 @@ from stickymoe.engine.step_loop.idle_workers import (
 )
 from stickymoe.engine.step_loop.scheduler import (
     claim_slice,
+    count_unclaimed_slices,
     dispatch_deferred_batches,
     find_runnable_batch,
     finish_slice,
@@ -36,7 +37,13 @@ from stickymoe.experts.calls.hedging import run_timers
 from stickymoe.experts.exchange.state import NEVER_NS
 from stickymoe.experts.wire.frames import pack_request
 from stickymoe.experts.wire.kv_streams import send_fragments
-from stickymoe.experts.wire.sockets import flush_channels, lock_exchange, plan_poll, poll_channels
+from stickymoe.experts.wire.sockets import (
+    flush_channels,
+    lock_exchange,
+    plan_poll,
+    poll_channels,
+    read_channels,
+)
 from stickymoe.kernels.experts import run_experts
 from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
@@ -105,8 +112,7 @@ def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     exchange, statistics = scheduler.exchange, scheduler.statistics
     start_ns = exchange.now_ns
     cost_ns = claim_slice(scheduler, batch, worker)
-    unclaimed_row_count = batch.experts.calls.row_count - batch.claimed_row_count
-    _unlock_for_task(scheduler, worker, cost_ns, unclaimed_row_count // (2 * worker.row_count))
+    _unlock_for_task(scheduler, worker, cost_ns, count_unclaimed_slices(batch, worker) // 2)
     run_stage(scheduler, batch, worker)
     lock_exchange(exchange)
     statistics.dense_ns += exchange.now_ns - start_ns - worker.attention_ns
@@ -120,15 +126,15 @@ def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
 
 
 @kernel
-def _poll_until(scheduler: Scheduler, watched: Poller, deadline_ns: int) -> int:
+def _poll_until(scheduler: Scheduler, worker: Worker, watched: Poller, deadline_ns: int) -> int:
     """Read the sockets, waiting on `watched` until `deadline_ns`. Return the idle time."""
     exchange = scheduler.exchange
     start_ns = exchange.now_ns
     scheduler.is_polling = True
     scheduler.poll_deadline_ns = deadline_ns
-    spin_on_sockets(scheduler, watched)
+    spin_on_sockets(scheduler, worker, watched)
     idle_ns = exchange.now_ns - start_ns
-    idle_ns += poll_channels(exchange, watched, deadline_ns - exchange.now_ns)
+    idle_ns += poll_channels(exchange, watched, worker.events, deadline_ns - exchange.now_ns)
     scheduler.is_polling = False
     scheduler.poll_deadline_ns = 0
     scheduler.statistics.receive_ns += exchange.now_ns - start_ns - idle_ns
@@ -150,17 +156,19 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
     if not scheduler.is_polling:
         watches_all, deadline_ns = plan_poll(exchange, min(deadline_ns, start_ns + _MAX_SLEEP_NS))
         watched = exchange.poller if watches_all else exchange.urgent_poller
-        return _poll_until(scheduler, watched, deadline_ns)
+        return _poll_until(scheduler, worker, watched, deadline_ns)
     park_worker(scheduler, worker, deadline_ns)
     return exchange.now_ns - start_ns
 
 
 @kernel
-def _process_events(scheduler: Scheduler) -> None:
+def _process_events(scheduler: Scheduler, worker: Worker) -> None:
     exchange = scheduler.exchange
-    is_poll_due = exchange.now_ns >= exchange.last_poll_ns + exchange.poll_interval_ns
-    if is_poll_due and not scheduler.is_polling:
-        _poll_until(scheduler, exchange.poller, exchange.now_ns)
+    # The poller may be asleep on a virtual CPU that takes milliseconds to wake.
+    if exchange.now_ns >= exchange.last_poll_ns + exchange.poll_interval_ns:
+        start_ns = exchange.now_ns
+        read_channels(exchange, worker.events)
+        scheduler.statistics.receive_ns += exchange.now_ns - start_ns
     if exchange.now_ns >= exchange.next_delivery_ns:
         deliver_frames(exchange)
     if exchange.now_ns >= exchange.next_timer_ns:
@@ -196,7 +204,7 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
     scheduler.busy_worker_count += 1
     while not scheduler.is_stopping:
         start_ns = worker.step_ns = exchange.now_ns
-        _process_events(scheduler)
+        _process_events(scheduler, worker)
         has_yielded = yield_cpu(scheduler, worker)
         batch_index = find_runnable_batch(scheduler)
         if exchange.local_requests.count > 0:

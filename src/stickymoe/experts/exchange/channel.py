@@ -5,15 +5,20 @@ Python performs the handshake (`connector.py`) and lends the OpenSSL session to 
 function runs inside it. A frame is a `FrameHeader` and a payload, padded to a multiple of 8 bytes.
 """
 
+import socket
+
 import numpy as np
 
 from stickymoe.native.atomic import acquire_lock, release_lock
 from stickymoe.native.compiler import kernel
-from stickymoe.native.libc import copy_elements
+from stickymoe.native.libc import copy_elements, set_socket_option
 from stickymoe.native.pointer import Pointer, cast_pointer
 from stickymoe.native.struct import Struct
 from stickymoe.transport.emulation.link_emulator import LinkState, schedule_frame
 from stickymoe.transport.sessions.openssl import transfer_session_bytes
+
+_TLS_RECORD_BYTES = 16_384
+_TCP_CORK = int(socket.IPPROTO_TCP), socket.TCP_CORK
 
 
 class FrameHeader(Struct):
@@ -112,6 +117,12 @@ def append_frame(channel: Channel, frame: FrameHeader, now_ns: int) -> None:
 def transfer_bytes(channel: Channel, data: Pointer[np.uint8], limit: int, is_send: bool) -> int:
     """Send or receive until the socket would block. Return the byte count, or -1 on failure."""
     acquire_lock(channel.session_lock)
+    # OpenSSL writes each record by itself, which would end a packet and wake the receiver.
+    is_corked = is_send and limit > _TLS_RECORD_BYTES
+    if is_corked:
+        set_socket_option(channel.fd, *_TCP_CORK, 1)
     byte_count = transfer_session_bytes(channel.session_address, data, limit, is_send)
+    if is_corked:
+        set_socket_option(channel.fd, *_TCP_CORK, 0)
     release_lock(channel.session_lock)
     return byte_count

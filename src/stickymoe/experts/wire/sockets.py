@@ -7,12 +7,15 @@ frames are frequent, such channels are read at the second kind of wakeup only, a
 per `min_hold_ns`, so that each frame is read before it is due (journal/worker-wakeups.md).
 """
 
+import numpy as np
+
 from stickymoe.experts.exchange.channel import Channel, compact_queue, transfer_bytes
 from stickymoe.experts.exchange.state import NEVER_NS, WAKEUP_KEY, Exchange
 from stickymoe.native.atomic import acquire_lock, release_lock, try_acquire_lock
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import append_index, remove_index
 from stickymoe.native.libc import eventfd_read, eventfd_write, get_monotonic_ns, usleep
+from stickymoe.native.pointer import Pointer
 from stickymoe.native.poller import (
     Poller,
     collect_events,
@@ -134,6 +137,8 @@ def flush_channels(exchange: Exchange) -> None:
 
 @kernel
 def _receive_input(exchange: Exchange, channel: Channel) -> None:
+    if channel.is_receiving:
+        return
     queue = channel.input
     compact_queue(queue)
     channel.is_receiving = True
@@ -160,23 +165,41 @@ def plan_poll(exchange: Exchange, deadline_ns: int) -> tuple[bool, int]:
 
 
 @kernel
-def poll_channels(exchange: Exchange, watched: Poller, timeout_ns: int) -> int:
+def _read_events(exchange: Exchange, events: Pointer[np.int32], event_count: int) -> None:
+    for event_index in range(event_count):
+        key = get_event_key(events, event_index)
+        if key != WAKEUP_KEY and exchange.channels[key].is_open:
+            _receive_input(exchange, exchange.channels[key])
+
+
+@kernel
+def read_channels(exchange: Exchange, events: Pointer[np.int32]) -> None:
+    """Read every readable channel. Any number of threads may call this at once."""
+    exchange.last_poll_ns = exchange.now_ns
+    release_lock(exchange.lock)
+    event_count = collect_events(exchange.poller, events)
+    lock_exchange(exchange)
+    _read_events(exchange, events, event_count)
+
+
+@kernel
+def poll_channels(
+    exchange: Exchange, watched: Poller, events: Pointer[np.int32], timeout_ns: int
+) -> int:
     """Read every readable channel, unless `watched` has no input for a positive `timeout_ns`.
 
-    One thread at a time may call this. Return the time spent asleep.
+    One thread at a time may call this, and only it resets `wakeup_fd`. Return the time asleep.
     """
     start_ns = exchange.now_ns
     release_lock(exchange.lock)
     should_read = timeout_ns <= 0 or wait_until_readable(watched, timeout_ns)
-    event_count = collect_events(exchange.poller) if should_read else 0
+    event_count = collect_events(exchange.poller, events) if should_read else 0
+    for event_index in range(event_count):
+        if get_event_key(events, event_index) == WAKEUP_KEY:
+            eventfd_read(exchange.wakeup_fd, exchange.poller.timeout)
     lock_exchange(exchange)
     sleep_ns = exchange.now_ns - start_ns if timeout_ns > 0 else 0
-    for event_index in range(event_count):
-        key = get_event_key(exchange.poller, event_index)
-        if key == WAKEUP_KEY:
-            eventfd_read(exchange.wakeup_fd, exchange.poller.timeout)
-        elif exchange.channels[key].is_open:
-            _receive_input(exchange, exchange.channels[key])
     if should_read or watched.epoll_fd == exchange.poller.epoll_fd:
         exchange.last_poll_ns = exchange.now_ns
+    _read_events(exchange, events, event_count)
     return sleep_ns

@@ -1,0 +1,29 @@
+# How large a reply's drafts are
+
+## Problem
+
+On [43 sites](43-sites.md) at 80 dialogues per core, 27% of the turns had slow gaps. Homes with passes of 300-400 ms yielded 2.3 tokens per
+pass, as fast homes did, although they had idle CPUs. A slow network counted as congestion, which *raised* the threshold. Only urgent passes drafted
+deeply, and their limit was reached as soon as most buffers were low. Those passes were 3.7% of all, but a third of the decode frames.
+
+## The rule
+
+A tree with the threshold *p* has about 0.63 / *p* rows and yields 1 + 0.82 ln(1 / *p*) tokens ([draft-prediction.md](draft-prediction.md)). A pass should yield what
+leaves the jitter buffer meanwhile, plus a fifth of the buffer's shortfall. That gives *p*, down to a floor that rises with utilization and context length.
+
+The options were searched in a model of one reply: Poisson acceptance, log-normal passes, stalls by prefills, and the entry node's pacer. **It is a model,** and it
+lets 60% of the old rule's low buffers have an urgent pass, which flatters that rule on slow homes. Cells are slow gaps in percent; rows per token; urgent passes per turn.
+
+| Rule | Passes of 180 ms | 210 | 260 | 330 |
+| --- | --- | --- | --- | --- |
+| Before | 3.0; 1.57; 2.0 | 5.6; 1.63; 3.5 | 15; 1.93; 18 | 76; 2.20; 48 |
+| 15% of the shortfall, floor 0.05, no urgent passes | 3.7; 1.56; 0 | 5.5; 1.70; 0 | 7.9; 2.12; 0 | 20; 3.24; 0 |
+| The same, urgent below 1.4 spare tokens | 2.9; 1.58; 1.2 | 4.7; 1.67; 1.5 | 5.5; 2.14; 2.4 | 12; 3.23; 7.0 |
+| 25% of the shortfall | 2.7; 1.59; 0.9 | 3.5; 1.70; 1.2 | 4.5; 2.22; 2.0 | 11; 3.30; 6.7 |
+
+**The floor bounds a feedback.** From 80 to 145 per core, a pass grew as about the square root of the decode rows, and the rule's rows per token grow faster than
+the pass. Without a floor that loop has a gain near 1. For the same reason selection and admission count at most 2.2 tokens per pass: a home that hides slow passes
+behind drafts still has late first tokens.
+
+**Wrong guess: urgent passes could go.** The model said so. On three 4-core sites at 200 per core, deleting them saved 36% of the socket writes and 5% of the CPU time, but
+slow gaps rose from 1.1% to 5.5% of the turns (one run each). A new reply waited about 80 ms for a cohort, twice the model's figure, and then behind prefills.
