@@ -54,8 +54,9 @@ class LogitBackend(FastBackend):
             layer_kv = self._kv_pool + layer * self._layer_kv_bytes
             written_kv = layer_kv if expert_mask is None else self._discarded_kv
             project_qkv(decoder, workspace, layer, rows, 1, states, written_kv, queries)
-            attend_rows(decoder, workspace, rows, 1, layer_kv, queries, buffers.attention_outputs)
-            route_rows(decoder, workspace, layer, 1, buffers.attention_outputs, states, *calls)
+            outputs, head_count = buffers.attention_outputs, decoder.num_key_value_heads
+            attend_rows(decoder, workspace, rows, 1, layer_kv, queries, outputs, 0, head_count)
+            route_rows(decoder, workspace, layer, 1, outputs, states, *calls)
             if expert_mask is None:
                 self.routing_counts[layer, topk_ids] += 1
             else:

@@ -138,31 +138,39 @@ def multiply_registers(fixture, _row_count, start, end):
 @kernel
 def run_decode_attention(fixture, row_count, start, end):
     queries, outputs = fixture.buffers.queries, fixture.buffers.attention_outputs
+    heads = np.int64(0), fixture.decoder.num_key_value_heads
     for iteration in range(start, end):
         rows, _, kv = select_decode_batch(fixture, row_count, iteration)
-        attend_rows(fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs)
+        attend_rows(
+            fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs, *heads
+        )
 
 
 @kernel
 def run_draft_attention(fixture, row_count, start, end):
     """Divide the rows among `DRAFT_SEQUENCES` sequences, at consecutive positions of each."""
     queries, outputs = fixture.buffers.queries, fixture.buffers.attention_outputs
-    rows = fixture.draft_rows
+    rows, heads = fixture.draft_rows, (np.int64(0), fixture.decoder.num_key_value_heads)
     for iteration in range(start, end):
         first_rows, _, kv = select_decode_batch(fixture, DRAFT_SEQUENCES, iteration)
         for row in range(row_count):
             sequence, depth = divmod(row, row_count // DRAFT_SEQUENCES)
             rows[row].block_table = first_rows[sequence].block_table
             rows[row].position = first_rows[sequence].position + depth
-        attend_rows(fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs)
+        attend_rows(
+            fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs, *heads
+        )
 
 
 @kernel
 def run_prefill_attention(fixture, row_count, start, end):
     queries, outputs = fixture.buffers.queries, fixture.buffers.attention_outputs
+    heads = np.int64(0), fixture.decoder.num_key_value_heads
     for iteration in range(start, end):
         rows, kv = fixture.prefill_rows, select_decode_batch(fixture, np.int64(1), iteration)[2]
-        attend_rows(fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs)
+        attend_rows(
+            fixture.decoder, fixture.workspace, rows, row_count, kv, queries, outputs, *heads
+        )
 
 
 @kernel

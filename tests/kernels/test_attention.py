@@ -42,8 +42,7 @@ def assert_attention_is_exact(queries, keys, values, stale_byte=None):
     harness, position = KernelHarness(create_model()), len(keys) - 1
     cache = HeadCache(HEAD_DIM)
     cache.write_rows(0, keys, values)
-    attended = cache.attend_rows(position, quantize_rows(queries[None])).reshape(1, -1)
-    expected = encode_rows(quantize_rows(attended))
+    expected = cache.attend_rows(position, quantize_rows(queries[None]))
 
     block_table = np.arange(position // BLOCK_SIZE + 1, dtype=np.int32)
     layer_kv = harness.create_pool(len(block_table), np.random.default_rng(position))[0]
@@ -52,7 +51,8 @@ def assert_attention_is_exact(queries, keys, values, stale_byte=None):
     rows = create_rows([{"position": position, "block_table": get_pointer(block_table)}])
     harness.call_kernel(write_sequence, rows, layer_kv, keys, values, len(keys))
     actual = np.zeros_like(expected)
-    harness.call_kernel(attend_rows, rows, 1, layer_kv, encode_rows(quantize_rows(queries)), actual)
+    query_row = encode_rows(quantize_rows(queries))
+    harness.call_kernel(attend_rows, rows, 1, layer_kv, query_row, actual, 0, 1)
     assert_same_bits(actual, expected)
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.attention_prefetch import start_stream, stop_stream
+from stickymoe.kernels.attention_prefetch import Successor, start_stream, stop_stream
 from stickymoe.kernels.attention_scores import (
     compute_shifted_scores,
     reduce_minima,
@@ -17,13 +17,13 @@ from stickymoe.kernels.kv_blocks import (
     get_record_bytes,
     write_head_kv,
 )
-from stickymoe.kernels.kv_layout import BLOCK_GROUPS, GROUP_SIZE, VALUE_LANES
+from stickymoe.kernels.kv_layout import BLOCK_GROUPS, BLOCK_SIZE, GROUP_SIZE, VALUE_LANES
 from stickymoe.kernels.lowering_values import MAX_SUM_GROUPS
-from stickymoe.kernels.quantization import SCALE_BYTES, quantize_row
+from stickymoe.kernels.quantization import SCALE_BYTES
 from stickymoe.kernels.structs import AttentionTile, Decoder, KvHead, Row, Workspace
 from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.libc import copy_elements
-from stickymoe.native.pointer import Pointer, cast_pointer, get_address
+from stickymoe.native.pointer import Pointer, get_address
 
 # A KV head of up to this size stays in the L2 cache, beside a tile's scores, after its first read.
 _MAX_CACHED_BYTES = 640 << 10
@@ -116,12 +116,33 @@ def _sum_values(
 
 
 @inline_kernel
+def _fits_cache(decoder: Decoder, row: Row) -> bool:
+    return row.position * get_record_bytes(decoder.head_dim) <= _MAX_CACHED_BYTES
+
+
+@inline_kernel
+def _count_cached_blocks(decoder: Decoder, previous_row: Row, row: Row) -> int:
+    """Count the blocks of a shared prefix that stay cached after attention for `previous_row`."""
+    limit = min(previous_row.position, row.position) // BLOCK_SIZE
+    count, limit = 0, limit * _fits_cache(decoder, previous_row)
+    while count < limit and previous_row.block_table[count] == row.block_table[count]:
+        count += 1
+    return count
+
+
+@inline_kernel
+def _describe_blocks(pool: Pointer[np.uint8], row: Row, first_block: int) -> Successor:
+    group_count = row.position // GROUP_SIZE + 1 - first_block * BLOCK_GROUPS
+    return pool, row.block_table + first_block, group_count
+
+
+@inline_kernel
 def _attend_head(
     decoder: Decoder,
     workspace: Workspace,
     outputs: Pointer[np.float32],
     was_read: bool,
-    next_head: tuple[Pointer[np.uint8], Row],
+    next_head: Successor,
 ) -> None:
     """Attend over `workspace.kv_head`.
 
@@ -130,7 +151,7 @@ def _attend_head(
     """
     head, tiles, head_dim = workspace.kv_head, workspace.attention_tiles, decoder.head_dim
     query_count = head.row_count * decoder.num_attention_heads // decoder.num_key_value_heads
-    query, fits_cache = 0, head.rows[0].position * get_record_bytes(head_dim) <= _MAX_CACHED_BYTES
+    query, fits_cache = 0, _fits_cache(decoder, head.rows[0])
     while query < query_count:
         is_cached, was_read = was_read and fits_cache, True
         tile_count = group_count = read_count = 0
@@ -139,11 +160,13 @@ def _attend_head(
             query = _fill_tile(decoder, head, tile, query)
             group_count = max(group_count, tile.group_count)
             read_count += tile.group_count
-        successor = (head.pool, head.rows[0]) if query < query_count else next_head
+        successor = next_head
+        if query < query_count:
+            successor = _describe_blocks(head.pool, head.rows[0], head.cached_block_count)
         if is_cached:
             stop_stream(head.prefetcher)
         else:
-            start_stream(head, head_dim, group_count, read_count, *successor)
+            start_stream(head, head_dim, group_count, read_count, successor)
         _score_tiles(decoder, head, tiles, tile_count, group_count)
         _sum_values(decoder, head, tiles, tile_count, group_count)
         for index in range(tile_count):
@@ -166,32 +189,37 @@ def attend_rows(
     row_count: int,
     layer_kv: Pointer[np.uint8],
     queries: Pointer[np.uint8],
-    attention_outputs: Pointer[np.uint8],
+    outputs: Pointer[np.float32],
+    first_head: int,
+    end_head: int,
 ) -> None:
-    """Attend over positions 0 to `row.position`, and write one quantized output row per row.
+    """Attend over positions 0 to `row.position` of KV heads `first_head` to `end_head`.
+
+    `outputs` is [row, query head, channel]. A call for one KV head reads a prefix that adjacent
+    sequences share from memory only once.
 
     Adjacent rows of a sequence may be a draft tree in preorder. Siblings share a position, so each
     branch then rewrites its KV from `queries` before it attends, and the last branch's KV remains.
     """
-    head_bytes, kv_head_count = get_head_bytes(decoder.head_dim), decoder.num_key_value_heads
-    head, size, end = workspace.kv_head, decoder.num_attention_heads * decoder.head_dim, 0
-    head.block_bytes, head.prefetcher.cursor = kv_head_count * head_bytes, 0
+    head_bytes, head = get_head_bytes(decoder.head_dim), workspace.kv_head
+    size = decoder.num_attention_heads * decoder.head_dim
+    first_pool = layer_kv + first_head * head_bytes
+    head.block_bytes, head.prefetcher.cursor = decoder.num_key_value_heads * head_bytes, 0
+    end = cached_count = 0
     while end < row_count:
         start, end = end, _find_sequence_end(rows, end, row_count)
         head.rows, head.row_count = rows + start, end - start
         head.queries = queries + start * decoder.query_row_bytes
         head.has_branches = _find_branch_end(rows, start, end) < end
-        for index in range(kv_head_count):
+        head.cached_block_count, cached_count = cached_count, 0
+        if end < row_count and end_head == first_head + 1:
+            cached_count = _count_cached_blocks(decoder, rows[start], rows[end])
+        for index in range(first_head, end_head):
             was_read = _select_head(head, index, layer_kv + index * head_bytes)
-            if index + 1 < kv_head_count:
-                successor = head.pool + head_bytes, rows[start]
+            if index + 1 < end_head:
+                successor = _describe_blocks(head.pool + head_bytes, rows[start], cached_count)
             elif end < row_count:
-                successor = layer_kv, rows[end]
+                successor = _describe_blocks(first_pool, rows[end], cached_count)
             else:
-                successor = cast_pointer(0, np.uint8), rows[start]
-            _attend_head(
-                decoder, workspace, workspace.float_rows + start * size, was_read, successor
-            )
-    for row in range(row_count):
-        output = attention_outputs + row * decoder.attention_row_bytes
-        quantize_row(workspace.float_rows + row * size, size, output)
+                successor = first_pool, head.block_table, 0
+            _attend_head(decoder, workspace, outputs + start * size, was_read, successor)

@@ -12,11 +12,10 @@ from stickymoe.kernels.kv_blocks import get_head_bytes, get_key_group_bytes
 from stickymoe.kernels.kv_layout import (
     BLOCK_GROUPS,
     BLOCK_SIZE,
-    GROUP_SIZE,
     VALUE_GROUP_BYTES,
     VALUE_LANES,
 )
-from stickymoe.kernels.structs import KvHead, Prefetcher, Row
+from stickymoe.kernels.structs import KvHead, Prefetcher
 from stickymoe.kernels.tile_memory import (
     fill_tile,
     get_lane_indices,
@@ -36,6 +35,9 @@ _LEAD_SCORES = 12 * GROUP_SCORES
 _GROUP_SCORE_BYTES = 2 * GROUP_SCORES
 
 _FRACTION_BITS = 16
+
+# What is read next: a KV head in block 0, the blocks to read, and their group count or 0.
+Successor = tuple[Pointer[np.uint8], Pointer[np.int32], int]
 
 
 @inline_kernel
@@ -104,20 +106,21 @@ def start_stream(
     head_dim: int,
     group_count: int,
     read_group_count: int,
-    next_pool: Pointer[np.uint8],
-    next_row: Row,
+    successor: Successor,
 ) -> None:
     """Pace the stream over `group_count` groups of `head`, while tiles read `read_group_count`.
 
-    It then enters the KV head at `next_pool`, unless that is null, of the sequence of `next_row`.
-    A cursor of 0 means that no earlier stream entered `head`.
+    It skips the cached blocks, and ends in `successor`. A cursor of 0 means that no earlier stream
+    entered `head`.
     """
     prefetcher, lead = head.prefetcher, LEAD_SEGMENTS << _FRACTION_BITS
     prefetcher.segment_count = 0
-    _list_head_segments(head, head_dim, head.pool, head.block_table, group_count)
-    if get_address(next_pool):
-        next_count = min(next_row.position // GROUP_SIZE + 1, LEAD_SEGMENTS)
-        _list_head_segments(head, head_dim, next_pool, next_row.block_table, next_count)
+    group_count -= head.cached_block_count * BLOCK_GROUPS
+    block_table = head.block_table + head.cached_block_count
+    _list_head_segments(head, head_dim, head.pool, block_table, group_count)
+    pool, block_table, next_count = successor
+    if next_count:
+        _list_head_segments(head, head_dim, pool, block_table, min(next_count, LEAD_SEGMENTS))
     if prefetcher.cursor == 0:
         _prefetch_segments(prefetcher.segments, prefetcher.cursor, lead)
     prefetcher.cursor = lead

@@ -19,7 +19,7 @@ class Activations(Struct):
 
     hidden_states: Pointer[np.float32]
     queries: Pointer[np.uint8]
-    attention_outputs: Pointer[np.uint8]
+    attention_outputs: Pointer[np.float32]
     expert_inputs: Pointer[np.uint8]
     topk_ids: Pointer[np.int16]
     topk_weights: Pointer[np.float32]
@@ -27,10 +27,11 @@ class Activations(Struct):
 
 
 def create_activations(decoder: Decoder) -> Activations:
+    query_size = decoder.num_attention_heads * decoder.head_dim
     return Activations(
         hidden_states=allocate_aligned(np.float32, MAX_BATCH_ROWS, decoder.hidden_size),
         queries=allocate_aligned(np.uint8, MAX_BATCH_ROWS, decoder.query_row_bytes),
-        attention_outputs=allocate_aligned(np.uint8, MAX_BATCH_ROWS, decoder.attention_row_bytes),
+        attention_outputs=allocate_aligned(np.float32, MAX_BATCH_ROWS, query_size),
         expert_inputs=allocate_aligned(np.uint8, MAX_BATCH_ROWS, decoder.expert_input_bytes),
         topk_ids=allocate_aligned(np.int16, MAX_BATCH_ROWS, decoder.num_experts_per_tok),
         topk_weights=allocate_aligned(np.float32, MAX_BATCH_ROWS, decoder.num_experts_per_tok),
@@ -53,12 +54,13 @@ def run_layers(
     states, queries = activations.hidden_states, activations.queries
     attended, inputs = activations.attention_outputs, activations.expert_inputs
     ids, weights, sums = activations.topk_ids, activations.topk_weights, activations.expert_sums
+    heads = int(np.int64(0)), decoder.num_key_value_heads
     embed_tokens(decoder, rows, row_count, states)
     for layer in range(decoder.num_layers):
         layer_kv = kv_pool + layer * layer_kv_bytes
         addresses = expert_addresses + layer * decoder.num_experts
         project_qkv(decoder, workspace, layer, rows, row_count, states, layer_kv, queries)
-        attend_rows(decoder, workspace, rows, row_count, layer_kv, queries, attended)
+        attend_rows(decoder, workspace, rows, row_count, layer_kv, queries, attended, *heads)
         route_rows(decoder, workspace, layer, row_count, attended, states, inputs, ids, weights)
         zero_elements(sums, row_count * decoder.hidden_size)
         run_experts(decoder, workspace, addresses, row_count, inputs, ids, weights, sums)

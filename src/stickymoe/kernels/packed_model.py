@@ -38,7 +38,6 @@ def _create_decoder(config: ModelConfig, arrays: dict[Section, NDArray[Any]]) ->
         query_row_bytes=config.num_attention_heads * (config.head_dim + SCALE_BYTES)
         + config.kv_bytes_per_token // config.num_layers,
         kv_row_bytes=config.kv_bytes_per_token // config.num_layers,
-        attention_row_bytes=config.num_attention_heads * config.head_dim + SCALE_BYTES,
         expert_input_bytes=config.hidden_size + SCALE_BYTES,
         layers=layers,
     )

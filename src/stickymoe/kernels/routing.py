@@ -3,7 +3,7 @@
 import numpy as np
 
 from stickymoe.kernels.linear import apply_linear
-from stickymoe.kernels.quantization import normalize_rows
+from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.softmax import add_vectors, compute_masses, find_argmax
 from stickymoe.kernels.structs import Decoder, Workspace
 from stickymoe.kernels.tile import LANES
@@ -40,7 +40,7 @@ def route_rows(
     workspace: Workspace,
     layer: int,
     row_count: int,
-    attention_outputs: Pointer[np.uint8],
+    attention_outputs: Pointer[np.float32],
     hidden_states: Pointer[np.float32],
     expert_inputs: Pointer[np.uint8],
     topk_ids: Pointer[np.int16],
@@ -49,8 +49,12 @@ def route_rows(
     """Add the projected `attention_outputs` to `hidden_states`, and select each row's experts."""
     weights, size, top_k = decoder.layers[layer], decoder.hidden_size, decoder.num_experts_per_tok
     query_size, expert_count = decoder.num_attention_heads * decoder.head_dim, decoder.num_experts
+    inputs = workspace.quantized_rows
+    for row in range(row_count):
+        target = inputs + row * (query_size + SCALE_BYTES)
+        quantize_row(attention_outputs + row * query_size, query_size, target)
     stride = apply_linear(
-        workspace, weights.output, query_size, size, attention_outputs, row_count, weights.router
+        workspace, weights.output, query_size, size, inputs, row_count, weights.router
     )
     for row in range(row_count):
         add_vectors(hidden_states + row * size, workspace.float_rows + row * stride, size)

@@ -53,7 +53,6 @@ class Decoder(Struct):
     rms_norm_eps: np.float32
     query_row_bytes: int
     kv_row_bytes: int
-    attention_row_bytes: int
     expert_input_bytes: int
     layers: Pointer[Layer]
     embeddings: Pointer[np.float32]
@@ -80,6 +79,7 @@ class KvHead(Struct):
     pool: Pointer[np.uint8]  # This head in block 0.
     block_table: Pointer[np.int32]
     block_bytes: int
+    cached_block_count: int  # The leading blocks that were just read for another sequence.
     prefetcher: Prefetcher
     rows: Pointer[Row]
     row_count: int

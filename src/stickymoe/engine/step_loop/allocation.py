@@ -47,7 +47,7 @@ def create_scheduler(
             hidden_states=allocate_aligned(np.float32, MAX_BATCH_ROWS * decoder.hidden_size),
             queries=allocate_aligned(np.uint8, MAX_BATCH_ROWS * decoder.query_row_bytes),
             attention_outputs=allocate_aligned(
-                np.uint8, MAX_BATCH_ROWS * decoder.attention_row_bytes
+                np.float32, MAX_BATCH_ROWS * decoder.num_attention_heads * decoder.head_dim
             ),
         )
         exchange.batches[index].sequence_indices = batches[index].sequence_indices

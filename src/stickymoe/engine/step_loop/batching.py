@@ -58,7 +58,8 @@ def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
     if scheduler.fuses_stages and stage == (PROJECT if batch.experts.is_decode else ATTEND):
         stage |= ATTEND | ROUTE
     batch.stage = stage
-    batch.claimed_row_count = batch.finished_row_count = 0
+    batch.claimed_head_count = batch.claimed_row_count = 0
+    batch.pending_count = batch.experts.calls.row_count * scheduler.decoder.num_key_value_heads
     append_index(scheduler.ready_batches, batch.index)
 
 
@@ -74,7 +75,6 @@ def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batc
     batch.experts.created_ns = batch.experts.mark_ns = scheduler.exchange.now_ns
     batch.is_waiting_for_kv = False
     batch.draft_row_count = 0
-    enqueue_stage(scheduler, batch, PROJECT)
     return batch
 
 
@@ -130,22 +130,26 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
             batch.draft_row_count = batch.experts.calls.row_count - row_count
             scheduler.statistics.drafted_tokens += batch.draft_row_count
             remove_index(scheduler.prefill_sequences, sequence.index)
+        enqueue_stage(scheduler, batch, PROJECT)
 
 
 @kernel
-def _count_attended_positions(sequence: Sequence) -> int:
-    return sequence.length * (sequence.draft.token_count + 1)
+def _get_sort_key(scheduler: Scheduler, index: int) -> int:
+    """A fused stage ends soonest if its longest slices start first.
+
+    Slices of one KV head are short, and gain if sequences with a shared prefix are adjacent.
+    """
+    sequence: Sequence = scheduler.sequences[index]
+    if scheduler.fuses_stages:
+        return -sequence.length * (sequence.draft.token_count + 1)
+    return int(np.int64(sequence.row_template[0].block_table[0]))
 
 
 @kernel
-def _sort_by_attention(scheduler: Scheduler, indices: Pointer[np.int64], count: int) -> None:
-    """A sequence's rows share a slice, and a stage ends soonest if the longest start first."""
+def _sort_sequences(scheduler: Scheduler, indices: Pointer[np.int64], count: int) -> None:
     for end in range(1, count):
-        index, position = indices[end], end
-        cost = _count_attended_positions(scheduler.sequences[index])
-        while position > 0:
-            if _count_attended_positions(scheduler.sequences[indices[position - 1]]) >= cost:
-                break
+        index, position, key = indices[end], end, _get_sort_key(scheduler, indices[end])
+        while position > 0 and _get_sort_key(scheduler, indices[position - 1]) > key:
             indices[position] = indices[position - 1]
             position -= 1
         indices[position] = index
@@ -160,7 +164,7 @@ def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> 
         if row_count > MAX_BATCH_ROWS:
             break
         sequence_count += 1
-    _sort_by_attention(scheduler, waiting.values, sequence_count)
+    _sort_sequences(scheduler, waiting.values, sequence_count)
     batch = _create_batch(scheduler, 0, True)
     for position in range(sequence_count):
         sequence = scheduler.sequences[waiting.values[position]]
@@ -169,6 +173,7 @@ def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> 
         _add_draft_rows(batch, sequence, MAX_BATCH_ROWS)
     waiting.count -= sequence_count
     copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
+    enqueue_stage(scheduler, batch, PROJECT)
     batch.is_urgent = is_urgent
     batch.layer_budget_ns = _PASS_BUDGET_NS // scheduler.decoder.num_layers
     batch.deadline_ns = scheduler.exchange.now_ns - is_urgent * _URGENT_LEAD_NS

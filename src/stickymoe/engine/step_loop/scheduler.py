@@ -111,30 +111,40 @@ def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
 
 
 @kernel
+def _count_head_groups(scheduler: Scheduler, batch: Batch) -> int:
+    """Return how many slices each row of the stage is in."""
+    return scheduler.decoder.num_key_value_heads if batch.stage == ATTEND else 1
+
+
+@kernel
 def _get_slice_costs(scheduler: Scheduler, batch: Batch) -> tuple[int, float]:
-    """Return the minimum time of a slice, and the attention time of one position.
+    """Return the minimum time of a slice, and its attention time per position.
 
     A large model decodes in one cohort, so each stage must occupy every worker by itself, and its
     attention takes the time to read the KV (journal/granite-throughput.md).
     """
+    group_count = _count_head_groups(scheduler, batch)
     if batch.experts.is_decode and scheduler.max_cohort_count == 1:
-        return 1, scheduler.costs.decode_position_ns
-    return _SLICE_NS, scheduler.costs.prefill_position_ns
+        return 1, scheduler.costs.decode_position_ns / group_count
+    return _SLICE_NS, scheduler.costs.prefill_position_ns / group_count
 
 
 @kernel
-def _count_unclaimed_positions(batch: Batch) -> int:
+def _count_unclaimed_positions(scheduler: Scheduler, batch: Batch) -> int:
+    later_count = _count_head_groups(scheduler, batch) - batch.claimed_head_count - 1
     position_count = 0
-    for row in range(batch.claimed_row_count, batch.experts.calls.row_count):
-        position_count += batch.rows[row].position
+    for row in range(0 if later_count else batch.claimed_row_count, batch.experts.calls.row_count):
+        position_count += batch.rows[row].position * (
+            later_count + (row >= batch.claimed_row_count)
+        )
     return position_count
 
 
 @kernel
-def count_unclaimed_slices(batch: Batch, worker: Worker) -> int:
+def count_unclaimed_slices(scheduler: Scheduler, batch: Batch, worker: Worker) -> int:
     """Return how many more slices like the one that `worker` has just claimed `batch` has."""
-    if batch.stage & ATTEND and batch.experts.is_decode:
-        return _count_unclaimed_positions(batch) // worker.position_count
+    if batch.stage & ATTEND:
+        return _count_unclaimed_positions(scheduler, batch) // worker.position_count
     return (batch.experts.calls.row_count - batch.claimed_row_count) // worker.row_count
 
 
@@ -145,7 +155,7 @@ def _get_decode_slice_ns(scheduler: Scheduler, batch: Batch) -> int:
     So slices are long, but shrink towards the end of the stage to finish together.
     """
     min_slice_ns, position_ns = _get_slice_costs(scheduler, batch)
-    share_ns = _count_unclaimed_positions(batch) * position_ns / scheduler.worker_count
+    share_ns = _count_unclaimed_positions(scheduler, batch) * position_ns / scheduler.worker_count
     return min(max(int(share_ns), min_slice_ns), _MAX_DECODE_SLICE_NS)
 
 
@@ -154,14 +164,16 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
     """Assign the next rows of `batch` to `worker`. Return their estimated time in nanoseconds."""
     slice_ns, position_ns = _get_slice_costs(scheduler, batch)
     tile_rows = _count_min_dense_rows(scheduler, batch)
+    group_count = _count_head_groups(scheduler, batch)
     if batch.stage & ATTEND and batch.experts.is_decode:
         slice_ns, tile_rows = _get_decode_slice_ns(scheduler, batch), 1
     elif batch.stage & ATTEND:
-        tile_rows = _PREFILL_TILE_ROWS
+        tile_rows = _PREFILL_TILE_ROWS * group_count
     if batch.running_slice_count == 0:
         record_interval(scheduler.exchange, batch.experts, HOME_QUEUE)
     batch.running_slice_count += 1
-    worker.first_row = batch.claimed_row_count
+    worker.first_row, worker.first_head = batch.claimed_row_count, batch.claimed_head_count
+    worker.end_head = worker.first_head + scheduler.decoder.num_key_value_heads // group_count
     worker.row_count = worker.position_count = 0
     position_ns *= batch.stage & ATTEND != 0
     dense_count = (batch.stage & (PROJECT | SAMPLE) != 0) + (batch.stage & ROUTE != 0)
@@ -175,7 +187,11 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
         batch.claimed_row_count += row_count
         cost_ns = worker.position_count * position_ns + worker.row_count * row_ns
         if batch.claimed_row_count == batch.experts.calls.row_count:
-            remove_index(scheduler.ready_batches, batch.index)
+            if batch.claimed_head_count + 1 == group_count:
+                remove_index(scheduler.ready_batches, batch.index)
+            else:
+                batch.claimed_head_count += 1
+                batch.claimed_row_count = 0
             break
     return cost_ns
 
@@ -211,14 +227,14 @@ def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
 
 
 @kernel
-def finish_slice(scheduler: Scheduler, batch: Batch, row_count: int) -> None:
-    """Record `row_count` finished rows, and start the next step after the last of them."""
+def finish_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    """Record the slice of `worker`, and start the next step if it was the last of its stage."""
     batch.running_slice_count -= 1
     if batch.running_slice_count == 0:
         part = HOME_ATTENTION if batch.stage & ATTEND else HOME_DENSE
         record_interval(scheduler.exchange, batch.experts, part)
-    batch.finished_row_count += row_count
-    if batch.finished_row_count < batch.experts.calls.row_count:
+    batch.pending_count -= worker.row_count * (worker.end_head - worker.first_head)
+    if batch.pending_count > 0:
         return
     if batch.stage == PROJECT:
         _finish_projection(scheduler, batch)

@@ -29,7 +29,10 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     rows = batch.rows + first_row
     hidden_states = batch.hidden_states + first_row * decoder.hidden_size
     queries = batch.queries + first_row * decoder.query_row_bytes
-    attention_outputs = batch.attention_outputs + first_row * decoder.attention_row_bytes
+    query_size = decoder.num_attention_heads * decoder.head_dim
+    attention_outputs = batch.attention_outputs + first_row * query_size
+    if scheduler.fuses_stages:
+        attention_outputs = workspace.float_rows
     layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
 
     if batch.stage & (PROJECT | SAMPLE) and layer == 0:
@@ -42,7 +45,7 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     worker.attention_ns = 0
     if batch.stage & ATTEND:
         start_ns = get_monotonic_ns()
-        attend_branches(scheduler, batch, worker)
+        attend_branches(scheduler, batch, worker, attention_outputs)
         worker.attention_ns = get_monotonic_ns() - start_ns
     if batch.stage & ROUTE:
         calls = batch.experts.calls

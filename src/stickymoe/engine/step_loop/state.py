@@ -17,6 +17,7 @@ sampled or failed, and a ready or deferred chunk whose sequence has ended.
 
 A *stage* is a set of operations that workers run in slices of rows, and that ends when every slice
 has. A layer's operations are `PROJECT`, `ATTEND` and `ROUTE`, and `SAMPLE` follows the last layer.
+A slice of a stage that only attends has one KV head.
 """
 
 import numpy as np
@@ -80,14 +81,18 @@ class Batch(Struct):
     sequence_indices: Pointer[np.int32]
     hidden_states: Pointer[np.float32]
     queries: Pointer[np.uint8]
-    attention_outputs: Pointer[np.uint8]
+    attention_outputs: Pointer[np.float32]
+    """Unused if stages are fused."""
     is_urgent: bool
     """Whether a cohort is of `urgent_sequences`, and so outside `cohort_count`."""
     draft_row_count: int
     """The rows of a prefill chunk that follow the prompt. They share a slice with its last row."""
     stage: int
+    claimed_head_count: int
     claimed_row_count: int
-    finished_row_count: int
+    """Of the first KV head that has unclaimed rows, if the stage is sliced by KV head."""
+    pending_count: int
+    """The unfinished rows of the stage, times the KV heads."""
     running_slice_count: int
     is_waiting_for_kv: bool
     deadline_ns: int
@@ -203,5 +208,7 @@ class Worker(Struct):
     sums: Pointer[np.int32]
     first_row: int
     row_count: int
+    first_head: int
+    end_head: int
     position_count: int
     attention_ns: int

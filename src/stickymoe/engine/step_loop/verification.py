@@ -6,6 +6,8 @@ rewrites its KV just before it attends, and the accepted path rewrites its KV af
 Rejected rows leave KV only beyond the sequence's length.
 """
 
+import numpy as np
+
 from stickymoe.engine.speculation.drafting import (
     choose_threshold,
     draft_from_table,
@@ -65,17 +67,23 @@ def _save_kv(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int)
 
 
 @kernel
-def attend_branches(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+def attend_branches(
+    scheduler: Scheduler, batch: Batch, worker: Worker, outputs: Pointer[np.float32]
+) -> None:
     """Run attention for the worker's slice, so that each row sees the KV of its ancestors."""
     decoder, end_row = scheduler.decoder, worker.first_row + worker.row_count
     layer_kv = scheduler.kv_pool + batch.experts.layer * scheduler.kv_layer_bytes
     tree_row = min(max(find_first_tree_row(batch), worker.first_row), end_row)
-    _save_kv(scheduler, batch, tree_row, end_row)
+    if worker.first_head == 0:
+        _save_kv(scheduler, batch, tree_row, end_row)
     # A branch rewrites the KV of every earlier row of its call, so prompt rows attend apart.
     for start, end in (worker.first_row, tree_row), (tree_row, end_row):
         rows, queries = batch.rows + start, batch.queries + start * decoder.query_row_bytes
-        outputs = batch.attention_outputs + start * decoder.attention_row_bytes
-        attend_rows(decoder, worker.workspace, rows, end - start, layer_kv, queries, outputs)
+        heads = worker.first_head, worker.end_head
+        attend_rows(
+            decoder, worker.workspace, rows, end - start, layer_kv, queries, outputs, *heads
+        )
+        outputs += (end - start) * decoder.num_attention_heads * decoder.head_dim
 
 
 @kernel

@@ -112,17 +112,20 @@ def _run_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     exchange, statistics = scheduler.exchange, scheduler.statistics
     start_ns = exchange.now_ns
     cost_ns = claim_slice(scheduler, batch, worker)
-    _unlock_for_task(scheduler, worker, cost_ns, count_unclaimed_slices(batch, worker) // 2)
+    _unlock_for_task(
+        scheduler, worker, cost_ns, count_unclaimed_slices(scheduler, batch, worker) // 2
+    )
     run_stage(scheduler, batch, worker)
     lock_exchange(exchange)
     statistics.dense_ns += exchange.now_ns - start_ns - worker.attention_ns
+    position_count = worker.position_count * (worker.first_head == 0)
     if batch.stage & ATTEND and batch.experts.is_decode:
         statistics.decode_attention_ns += worker.attention_ns
-        statistics.decode_attention_positions += worker.position_count
+        statistics.decode_attention_positions += position_count
     elif batch.stage & ATTEND:
         statistics.prefill_attention_ns += worker.attention_ns
-        statistics.prefill_attention_positions += worker.position_count
-    finish_slice(scheduler, batch, worker.row_count)
+        statistics.prefill_attention_positions += position_count
+    finish_slice(scheduler, batch, worker)
 
 
 @kernel
