@@ -189,3 +189,25 @@ cores.
 
 Granite's first layer needs int32 scores. The pass stays int16, and a tile whose maximum is beyond
 ±16,384 is scored twice more: once for the int32 maximum, and once relative to it.
+
+## What is left for `synthetic-small`
+
+On 43 sites of Zen 4, a row took 3.3 ns of wall time per position in decode and 2.75 in prefill, whose KV is cached. So the reads cost a sixth, and the rest is arithmetic.
+A tile is one row's four heads, and a sequence's rows already share one read: **the prototype's 1.3-1.7 times for branches that share a tile applies only to
+`synthetic-large`.** A group of 32 positions needs 116 multiplier operations, which is 116 cycles on Zen 4, or 232 beside a busy sibling. The sites took about 215 of CPU time.
+No exact rewrite that I found needs fewer: Winograd's inner product halves the multiplications but adds half to all operations, and 21% of the weights have a high byte.
+
+## AVX2
+
+On Zen 3 a token cost 2.4 ms of decode attention. Compiled for that CPU (`NUMBA_CPU_NAME=znver3 NUMBA_CPU_FEATURES=+avx2`), a group was 1,450 instructions, 1,020 of them
+vector arithmetic and 193 stores of spilled sums. With four vector pipes the floor is 255 cycles, or 2.2 times Zen 4's.
+
+| Change | Per group |
+| --- | --- |
+| Give adjacent signed bytes opposite signs, and complement the keys or weights with one XOR (`kernels/factors.py`), instead of `vpsignb` | 32 fewer operations, and 80 fewer that need a multiplier's pipe on Intel and, by published tables, on Zen 3 |
+| Finish eight registers of sums before the next eight, in both passes | 82 fewer stores |
+| Reduce the sums in int32 every 16 groups, instead of in int64 | 35 fewer instructions for drafts |
+
+That code, run on Zen 5 with both builds sharing one CPU, took 0.91 and 0.93 of the time in prefill, 0.94 and 0.87 for one row, and 0.93 and 0.83 for four (minima of two
+runs). **It was not run on Zen 3,** and the changes were not timed alone. Summing the denominators from a table with scalar loads replaced 176 vector operations
+by 256 scalar ones, gained 0-3%, and was not kept. The 64-entry lookup takes 38 operations per 32 weights, and no product of smaller tables is exact.

@@ -1,7 +1,13 @@
 import asyncio
 
+import pytest
+
+from stickymoe.engine.load_control.speculation_policy import SpeculationParameters
+from stickymoe.model.numpy_backend import NumpyBackend
+from tests.support import engines
 from tests.support.configs import create_topology
 from tests.support.engines import assert_matches_reference, create_request, start_engines
+from tests.support.kernels import create_model
 from tests.support.waiting import wait_until
 
 
@@ -21,4 +27,22 @@ async def test_sequences_that_start_at_different_times_share_one_cohort(tmp_path
             await asyncio.sleep(0.001)
         assert scheduler.cohort_count == 0
     for request, result in zip(requests, generations.result(), strict=True):
+        assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize("shape", ["large", "granite"])
+async def test_slices_of_one_kv_head_match_the_reference(tmp_path, monkeypatch, shape):
+    model, parameters = create_model(shape), SpeculationParameters(True, 0.02)
+    monkeypatch.setattr(engines, "MODEL", model)
+    monkeypatch.setattr(engines, "EXPERT_SHAPE", (2, model.config.num_experts))
+    monkeypatch.setattr(engines, "get_reference_backend", lambda: NumpyBackend(model))
+    monkeypatch.setattr("stickymoe.engine.engine.choose_speculation", lambda *_, **__: parameters)
+    requests = [create_request(f"key-{n}", n, seed=n, max_tokens=40) for n in (1, 9, 250, 600)]
+    topology = create_topology(site_fields={"cores_per_node": 4})
+    async with start_engines(tmp_path, topology) as (node, *_):
+        await wait_until(lambda: node.engine._scheduler.drafter.is_enabled)
+        results = await asyncio.gather(*map(node.generate, requests))
+        assert not node.engine._scheduler.fuses_stages
+        assert node.engine.get_statistics()["accepted_tokens"] > 0
+    for request, result in zip(requests, results, strict=True):
         assert_matches_reference(request, result)

@@ -117,3 +117,24 @@ def test_each_byte_of_a_block_belongs_to_exactly_one_position(shape):
             harness.call_kernel(project_qkv, 0, rows, 1, hidden_state, layer_kv, queries)
         write_counts += np.equal(*complementary_pools)
     assert (write_counts == [[0], [1], [0]]).all()
+
+
+def test_calls_for_single_kv_heads_over_a_shared_prefix_equal_separate_calls():
+    harness, rng = KernelHarness(create_model("granite")), np.random.default_rng(0)
+    layer_kv, config = harness.create_pool(8, rng)[0], harness.config
+    queries = harness.activations.queries
+    for block in range(8):
+        table = np.array([block], np.int32)
+        rows = create_rows([{"position": n, "block_table": table} for n in range(BLOCK_SIZE)])
+        states = rng.normal(size=(BLOCK_SIZE, config.hidden_size)).astype(np.float32)
+        harness.call_kernel(project_qkv, 0, rows, BLOCK_SIZE, states, layer_kv, queries)
+    tables = {700: [0, 1, 2], 512: [0, 1, 3], 1023: [0, 4, 5, 6], 3: [7]}
+    rows = create_rows(
+        [{"position": n, "block_table": np.array(ids, np.int32)} for n, ids in tables.items()]
+    )
+    expected, actual = np.zeros((2, len(tables), config.num_attention_heads * 64), np.float32)
+    arguments = rows, len(tables), layer_kv, queries
+    harness.call_kernel(attend_rows, *arguments, expected, 0, config.num_key_value_heads)
+    for head in rng.permutation(config.num_key_value_heads).tolist():
+        harness.call_kernel(attend_rows, *arguments, actual, head, head + 1)
+    assert_same_bits(actual, expected)

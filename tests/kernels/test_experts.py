@@ -43,7 +43,7 @@ def test_routing_of_tied_tiny_and_huge_rows(shape):
     assert expected[1][0].tolist() == list(range(config.num_experts_per_tok))
 
     outputs = [np.zeros(array.shape, array.dtype) for array in expected]
-    harness.call_kernel(route_rows, 0, 6, encode_rows(quantize_rows(attended)), states, *outputs)
+    harness.call_kernel(route_rows, 0, 6, attended, states, *outputs)
     for output, expected_output in zip(
         [states, *outputs], [expected_states, *expected], strict=True
     ):

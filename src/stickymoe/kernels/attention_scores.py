@@ -18,10 +18,10 @@ from stickymoe.kernels.attention_tile import (
     TILE_SCORES,
     get_block_head,
 )
+from stickymoe.kernels.factors import prepare_factors
 from stickymoe.kernels.kv_blocks import get_key_group_bytes
 from stickymoe.kernels.kv_layout import BLOCK_GROUPS, GROUP_SIZE
 from stickymoe.kernels.lowering import add_byte_products, pack_to_int16, round_to_int32
-from stickymoe.kernels.quantization import compute_row_offsets
 from stickymoe.kernels.structs import AttentionTile, KvHead
 from stickymoe.kernels.tile import Tile
 from stickymoe.kernels.tile_math import (
@@ -55,15 +55,14 @@ _STEP_WORDS = _STEP_CHANNELS // 4
 
 @inline_kernel
 def _score_group(
-    keys: Pointer[np.uint8], queries: Pointer[np.uint8], head_dim: int, offsets: Tile, scales: Tile
+    keys: Pointer[np.uint8], queries: Pointer[np.int32], head_dim: int, offsets: Tile, scales: Tile
 ) -> Tile:
     """Return the float32 scores of one group of keys, in the order of the key lanes."""
-    key_words, query_words = cast_pointer(keys, np.uint32), cast_pointer(queries, np.int32)
-    word_count = head_dim // 4
+    key_words, word_count = cast_pointer(keys, np.uint32), head_dim // 4
     sums = fill_tile(offsets, TILE_QUERIES, GROUP_SIZE)
     for word in range(0, word_count, _STEP_WORDS):
         words = load_tile(key_words + word * GROUP_SIZE, GROUP_SIZE, _STEP_WORDS, GROUP_SIZE)
-        sums = add_byte_products(sums, query_words + word, word_count + 1, words)
+        sums = add_byte_products(sums, queries + word, word_count + 1, words)
     scale_bits = load_vector(cast_pointer(keys + GROUP_SIZE * head_dim, np.uint16), GROUP_SIZE)
     key_scales = view_lanes(convert_lanes(scale_bits, np.uint32) << 16, np.float32)
     return (convert_lanes(sums, np.float32) * key_scales) * scales
@@ -96,7 +95,7 @@ def _find_score_shifts(head: KvHead, tile: AttentionTile, head_dim: int) -> None
     minima = fill_tile(_INT32_MAX, TILE_QUERIES, GROUP_SIZE)
     for group in range(tile.group_count):
         keys = get_block_head(head, group) + group % BLOCK_GROUPS * get_key_group_bytes(head_dim)
-        scores = _round_scores(_score_group(keys, tile.queries, head_dim, offsets, scales))
+        scores = _round_scores(_score_group(keys, tile.factors, head_dim, offsets, scales))
         positions = lane_positions + group * GROUP_SIZE
         minima = select_min(minima, _mask_future(tile, positions, scores, _INT32_MAX))
     store_tile(tile.score_shifts, 1, reduce_min(minima))
@@ -106,7 +105,7 @@ def _find_score_shifts(head: KvHead, tile: AttentionTile, head_dim: int) -> None
 def _store_scores(
     head: KvHead, tile: AttentionTile, head_dim: int, groups: range, is_shifted: bool
 ) -> None:
-    target, queries, keys = tile.scores + groups.start * GROUP_SCORES, tile.queries, head.pool
+    target, queries, keys = tile.scores + groups.start * GROUP_SCORES, tile.factors, head.pool
     segments, cursor = head.prefetcher.segments, head.prefetcher.cursor
     step = 0 if is_shifted else head.prefetcher.key_step
     first_masked_group = tile.positions[0] // GROUP_SIZE
@@ -140,7 +139,8 @@ def _store_scores(
 
 @kernel
 def start_scores(tile: AttentionTile, head_dim: int) -> None:
-    compute_row_offsets(tile.queries, head_dim, TILE_QUERIES, tile.offsets)
+    scratch = tile.factor_scratch
+    tile.factors = prepare_factors(tile.queries, head_dim, TILE_QUERIES, tile.offsets, scratch)
     for start in 0, TILE_SCORES:
         store_vector(tile.minima + start, fill_tile(MASKED_SCORE, 1, TILE_SCORES))
 

@@ -21,7 +21,6 @@ from stickymoe.kernels.kv_layout import (
     GROUP_SIZE,
     VALUE_GROUP_BYTES,
     VALUE_LANES,
-    VALUE_RUN,
 )
 from stickymoe.kernels.lowering import add_int16_pairs, look_up_weights
 from stickymoe.kernels.lowering_values import (
@@ -67,18 +66,17 @@ def _convert_scores(
 
 
 @inline_kernel
-def _add_run(
+def _add_quarter(
     sums: Tile,
     denominators: Tile,
     index: int,
     operands: tuple[Pointer[np.int16], Pointer[np.uint8], Pointer[np.int16], bool],
 ) -> tuple[Tile, Tile]:
-    """Add run `index` of a group. The first sweep also converts query `index` of a later group."""
+    """Add a quarter of a group. The first sweep also converts query `index` of a later group."""
     weights, values_end, minima, is_first_sweep = operands
     if is_first_sweep:
         denominators = _convert_scores(weights + LEAD_SCORES, minima, index, denominators)
-    run_end = values_end + -index * VALUE_RUN * VALUE_LANES
-    return add_weighted_values(sums, weights + index * VALUE_RUN, run_end), denominators
+    return add_weighted_values(sums, weights, values_end, index), denominators
 
 
 @inline_kernel
@@ -101,10 +99,10 @@ def _add_values(
             values_end = get_block_head(head, group) + end_offset
         cursor = advance_stream(segments, cursor, step, weights)
         operands = weights, values_end, minima, is_first_sweep
-        sums, first = _add_run(sums, first, 0, operands)
-        sums, second = _add_run(sums, second, 1, operands)
-        sums, third = _add_run(sums, third, 2, operands)
-        sums, fourth = _add_run(sums, fourth, 3, operands)
+        sums, first = _add_quarter(sums, first, 0, operands)
+        sums, second = _add_quarter(sums, second, 1, operands)
+        sums, third = _add_quarter(sums, third, 2, operands)
+        sums, fourth = _add_quarter(sums, fourth, 3, operands)
         weights, values_end = weights + GROUP_SCORES, values_end + -VALUE_GROUP_BYTES
     head.prefetcher.cursor = cursor
     numerators = load_tile(tile.numerators + channel, head_dim, TILE_QUERIES, VALUE_LANES)

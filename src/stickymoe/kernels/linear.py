@@ -9,8 +9,9 @@ A matrix is a sequence of panels of 64 output channels, so that it is read seque
 import numpy as np
 from numpy.typing import NDArray
 
-from stickymoe.kernels.lowering import GEMM_LANES, add_byte_products
-from stickymoe.kernels.quantization import SCALE_BYTES, ZERO_POINT, compute_row_offsets
+from stickymoe.kernels.factors import prepare_factors
+from stickymoe.kernels.lowering import FACTOR_ROWS, GEMM_LANES, add_byte_products
+from stickymoe.kernels.quantization import SCALE_BYTES, ZERO_POINT
 from stickymoe.kernels.structs import Workspace
 from stickymoe.kernels.tile import LANES
 from stickymoe.kernels.tile_math import convert_lanes, view_lanes
@@ -88,7 +89,8 @@ def _multiply_tile(
         sums = add_byte_products(sums, rows + word, row_stride, load_vector(panel, GEMM_LANES))
         panel, offset = panel + PANEL_WIDTH, offset + step
     channel_scales = view_lanes(load_vector(panel, GEMM_LANES), np.float32)
-    row_scales = view_lanes(load_tile(rows + word_count, row_stride, tile_rows, 1), np.float32)
+    scale_bits = load_tile(rows + word_count, FACTOR_ROWS * row_stride, tile_rows, 1)
+    row_scales = view_lanes(scale_bits, np.float32)
     products = (convert_lanes(sums, np.float32) * channel_scales) * row_scales
     store_tile(outputs, output_stride, products)
     return tile_rows
@@ -110,7 +112,7 @@ def apply_linear(
     """
     word_count = input_size // 4
     stride = output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
-    compute_row_offsets(rows, input_size, row_count, workspace.row_offsets)
+    factors = prepare_factors(rows, input_size, row_count, workspace.row_offsets, workspace.factors)
     # Each tile of rows prefetches its share, early enough for the first tile of the next panel.
     stream_step = _STEP_BYTES // max((row_count + 3) // 4, 1)
     lead_bytes = word_count * (_STEP_BYTES - stream_step)
@@ -125,7 +127,7 @@ def apply_linear(
             step = stream_step if stream_offset < end_offset else 0
             columns = panel, stream, min(stream_offset, end_offset), step, word_count
             stream_offset += word_count * step
-            inputs = cast_pointer(rows, np.int32) + row * (word_count + 1)
+            inputs = factors + row * FACTOR_ROWS * (word_count + 1)
             offsets = workspace.row_offsets + row
             outputs = workspace.float_rows + (row * stride + channel)
             if row + 4 <= row_count and step <= CACHE_LINE_BYTES:

@@ -5,6 +5,7 @@ The default is the fastest that the CPU supports; STICKYMOE_LOWERING overrides i
 
 import os
 from collections.abc import Callable
+from itertools import product
 from typing import Any
 
 from numba import types
@@ -46,8 +47,8 @@ _EMITTERS = {"vnni": vnni, "avx2": avx2, "portable": portable}[LOWERING]
 # Four rows of this many int32 sums fit the registers, beside their operands.
 GEMM_LANES: int = _EMITTERS.GEMM_LANES
 
-# What `add_byte_products` subtracts from each unsigned byte.
-SUBTRACTED_ZERO_POINT: int = _EMITTERS.SUBTRACTED_ZERO_POINT
+# The rows of `prepare_factors` for each quantized row.
+FACTOR_ROWS: int = _EMITTERS.FACTOR_ROWS
 
 
 def _map_registers(emit_register: Callable[..., Any]) -> Callable[..., Any]:
@@ -68,22 +69,33 @@ emit_int16_dot = _map_registers(_EMITTERS.emit_int16_dot)
 def add_byte_products(_typing_context: Any, sums: Any, left: Any, _stride: Any, right: Any) -> Any:
     """Return `sums + left @ right`, where a product of words is a dot product of four bytes.
 
-    `left` points to bytes in [-127, 127], in rows that are `stride` words apart. The words of the
-    tile `right` hold unsigned bytes. The product is fully unrolled.
+    `left` points into a result of `prepare_factors`, whose rows are `stride` words apart. The words
+    of the tile `right` hold unsigned bytes. The product is fully unrolled.
     """
-    emit_row = _map_registers(_EMITTERS.emit_byte_dot)
-    row_type = TileType(types.int32, 1, sums.lane_count)
+    lane_count = _EMITTERS.REGISTER_LANES
+    register_type = TileType(types.int32, 1, lane_count)
 
     def emit_ir(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        sum_rows = cgutils.unpack_tuple(builder, values[0])
         words, stride = builder.bitcast(values[1], INT32.as_pointer()), values[2]
-        for column, right_row in enumerate(cgutils.unpack_tuple(builder, values[3])):
+        sum_rows, right_rows = (
+            [emit_split(builder, row, lane_count) for row in cgutils.unpack_tuple(builder, tile)]
+            for tile in (values[0], values[3])
+        )
+
+        def emit_factor(row: int, column: int) -> Any:
+            index = builder.add(builder.mul(stride, stride.type(row)), stride.type(column))
+            word = builder.load(builder.gep(words, [index]), align=1)
+            return emit_broadcast(context, builder, word, types.int32, register_type)[0]
+
+        # One block of sums is finished before the next, so that it stays in registers.
+        parts, block_size = range(len(sum_rows[0])), GEMM_LANES // lane_count
+        for start, column in product(parts[::block_size], range(len(right_rows))):
             for row, sum_row in enumerate(sum_rows):
-                index = builder.add(builder.mul(stride, stride.type(row)), stride.type(column))
-                word = builder.load(builder.gep(words, [index]), align=1)
-                (left_row,) = emit_broadcast(context, builder, word, types.int32, row_type)
-                sum_rows[row] = emit_row(builder, sum_row, right_row, left_row)
-        return cgutils.pack_array(builder, sum_rows)
+                factors = [emit_factor(row * FACTOR_ROWS + n, column) for n in range(FACTOR_ROWS)]
+                for part in parts[start : start + block_size]:
+                    operands = sum_row[part], right_rows[column][part], *factors
+                    sum_row[part] = _EMITTERS.emit_byte_dot(builder, *operands)
+        return cgutils.pack_array(builder, [emit_concatenation(builder, row) for row in sum_rows])
 
     return sums(sums, left, types.int64, right), emit_ir
 

@@ -33,12 +33,13 @@ from stickymoe.kernels.tile_memory import CACHE_LINE_BYTES
 # A query has four int32 partial sums for each of 16 channels.
 SUM_LANES = 4 * VALUE_LANES
 
-# A partial sum takes 8 int16 products per group, and 64 * 8 * 32767 * 127 < 2**31.
-MAX_SUM_GROUPS = 64
+# A channel's int16 products then fit one int32: 16 * 32 * 32767 * 127 < 2**31.
+MAX_SUM_GROUPS = 64 if LOWERING == "vnni" else 16
 
 _WORDS = ir.VectorType(INT32, LANES)
 _ROW_BYTES = 2 * GROUP_SIZE
 _RUN_BYTES = 2 * VALUE_RUN
+_RUN_VALUE_BYTES = VALUE_RUN * VALUE_LANES
 
 
 def _select_emitter(for_bytes: Any, for_int16: Any) -> Any:
@@ -63,15 +64,16 @@ def _emit_load(builder: Any, pointer: Any, offset: int, element: Any, count: int
     return builder.load(vector_pointer, align=1)
 
 
-def _emit_byte_products(builder: Any, sums: list[list[Any]], weights: Any, values_end: Any) -> None:
+def _emit_byte_products(
+    builder: Any, sums: list[list[Any]], weights: Any, values_end: Any, run: int
+) -> None:
     """The registers of a query are [half of the channels, weight byte], with 2 lanes a channel."""
-    offsets = -CACHE_LINE_BYTES, -2 * CACHE_LINE_BYTES
+    offsets = [-line * CACHE_LINE_BYTES - run * _RUN_VALUE_BYTES for line in (1, 2)]
     halves = [_emit_load(builder, values_end, offset, INT32, LANES) for offset in offsets]
     for query, registers in enumerate(sums):
         for byte in 0, 1:
-            run_weights = _emit_load(
-                builder, weights, query * _ROW_BYTES + byte * VALUE_RUN, INT64, 1
-            )
+            offset = query * _ROW_BYTES + run * _RUN_BYTES + byte * VALUE_RUN
+            run_weights = _emit_load(builder, weights, offset, INT64, 1)
             factors = builder.bitcast(emit_shuffle(builder, run_weights, [0] * 8), _WORDS)
             for half, values in enumerate(halves):
                 index = 2 * half + byte
@@ -79,34 +81,43 @@ def _emit_byte_products(builder: Any, sums: list[list[Any]], weights: Any, value
 
 
 def _emit_int16_products(
-    builder: Any, sums: list[list[Any]], weights: Any, values_end: Any
+    builder: Any, sums: list[list[Any]], weights: Any, values_end: Any, quarter: int
 ) -> None:
-    """Each register of a query has four channels, with 4 lanes a channel."""
-    for quarter in range(4):
-        offset = quarter % 2 * 2 * LANES - (quarter // 2 + 1) * CACHE_LINE_BYTES
-        narrow_values = _emit_load(builder, values_end, offset, INT8, 2 * LANES)
+    """Each register of a query has four channels, with 4 lanes a channel.
+
+    Only a quarter of the sums fits the registers of AVX2, so each takes all runs in turn.
+    """
+    offset = quarter % 2 * 2 * LANES - (quarter // 2 + 1) * CACHE_LINE_BYTES
+    for run in range(GROUP_SIZE // VALUE_RUN):
+        narrow_values = _emit_load(
+            builder, values_end, offset - run * _RUN_VALUE_BYTES, INT8, 2 * LANES
+        )
         values = builder.sext(narrow_values, ir.VectorType(INT16, 2 * LANES))
         for query, registers in enumerate(sums):
-            run_weights = _emit_load(builder, weights, query * _ROW_BYTES, INT16, VALUE_RUN)
+            start = query * _ROW_BYTES + run * _RUN_BYTES
+            run_weights = _emit_load(builder, weights, start, INT16, VALUE_RUN)
             factors = emit_shuffle(builder, run_weights, list(range(VALUE_RUN)) * 4)
             words = (builder.bitcast(row, _WORDS) for row in (factors, values))
             registers[quarter] = emit_int16_dot(builder, registers[quarter], *words)
 
 
 @tile_intrinsic
-def add_weighted_values(_typing_context: Any, sums: Any, weights: Any, values_end: Any) -> Any:
-    """Add the products of 8 positions to `sums`, which has one row of `SUM_LANES` per query.
+def add_weighted_values(
+    _typing_context: Any, sums: Any, weights: Any, values_end: Any, step: Any
+) -> Any:
+    """Add a quarter of a group's products to `sums`, which has one row of `SUM_LANES` per query.
 
-    `weights` points into the rows of `encode_weights`. 16 channels of values precede `values_end`.
+    The constant `step` selects it. `weights` points to the rows of `encode_weights`, and 16
+    channels of values precede `values_end`.
     """
     emit_products = _select_emitter(_emit_byte_products, _emit_int16_products)
 
     def emit_ir(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
         rows = [emit_split(builder, row, LANES) for row in cgutils.unpack_tuple(builder, values[0])]
-        emit_products(builder, rows, values[1], values[2])
+        emit_products(builder, rows, values[1], values[2], step.literal_value)
         return cgutils.pack_array(builder, [emit_concatenation(builder, row) for row in rows])
 
-    return sums(sums, weights, values_end), emit_ir
+    return sums(sums, weights, values_end, step), emit_ir
 
 
 @tile_intrinsic
@@ -125,8 +136,8 @@ def reduce_value_sums(_typing_context: Any, sums: Any) -> Any:
         return builder.add(low, builder.shl(high, create_constant(high.type, 8)))
 
     def emit_for_int16(builder: Any, row: Any) -> Any:
-        wide_row = builder.sext(row, ir.VectorType(INT64, SUM_LANES))
-        return emit_pair_sums(builder, emit_pair_sums(builder, wide_row))
+        totals = emit_pair_sums(builder, emit_pair_sums(builder, row))
+        return builder.sext(totals, ir.VectorType(INT64, VALUE_LANES))
 
     emit_row = _select_emitter(emit_for_bytes, emit_for_int16)
     return map_rows(emit_row, [sums], dtype=types.int64, lane_count=VALUE_LANES)

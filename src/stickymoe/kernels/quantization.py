@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.lowering import SUBTRACTED_ZERO_POINT, round_to_int32
+from stickymoe.kernels.lowering import round_to_int32
 from stickymoe.kernels.structs import Decoder
 from stickymoe.kernels.tile import LANES, Tile
 from stickymoe.kernels.tile_math import (
@@ -65,16 +65,3 @@ def normalize_rows(
         scale = load_vector(scale_pointer, 1)
         mean_square = (convert_lanes(reduce_sum(square_sums), np.float32) / size) * (scale * scale)
         store_vector(scale_pointer, scale / compute_sqrt(mean_square + decoder.rms_norm_eps))
-
-
-@inline_kernel
-def compute_row_offsets(
-    rows: Pointer[np.uint8], size: int, row_count: int, offsets: Pointer[np.int32]
-) -> None:
-    """Compute for each row the initial accumulator value that cancels `ZERO_POINT`."""
-    for row_index in range(row_count):
-        values = cast_pointer(rows + row_index * (size + SCALE_BYTES), np.int8)
-        sums = fill_tile(np.int32(0), 1, LANES)
-        for start in range(0, size, LANES):
-            sums += convert_lanes(load_vector(values + start, LANES), np.int32)
-        store_vector(offsets + row_index, reduce_sum(sums) * (SUBTRACTED_ZERO_POINT - ZERO_POINT))

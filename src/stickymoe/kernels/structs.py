@@ -96,6 +96,8 @@ class AttentionTile(Struct):
     last_row: int
     last_position: int
     group_count: int
+    factor_scratch: Pointer[np.uint8]
+    factors: Pointer[np.int32]
     offsets: Pointer[np.int32]
     score_shifts: Pointer[np.int32]
     scores: Pointer[np.int16]  # Negated. The value pass replaces them with weights.
@@ -110,6 +112,7 @@ class Workspace(Struct):
 
     # Operands of `apply_linear`.
     quantized_rows: Pointer[np.uint8]
+    factors: Pointer[np.uint8]
     row_offsets: Pointer[np.int32]
     float_rows: Pointer[np.float32]
     # Expert calls, as one linked list per expert. A call is an index into `topk_ids`.

@@ -11,6 +11,7 @@ from stickymoe.kernels.attention_tile import GROUP_SCORES, MAX_TILES, TILE_QUERI
 from stickymoe.kernels.attention_values import LEAD_SCORES
 from stickymoe.kernels.kv_layout import GROUP_SIZE, SCALE_BYTES_PER_POSITION
 from stickymoe.kernels.linear import OUTPUT_PADDING, round_up_to_panels
+from stickymoe.kernels.lowering import FACTOR_ROWS
 from stickymoe.kernels.quantization import SCALE_BYTES
 from stickymoe.kernels.sampling import MAX_LOGIT_ROWS
 from stickymoe.kernels.structs import MAX_BATCH_ROWS, AttentionTile, KvHead, Prefetcher, Workspace
@@ -41,6 +42,9 @@ def _create_attention_tiles(head_dim: int) -> Pointer[AttentionTile]:
     for index in range(MAX_TILES):
         tiles[index].set_fields(
             queries=allocate_aligned(np.uint8, TILE_QUERIES, head_dim + SCALE_BYTES),
+            factor_scratch=allocate_aligned(
+                np.uint8, FACTOR_ROWS * TILE_QUERIES, head_dim + SCALE_BYTES
+            ),
             positions=allocate_aligned(np.int16, TILE_QUERIES),
             output_indices=allocate_aligned(np.int32, TILE_QUERIES),
             offsets=allocate_aligned(np.int32, TILE_QUERIES),
@@ -63,6 +67,7 @@ def create_workspace(config: ModelConfig) -> Workspace:
     )
     return Workspace(
         quantized_rows=allocate_aligned(np.uint8, MAX_BATCH_ROWS, max_size + SCALE_BYTES),
+        factors=allocate_aligned(np.uint8, FACTOR_ROWS * MAX_BATCH_ROWS, max_size + SCALE_BYTES),
         row_offsets=allocate_aligned(np.int32, MAX_BATCH_ROWS),
         float_rows=allocate_aligned(np.float32, float_count),
         kv_head=_create_kv_head(head_dim),

@@ -28,7 +28,7 @@ from stickymoe.engine.load_control.prefill_planning import PrefillSchedule
 from stickymoe.engine.step_loop.allocation import create_scheduler, create_workers
 from stickymoe.engine.step_loop.worker import run_worker
 from stickymoe.errors import IntegrityError
-from stickymoe.experts.exchange.allocation import PoolSizes
+from stickymoe.experts.exchange.allocation import LARGE_EXPERT_BYTES, PoolSizes
 from stickymoe.experts.exchange.state import PEER_SLOT_COUNT
 from stickymoe.experts.wire.loopback import PEER_INDICES, open_loopback_exchange
 from stickymoe.kernels.kv_layout import get_block_bytes
@@ -83,6 +83,7 @@ class SelfTest:
         # A cooperative worker yields between tasks, so it delays the node's own by one at most.
         self.scheduler.set_fields(is_cooperative=True, max_cohort_size=3, max_cohort_count=2)
         self.scheduler.drafter.set_fields(is_enabled=True, min_probability=0.05)
+        self.scheduler.fuses_stages = served_config.expert_bytes < LARGE_EXPERT_BYTES
         exchange.call_cost_ns = _CALL_TIMEOUT_NS
         workers = create_workers(self.packed_model, 1)
         self._executor = Executor(self.scheduler, workers, self._kv_pool, thread_name="self-test")

@@ -69,7 +69,7 @@ def create_exchange(
     call_count = MAX_BATCH_ROWS * top_k
     home_batch_count, served_batch_count, request_count, channel_count = pool_sizes
     batch_count = home_batch_count + served_batch_count
-    local_job_count = 2 * worker_count if has_large_experts(decoder) else 1
+    local_job_count = 4 * worker_count if has_large_experts(decoder) else 1
     request_count += batch_count * (min(local_job_count, decoder.num_experts) - 1)
 
     batches = allocate_array(ExpertBatch, batch_count)

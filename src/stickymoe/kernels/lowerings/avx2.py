@@ -21,7 +21,7 @@ from stickymoe.model.tables import ATTENTION_MANTISSAS, LOG_FRACTION_BITS, LOG_S
 
 REGISTER_LANES = 8
 GEMM_LANES = 16
-SUBTRACTED_ZERO_POINT = 128
+FACTOR_ROWS = 2
 
 _INT8_REGISTER = ir.VectorType(INT8, 4 * REGISTER_LANES)
 _INT16_REGISTER = ir.VectorType(INT16, 2 * REGISTER_LANES)
@@ -39,14 +39,10 @@ def emit_int16_dot(builder: Any, sums: Any, left: Any, right: Any) -> Any:
     return builder.add(sums, emit_call(builder, "x86.avx2.pmadd.wd", _INT32_REGISTER, *factors))
 
 
-def emit_byte_dot(builder: Any, sums: Any, unsigned: Any, signed: Any) -> Any:
-    """Move the sign of `unsigned - 128` to the other factor, so `vpmaddubsw` cannot saturate."""
-    unsigned, signed = (builder.bitcast(words, _INT8_REGISTER) for words in (unsigned, signed))
-    centered = builder.xor(unsigned, create_constant(_INT8_REGISTER, SUBTRACTED_ZERO_POINT))
-    factors = (
-        emit_call(builder, "x86.avx2.psign.b", _INT8_REGISTER, factor, centered)
-        for factor in (centered, signed)
-    )
+def emit_byte_dot(builder: Any, sums: Any, unsigned: Any, signed: Any, masks: Any) -> Any:
+    """The bytes of `signed` alternate in sign (see `factors`), so `vpmaddubsw` cannot saturate."""
+    operands = builder.xor(unsigned, masks), signed
+    factors = (builder.bitcast(words, _INT8_REGISTER) for words in operands)
     pair_sums = emit_call(builder, "x86.avx2.pmadd.ub.sw", _INT16_REGISTER, *factors)
     return emit_int16_dot(builder, sums, pair_sums, create_constant(_INT16_REGISTER, 1))
 
