@@ -90,7 +90,7 @@ A start after a crash still reads every head.
 | Replacing the log with its copy | The copy has every record that verifies. Lost ones make the shard incomplete. |
 | Deleting `turn-log.copy`, zeroing the WAL | Neither holds the only copy of an acknowledged write. |
 | Deleting a quarantined file | Its keys were merged and verified at all members, or the voters have them. |
-| Deleting an original | Only `upgrade --finish`, at a node that has caught up; `up` does so only after an upgrade that needed no flag, and if no node has a second original. |
+| Deleting an original | Only `upgrade --finish`, at a node that has caught up, and only a file whose digest the log has carried from the conversion through a recovery. |
 | Erasing a moved shard | The map that removes the node follows the seal, or the verification of a recovery. |
 
 ## A second reader's review
@@ -107,6 +107,14 @@ A reader who had not written the code followed every unlink, overwrite and purge
 
 An audit with 8 nodes on 2 CPUs also showed that 1.6 s of silence from one node failed a recovery, in that case after its commit was
 decided. The message then asked for a second outage. The requests were already idempotent, so the coordinator now repeats them.
+
+## Three operator paths that still destroyed data
+
+| Path | Fix | Rejected |
+| --- | --- | --- |
+| `upgrade --finish` deleted every original. | The copy stores the original's digest. Only a file that stays the main one through the commit, and was not salvaged, passes it on. An excluded, conflicting or stale copy is quarantined, and its digest with it. | Reading each of the original's keys from a quorum: it needs the old formats in a running node, and a round trip per key. |
+| `recover --accept-data-loss` dropped a dialogue whose every copy had a damaged turn. | Files return their intact entries, and the coordinator links them across copies. Different damage in two copies then loses nothing. A salvage had the same fault if a row or its digest was gone, because it walked back from the head; it now falls back on row ids. | |
+| `upgrade` took each original as complete. | Three kinds of evidence: format 2's own record of a catch-up, a peer's higher fence, and a decided turn in less than a quorum of the files. | The directory's birth time: a moved cluster is not an old one. |
 
 ## Reproductions after the redesign
 

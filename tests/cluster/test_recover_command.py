@@ -74,7 +74,8 @@ async def test_documented_upgrade_steps(tmp_path):
         base_port = stack.enter_context(lease_ports(count_ports(topology)))
         local = stack.enter_context(open_local_cluster(topology, root, base_port))
         cluster = RunningCluster(local)
-        assert run_command("upgrade", root).stdout.count(": upgraded") == len(local.nodes)
+        result = run_command("upgrade", f"--cluster={root}")
+        assert result.stdout.count(": upgraded") == len(local.nodes)
         await cluster.restart(*cluster.sites)
         local.write_cluster_file()
         assert_usage_error(run_command("upgrade", root), "is in use")
@@ -86,9 +87,8 @@ async def test_documented_upgrade_steps(tmp_path):
 
         assert "upgrade --finish" in run_admin_command(cluster, "status").stdout
         other_path = tmp_path / "other-cluster"
-        assert_usage_error(
-            run_admin_command(cluster, "upgrade", "--finish", other_path), "does not exist"
-        )
+        assert_usage_error(run_command("upgrade", "--finish", other_path), "does not exist")
+        assert_usage_error(run_admin_command(cluster, "upgrade", "--finish", other_path), "either")
         run_admin_command(cluster, "upgrade", "--finish").check_returncode()
         assert not [
             path for node in cluster.nodes for path in Path(node.data_dir).glob("*original*")
@@ -109,5 +109,5 @@ def test_start_keeps_an_original_that_it_has_not_converted(tmp_path):
     ):
         local.start_cluster(messages.append)
 
-    assert "Recovered the turn log" in messages and "upgrade --finish" in messages[-1]
-    assert unconverted_path.exists()
+    assert "Recovered the turn log" in messages and unconverted_path.name in messages[-1]
+    assert list((tmp_path / "balanced").rglob("turn-log.original-?")) == [unconverted_path]

@@ -30,10 +30,13 @@ CREATE TABLE entries (
 """
 
 
-def convert_to_earlier_format(directory, format_version, recovery_epoch=0, is_killed=False):
+def convert_to_earlier_format(
+    directory, format_version, recovery_epoch=0, is_killed=False, fences=None
+):
     """Its `cluster_id` is the same in all clusters, as if it were a hash of their nodes.
 
     With `is_killed`, every row is only in the WAL, as after a kill before the first checkpoint.
+    Every shard gets the same `fences`.
     """
     log_file = LogFile(directory)
     with closing(log_file.open_store()) as store:
@@ -62,6 +65,10 @@ def convert_to_earlier_format(directory, format_version, recovery_epoch=0, is_ki
             database.execute("CREATE TABLE cluster (authority_id TEXT, checksum INTEGER)")
             row = authority_id, zlib.crc32(authority_id.encode())
             database.execute("INSERT INTO cluster VALUES (?, ?)", row)
+        if fences is not None:
+            database.execute("CREATE TABLE fences (fences BLOB)")
+            encoded_fences = zlib.compress(msgspec.msgpack.encode(dict.fromkeys(shards, fences)))
+            database.execute("INSERT INTO fences VALUES (?)", (encoded_fences,))
         for head_id, (key, head, entries) in enumerate(logs, 1):
             fields = msgspec.structs.astuple(head)[:-1]
             checksum = xxh3_64_intdigest(msgspec.msgpack.encode((key, fields))) >> 1

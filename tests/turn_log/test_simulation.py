@@ -2,7 +2,12 @@
 
 import pytest
 
-from tests.turn_log.simulation import history_races, quorum_races, recovery_races  # noqa: F401
+from tests.turn_log.simulation import (  # noqa: F401
+    failed_write_races,
+    history_races,
+    quorum_races,
+    recovery_races,
+)
 from tests.turn_log.simulation.membership_races import MEMBERSHIP_RACES, SteppedCluster
 from tests.turn_log.simulation.mutations import MUTATIONS
 from tests.turn_log.simulation.races import RACES, ScriptedCluster

@@ -210,6 +210,82 @@ async def test_earlier_format_beside_a_timeline_is_kept_and_not_merged(create_cl
     assert FOREIGN_TEXT in (node.config.data_dir / ORIGINAL_NAME).read_bytes()
 
 
+async def assert_original_is_kept(node, name=ORIGINAL_NAME):
+    with pytest.raises(UsageError, match=f"no recovery has merged all of {name},"):
+        await node.log.recovery.finish_upgrade()
+    assert [path.name for path in node.config.data_dir.glob(f"{ORIGINAL_FILE_PREFIX}?")] == [name]
+
+
+@pytest.mark.parametrize("cause", ["not converted", "excluded", "damaged", "changed", "second"])
+async def test_finish_keeps_an_original_that_was_not_merged_whole(create_cluster, cause):
+    cluster = await create_cluster(OWN_TEXT)
+    await append_to_all_replicas(cluster, SECOND_TEXT, KEYS[:1])
+    await convert_cluster(cluster, 2)
+    node, *others = cluster.nodes
+    original_path = node.config.data_dir / ORIGINAL_NAME
+    if cause == "damaged":
+        damage_original(node, "entry")
+    if cause == "second":
+        shutil.copy(others[0].config.data_dir / LOG_FILE_NAME, original_path)
+        flip_bit(original_path, 8 * original_path.read_bytes().index(OWN_TEXT))
+    assert all(map(upgrade_node, others if cause == "not converted" else cluster.nodes))
+    if cause == "changed":
+        flip_bit(original_path, 8 * original_path.read_bytes().index(OWN_TEXT))
+    await start_joining_nodes(cluster.nodes)
+    await recover_cluster(cluster, excluded_labels=[node.name] if cause == "excluded" else [])
+
+    await assert_original_is_kept(node)
+    await others[0].log.recovery.finish_upgrade()
+    assert not (others[0].config.data_dir / ORIGINAL_NAME).exists()
+
+
+@pytest.mark.parametrize("old_count", [1, 2])
+@pytest.mark.parametrize(
+    "old_fences",
+    [{}, {"#directory:1:0:1": [0, 0, 0]}, {"#withheld:0": [0, 0, 0]}],
+    ids=["earlier process", "catching up", "withheld"],
+)
+async def test_fences_expose_an_incomplete_original(create_cluster, old_fences, old_count):
+    cluster = await create_cluster(OWN_TEXT)
+    await cluster.stop()
+    fences = {node.name: [0, 2, 7] for node in cluster.nodes}
+    for index, node in enumerate(cluster.nodes):
+        changes = (old_fences or {node.name: [0, 1, 7]}) if index < old_count else {}
+        convert_to_earlier_format(node.config.data_dir, 2, fences=fences | changes)
+    await upgrade_and_start(cluster)
+
+    if old_count > 1:
+        with pytest.raises(UsageError, match=r"lack a quorum.*--accept-data-loss"):
+            await recover_cluster(cluster)
+    await recover_cluster(cluster, accept_data_loss=old_count > 1)
+
+    await assert_payloads(cluster, [OWN_TEXT])
+
+
+@pytest.mark.parametrize("old_count", [1, 2])
+@pytest.mark.parametrize("old_keys", [KEYS, []], ids=["earlier turns", "no keys"])
+async def test_saved_turns_expose_an_old_original(create_cluster, tmp_path, old_keys, old_count):
+    cluster = await create_cluster(OWN_TEXT, old_keys)
+    copies = await copy_logs(cluster, tmp_path / "old")
+    await start_joining_nodes(cluster.nodes)
+    await cluster.wait_until_caught_up()
+    for _ in range(2):
+        await append_to_all_replicas(cluster, SECOND_TEXT, KEYS[:1])
+    await cluster.stop()
+    for node, directory in zip(cluster.nodes[:old_count], copies, strict=False):
+        await restore_node(node, directory)
+    await convert_cluster(cluster, 2)
+    await upgrade_and_start(cluster)
+
+    if old_count > 1:
+        with pytest.raises(UsageError, match=r"1 keys .* is an old copy.*--accept-data-loss"):
+            await recover_cluster(cluster)
+    await recover_cluster(cluster, accept_data_loss=old_count > 1)
+
+    expected = [OWN_TEXT] * bool(old_keys) + [SECOND_TEXT] * 2
+    await assert_payloads(cluster, expected, KEYS[:1])
+
+
 async def test_foreign_log_of_format_2_is_refused(create_cluster):
     cluster, foreign = await create_cluster(OWN_TEXT), await create_cluster(FOREIGN_TEXT)
     await convert_cluster(foreign, 2)

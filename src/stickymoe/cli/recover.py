@@ -50,4 +50,6 @@ def run_recovery(
     progress = asyncio.run(recover_cluster(load_cluster_file(cluster_file), request, typer.echo))
     for finding in progress.findings:
         typer.echo(f"accepted: {finding}")
+    for node in progress.late_nodes:
+        typer.echo(f"warning: node {node} did not answer, and commits by itself when it returns")
     typer.echo(f"The turn log continues in timeline {progress.timeline}")

@@ -13,9 +13,14 @@ from stickymoe.errors import UsageError
 
 
 def run_upgrade(
+    context: typer.Context,
     path: Annotated[
-        Path, typer.Argument(help="A stopped node's node.json, or a directory of `up` or `init`.")
-    ] = options.DEFAULT_DATA_DIRECTORY,
+        Path | None,
+        typer.Argument(
+            help="A stopped node's node.json, or a directory of `up` or `init`.",
+            show_default="the directory of --cluster",
+        ),
+    ] = None,
     finish: Annotated[
         bool, typer.Option("--finish", help="Delete the originals at all nodes of --cluster.")
     ] = False,
@@ -25,11 +30,14 @@ def run_upgrade(
     from stickymoe.cluster.recovery import finish_upgrade
     from stickymoe.cluster.upgrade import upgrade_node
 
+    source = context.get_parameter_source("cluster_file")
+    if path is not None and source is not None and source.name == "COMMANDLINE":
+        raise UsageError(f"pass either {path} or --cluster {cluster_file}, not both")
     if finish:
-        is_path_given = path != options.DEFAULT_DATA_DIRECTORY
-        asyncio.run(finish_upgrade(load_cluster_file(path if is_path_given else cluster_file)))
+        asyncio.run(finish_upgrade(load_cluster_file(path or cluster_file)))
         typer.echo("The original logs are deleted")
         return
+    path = path or (cluster_file.parent if cluster_file.suffix == ".json" else cluster_file)
     config_files = ClusterDirectory(path).list_config_files() if path.is_dir() else [path]
     if not config_files:
         raise UsageError(f"{path} has no nodes/*/node.json")

@@ -40,7 +40,6 @@ from stickymoe.config.files import write_json_file
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
 from stickymoe.model.registry import load_model, resolve_revision
-from stickymoe.turn_log.data_directory import ORIGINAL_FILE_PREFIX, list_numbered_files
 from stickymoe.turn_log.recovery_schema import RecoveryOptions
 
 READY_TIMEOUT_S = 600.0
@@ -104,15 +103,11 @@ class LocalCluster:
         progress = _run_coroutine(recover_cluster(self.description, options, on_progress))
         if progress.timeline:
             on_progress("Recovered the turn log")
-            if progress.is_upgrade and self._has_unconverted_original():
-                on_progress("warning: original logs remain until `stickymoe upgrade --finish`")
-            elif progress.is_upgrade and self._wait_for_catch_up(CATCH_UP_TIMEOUT_S):
-                _run_coroutine(finish_upgrade(self.description))
-
-    def _has_unconverted_original(self) -> bool:
-        """An upgrade converts only a node's last original, so no recovery has merged the others."""
-        directories = (Path(node.data_dir) for node in self.nodes.values())
-        return any(len(list_numbered_files(path, ORIGINAL_FILE_PREFIX)) > 1 for path in directories)
+            if progress.is_upgrade and self._wait_for_catch_up(CATCH_UP_TIMEOUT_S):
+                try:
+                    _run_coroutine(finish_upgrade(self.description))
+                except UsageError as error:
+                    on_progress(f"warning: {error}")
 
     def _wait_for_catch_up(self, timeout_s: float) -> bool:
         deadline = time.monotonic() + timeout_s

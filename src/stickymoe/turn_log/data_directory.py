@@ -4,6 +4,8 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from xxhash import xxh3_128
+
 LOG_FILE_NAME = "turn-log.sqlite"
 CORRUPT_FILE_NAME = "turn-log.corrupt"
 COPY_FILE_NAME = "turn-log.copy"
@@ -12,6 +14,7 @@ QUARANTINED_FILE_PREFIX = "turn-log.quarantined-"
 ORIGINAL_FILE_PREFIX = "turn-log.original-"
 UNREADABLE_FILE_PREFIX = "turn-log.unreadable-"
 FILE_SUFFIXES = ("-wal", "")
+_CHUNK_BYTES = 1 << 20
 
 
 def list_numbered_files(directory: Path, prefix: str) -> list[Path]:
@@ -34,6 +37,16 @@ def rename_database(path: Path, prefix: str) -> Path:
             Path(f"{path}{suffix}").replace(f"{new_path}{suffix}")
         sync_directory(path.parent)
     return new_path
+
+
+def compute_database_digest(path: Path) -> bytes:
+    """Identify the contents of a closed database and of its WAL, under any name."""
+    digest = xxh3_128()
+    for suffix in FILE_SUFFIXES:
+        with suppress(FileNotFoundError), Path(f"{path}{suffix}").open("rb") as file:
+            while chunk := file.read(_CHUNK_BYTES):
+                digest.update(chunk)
+    return digest.digest()
 
 
 def delete_database(path: Path) -> None:

@@ -4,7 +4,7 @@ import logging
 import math
 import shutil
 from collections import Counter
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Container, Generator, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
@@ -20,6 +20,7 @@ from stickymoe.turn_log.data_directory import (
     ORIGINAL_FILE_PREFIX,
     QUARANTINED_FILE_PREFIX,
     UNREADABLE_FILE_PREFIX,
+    compute_database_digest,
     delete_database,
     get_next_path,
     list_numbered_files,
@@ -177,9 +178,12 @@ class LogFile:
         while self._quarantined_stores:
             self._quarantined_stores.popitem()[1].close()
 
-    def delete_originals(self) -> None:
+    def delete_originals(self, merged_digests: Container[bytes]) -> list[str]:
+        """Delete those with `merged_digests`, and return the names of the others."""
         for path in list_numbered_files(self._directory, ORIGINAL_FILE_PREFIX):
-            delete_database(path)
+            if compute_database_digest(path) in merged_digests:
+                delete_database(path)
+        return self.list_files(ORIGINAL_FILE_PREFIX)
 
     def check_free_space(self, used_bytes: float = math.inf) -> None:
         """Raise UnavailableError if a second file, with its WAL, would fill the disk."""

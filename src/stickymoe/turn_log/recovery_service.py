@@ -19,7 +19,7 @@ from stickymoe.turn_log.core.recovery import messages
 from stickymoe.turn_log.core.recovery.coordinator import Recovery, RecoveryGoal
 from stickymoe.turn_log.core.recovery.inventory import Inventory
 from stickymoe.turn_log.core.recovery.participant import handle_request
-from stickymoe.turn_log.core.recovery.segments import ResultT
+from stickymoe.turn_log.core.recovery.segments import ResultT, SilentNodeError
 from stickymoe.turn_log.core.shard_map import Location
 from stickymoe.turn_log.core.store import Store
 from stickymoe.turn_log.data_directory import ORIGINAL_FILE_PREFIX, UNREADABLE_FILE_PREFIX
@@ -145,11 +145,18 @@ class RecoveryService:
                         await self.call(self._name, messages.Commit(metadata.attempt))
 
     async def finish_upgrade(self) -> None:
-        """Delete the files of earlier formats. Raises UsageError while they may be needed."""
-        status = self._worker.status
+        """Delete the originals that a recovery has merged whole. Raises UsageError for others."""
+        worker, status = self._worker, self._worker.status
         if status.is_frozen or status.catching_up_shards or not status.shard_map.shards:
             raise UsageError(f"node {self._name} has not caught up; see `stickymoe status`")
-        await self._worker.run_between_batches(self._log_file.delete_originals)
+        digests = await worker.run_job(lambda replica: replica.store.metadata.original_digests)
+        kept_names = await asyncio.to_thread(self._log_file.delete_originals, digests)
+        await worker.run_between_batches(worker.measure_disk)
+        if kept_names:
+            raise UsageError(
+                f"no recovery has merged all of {', '.join(kept_names)}, which may hold the only "
+                "copy of some turns; move or delete the file once the dialogues are complete"
+            )
 
     async def _fetch_timeline(self, node: str) -> int | None:
         with suppress(ServiceError):
@@ -180,7 +187,9 @@ class RecoveryService:
                 return cast(ResponseT, await self._serve_request(node, request))
             return await self._call_peer(node, request)
         except ServiceError as error:
-            raise UnavailableError(f"node {node} failed: {error.message}") from None
+            is_silent = isinstance(error, PeerUnavailableError)
+            error_type = SilentNodeError if is_silent else UnavailableError
+            raise error_type(f"node {node} failed: {error.message}") from None
 
     async def _call_peer(
         self, node: str, request: messages.RecoveryRequest[ResponseT]

@@ -4,22 +4,24 @@ import zlib
 from array import array
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from stickymoe.turn_log.core.acceptor import merge_suffix
 from stickymoe.turn_log.core.messages import LogSuffix
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
-from stickymoe.turn_log.core.records import ROOT_DIGEST, Entry, Head, create_entry
+from stickymoe.turn_log.core.records import ROOT_DIGEST, Entry, Head, create_entry, link_entries
 from stickymoe.turn_log.core.shard_map import decode_shard_map
 from stickymoe.turn_log.log_identity import LogIdentity, decode_identity
 from stickymoe.turn_log.metadata_tables import decode_fences, decode_metadata
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import PageReader, Row, open_pages
-from stickymoe.turn_log.sqlite_store import SqliteStore, decode_head
+from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT, SqliteStore, decode_head
 
 _DIGEST_PREFIX_BYTES = 7
 
@@ -46,9 +48,9 @@ def copy_intact_records(pages: PageReader, destination: SqliteStore) -> Iterator
     for row in map(pages.read_row, index.metadata_positions):
         _copy_metadata(row, destination)
         yield None
-    for row in map(pages.read_row, index.head_positions):
-        if decoded := _decode_intact_head(row):
-            copy_dialogue(*decoded, index, destination)
+    for position in index.head_positions:
+        if decoded := _decode_intact_head(pages.read_row(position)):
+            copy_dialogue(*decoded, position, index, destination)
         yield decoded is not None
     destination.commit()
 
@@ -77,7 +79,7 @@ class RowIndex:
         self._digest_prefixes = np.asarray(digest_prefixes)
         self._entry_order = self._digest_prefixes.argsort()
 
-    def read_intact_prefix(self, head: Head) -> list[Entry]:
+    def read_intact_prefix(self, head: Head, head_position: int) -> list[Entry]:
         """Return the entries of `head` that precede its first damaged one."""
         entries: list[Entry] = []
         digest = head.digest
@@ -90,9 +92,26 @@ class RowIndex:
             else:
                 entries.clear()
             if entry is None:
-                return []
+                break
             digest = entry.parent_digest
-        return entries[::-1] if digest == ROOT_DIGEST else []
+        if digest == ROOT_DIGEST:
+            return entries[::-1]
+        return self._read_leading_rows(head_position)[: head.decided_length]
+
+    @cached_property
+    def _entry_row_ids(self) -> NDArray[np.int64]:
+        return np.fromiter(map(self._pages.read_row_id, self.entry_positions), np.int64)
+
+    def _read_leading_rows(self, head_position: int) -> list[Entry]:
+        """A missing row or a damaged digest breaks the links, but row ids still name the log."""
+        head_id, entries = self._pages.read_row_id(head_position), []
+        for entry_index in np.flatnonzero(self._entry_row_ids // MAX_ENTRY_COUNT == head_id):
+            match self._pages.read_row(self.entry_positions[entry_index]):
+                case [_, bytes(parent_digest), digest, _, bytes(payload)]:
+                    if (entry := create_entry(parent_digest, payload)).digest == digest:
+                        entries.append(entry)
+        is_ambiguous = len({entry.parent_digest for entry in entries}) < len(set(entries))
+        return [] if is_ambiguous else link_entries(entries)
 
     def _iterate_entries(self, digest: bytes) -> Iterator[Entry]:
         """Logs that begin with equal payloads have equal entries."""
@@ -127,12 +146,14 @@ def _decode_intact_head(row: Row) -> tuple[str, Head] | None:
     return None
 
 
-def copy_dialogue(key: str, head: Head, index: RowIndex, destination: SqliteStore) -> int:
+def copy_dialogue(
+    key: str, head: Head, head_position: int, index: RowIndex, destination: SqliteStore
+) -> int:
     """Return the count of intact entries.
 
     A shortened log has only decided entries, which are valid under any ballot.
     """
-    entries = index.read_intact_prefix(head)
+    entries = index.read_intact_prefix(head, head_position)
     if len(entries) < head.length:
         if not entries:
             return 0

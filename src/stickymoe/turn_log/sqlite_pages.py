@@ -82,6 +82,11 @@ class PageReader:
             page_number = int.from_bytes(page[:4])
         return _decode_row(b"".join(parts))
 
+    def read_row_id(self, position: int) -> int:
+        page_index, offset = divmod(position, self._page_bytes)
+        page = self._read_leaf(page_index + 1)
+        return _decode_varint(page, _decode_varint(page, offset)[1])[0]
+
     def _read_leaf(self, page_number: int) -> bytes:
         """Return no bytes for a page of another kind."""
         if page_number in self._preserved_leaves:

@@ -3,7 +3,7 @@
 import math
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial, reduce
 from itertools import starmap
 from operator import ne, xor
@@ -251,6 +251,21 @@ class SqliteStore(MetadataTables):
             self.tombstoned_keys.add(key)
         return entries
 
+    def list_intact_entries(self, key: str) -> list[Entry]:
+        head_id, head = self._find_head(key)
+        entries = (self._read_entry(head_id or 0, index) for index in range(head.length))
+        return [entry for entry in entries if entry and is_valid_chain([entry], entry.digest)]
+
+    def _read_entry(self, head_id: int, index: int) -> Entry | None:
+        """Return None if the row is missing or unreadable. The entry is not verified."""
+        with suppress(CorruptLogError), translate_errors():
+            rows = self.connection.execute(
+                "SELECT parent_digest, digest, payload FROM entries WHERE id = ?",
+                (head_id * MAX_ENTRY_COUNT + index,),
+            )
+            return msgspec.convert(rows.fetchone(), Entry)
+        return None
+
     @contextmanager
     def _record_damage(self, key: str) -> Iterator[None]:
         try:
@@ -357,14 +372,7 @@ class SqliteStore(MetadataTables):
             self.roll_back()
 
     def _has_intact_pointers(self, head_id: int, index: int, restored: Sequence[Entry]) -> bool:
-        try:
-            with translate_errors():
-                rows = self.connection.execute(
-                    "SELECT parent_digest, digest, payload FROM entries WHERE id = ?",
-                    (head_id * MAX_ENTRY_COUNT + index,),
-                )
-                entry = msgspec.convert(rows.fetchone(), Entry)
-        except CorruptLogError:
+        if (entry := self._read_entry(head_id, index)) is None:
             return False
         return entry == create_entry(entry.parent_digest, entry.payload) or (
             index < len(restored)

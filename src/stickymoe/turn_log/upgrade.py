@@ -16,7 +16,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError, UsageError
-from stickymoe.turn_log.core.fences import FenceTable, Generation
+from stickymoe.turn_log.core.fences import Fences, FenceTable, Generation
 from stickymoe.turn_log.core.marks import create_recovered_marks
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import Head
@@ -24,6 +24,7 @@ from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, Location, Repli
 from stickymoe.turn_log.data_directory import (
     CORRUPT_FILE_NAME,
     ORIGINAL_FILE_PREFIX,
+    compute_database_digest,
     list_numbered_files,
 )
 from stickymoe.turn_log.disk_reserve import (
@@ -90,16 +91,18 @@ def _convert_pages(
     index = RowIndex(pages)
     for _ in index.scan_pages():
         pass
-    shard_map, origin_ids = _read_metadata(log_file.path, pages, index, identity)
+    shard_map, fences, origin_ids = _read_metadata(log_file.path, pages, index, identity)
     _check_free_space(source_path, len(index.entry_positions))
     with log_file.open_copy(used_bytes=0) as copy:
         intact_row_count, has_missing_entries = 0, False
-        for key, head in _iterate_heads(pages, index):
+        for key, head, position in _iterate_heads(pages, index):
             origin_ids.update((head.promised.incarnation, head.accepted.incarnation))
-            entry_count = copy_dialogue(key, head, index, copy)
+            entry_count = copy_dialogue(key, head, position, index, copy)
             intact_row_count += 1 + entry_count
             has_missing_entries |= entry_count < head.length
-        _freeze_copy(copy, shard_map, origin_ids - {0})
+        _freeze_copy(
+            copy, shard_map, fences, origin_ids - {0}, compute_database_digest(source_path)
+        )
         row_count = len(index.head_positions) + len(index.entry_positions)
         if has_missing_entries or intact_row_count < row_count:
             log_file.report_damage("the upgrade has copied only the records that verify")
@@ -123,9 +126,10 @@ def _check_free_space(source_path: Path, entry_count: int) -> None:
 
 def _read_metadata(
     path: Path, pages: PageReader, index: RowIndex, identity: LogIdentity
-) -> tuple[ShardMap, set[int]]:
-    """Return the file's map, and the incarnations in its fences."""
+) -> tuple[ShardMap, FenceTable, set[int]]:
+    """Return the file's map, its fences, and the incarnations in those."""
     shard_map, origin_ids = UNKNOWN_SHARD_MAP, set[int]()
+    fences: FenceTable = {}
     for row in map(pages.read_row, index.metadata_positions):
         with suppress(zlib.error, msgspec.DecodeError):
             match row:
@@ -148,7 +152,7 @@ def _read_metadata(
                         for node, fence in items.items()
                         if not node.startswith("#")
                     )
-    return shard_map, origin_ids
+    return shard_map, fences, origin_ids
 
 
 def _decode_shard_map(data: bytes, model: str) -> ShardMap:
@@ -170,11 +174,11 @@ def _decode_shard_map(data: bytes, model: str) -> ShardMap:
     )
 
 
-def _iterate_heads(pages: PageReader, index: RowIndex) -> Iterator[tuple[str, Head]]:
+def _iterate_heads(pages: PageReader, index: RowIndex) -> Iterator[tuple[str, Head, int]]:
     """A deletion counts as made on the day of the upgrade, so that replicas stay equal."""
     deletion_time_s = (int(time.time()) // _DAY_S + 1) * _DAY_S
-    for row in map(pages.read_row, index.head_positions):
-        match row:
+    for position in index.head_positions:
+        match pages.read_row(position):
             case [_, _, str(key), bytes(data), checksum]:
                 if (
                     checksum
@@ -183,17 +187,37 @@ def _iterate_heads(pages: PageReader, index: RowIndex) -> Iterator[tuple[str, He
                     head = msgspec.msgpack.decode(data, type=Head)
                     if head.is_purged:
                         head = msgspec.structs.replace(head, deletion_time_s=deletion_time_s)
-                    yield key, head
+                    yield key, head, position
 
 
-def _freeze_copy(copy: SqliteStore, shard_map: ShardMap, origin_ids: set[int]) -> None:
-    name = copy.identity.node_name
-    shards = [shard for shard, replicas in shard_map.shards.items() if name in replicas.sources]
+def _freeze_copy(
+    copy: SqliteStore,
+    shard_map: ShardMap,
+    fences: FenceTable,
+    origin_ids: set[int],
+    original_digest: bytes,
+) -> None:
+    """The copy keeps the fences, with which a recovery recognizes the old files of other nodes."""
+    shards = [
+        shard
+        for shard, replicas in shard_map.shards.items()
+        if copy.identity.node_name in replicas.sources and _has_caught_up(fences.get(shard, {}))
+    ]
     copy.commit_shard_map(shard_map)
+    copy.commit_fences(fences)
     copy.commit_metadata(
         ReplicaMetadata(
             marks=create_recovered_marks(copy.directory_id, shards),
             attempt=shard_map.timeline + 1,
             origin_ids=frozenset(origin_ids),
+            original_digests=frozenset([original_digest]),
         )
+    )
+
+
+def _has_caught_up(fences: Fences) -> bool:
+    """Format 2 stores among a shard's fences whether the replica has caught up in its directory."""
+    return not any(
+        name.startswith("#withheld:") or (name.startswith("#directory:") and name[-2:] != ":3")
+        for name in fences
     )

@@ -107,6 +107,10 @@ class MemoryStore:
         byte_counts = list(accumulate(len(entry.payload) for entry in entries))
         return entries[: bisect_left(byte_counts, max_bytes) + 1]
 
+    def list_intact_entries(self, key):
+        entries = enumerate(self._get_written_entries(key))
+        return [entry for index, entry in entries if (key, index) not in self.unreadable_slots]
+
     def _get_written_entries(self, key):
         return self._logs[key][1] if key in self._logs else []
 

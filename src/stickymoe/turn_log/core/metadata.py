@@ -19,6 +19,8 @@ class ReplicaMetadata(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     """That of `marks` at the last salvage. Until it changes, the file may lack any vote."""
     origin_ids: frozenset[int] | None = None
     """Set by an upgrade. Files that share an item were written by one cluster."""
+    original_digests: frozenset[bytes] = frozenset()
+    """Of the originals that this file holds whole, or whose recovery has merged them whole."""
 
     def is_frozen(self, shard_map: ShardMap) -> bool:
         """A frozen file takes part in nothing but a recovery."""

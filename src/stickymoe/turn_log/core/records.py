@@ -5,7 +5,7 @@ stores no entry without its predecessors. So only a replica's last entry can be 
 accepted ballot per key is enough.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
@@ -67,6 +67,14 @@ def is_valid_chain(entries: Sequence[Entry], last_digest: bytes) -> bool:
             return False
         last_digest = entry.parent_digest
     return True
+
+
+def link_entries(entries: Iterable[Entry]) -> list[Entry]:
+    """Return the longest history that `entries`, all of one log, form without a gap."""
+    children, chain = {entry.parent_digest: entry for entry in entries}, list[Entry]()
+    while entry := children.pop(get_last_digest(chain), None):
+        chain.append(entry)
+    return chain
 
 
 class Head(Record, frozen=True):

@@ -209,8 +209,8 @@ class Replica:
         except Exception:  # A voter's file must still be complete after a restart.
             for state, previous in states:
                 vars(state).update(vars(previous))
-                if state.role is Role.CATCHING_UP:  # The next exchange of marks then retries.
-                    state.advance_role(marked_peers=frozenset())
+                # No source may remain to be merged, so the steps that need no write are kept.
+                state.advance_role(marked_peers=frozenset())
             self._summarize_shards()
             raise
 

@@ -105,6 +105,9 @@ class Store(Protocol):
     def get_entries(self, key: str, start_index: int, max_bytes: float = math.inf) -> list[Entry]:
         """Stop after the first entry at which the payloads reach `max_bytes`."""
 
+    def list_intact_entries(self, key: str) -> list[Entry]:
+        """Return those entries of a damaged log that match their own digests."""
+
     def list_heads(
         self, bucket: int, after_key: str, limit: int, key_range: KeyRange | None = None
     ) -> list[tuple[str, Head]]:

@@ -11,13 +11,14 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from stickymoe.errors import UsageError
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core.recovery import messages
 from stickymoe.turn_log.core.recovery.inventory import Inventory, SourceFile
 from stickymoe.turn_log.core.recovery.messages import MAIN_FILE, SEGMENT_COUNT, DiskSummary
 from stickymoe.turn_log.core.recovery.segments import (
     RecoveryEnvironment,
     SegmentMerger,
+    SilentNodeError,
     describe_damage,
 )
 from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, Location, ShardMap
@@ -50,7 +51,9 @@ class RecoveryProgress(msgspec.Struct):
     is_frozen: bool = False
     is_upgrade: bool = False
     timeline: int = 0
-    """Set once every node has committed."""
+    """Set once a node has committed, which decides the recovery."""
+    late_nodes: list[str] = []
+    """They did not confirm the commit, and take it from their peers."""
     findings: list[str] = []
     """The losses and conflicts that were accepted."""
 
@@ -63,6 +66,7 @@ class _Comparison:
         self.unconfirmed = Counter[SourceFile]()
         self.damaged = set[SourceFile]()
         self.unmerged = set[SourceFile]()
+        self.underreplicated_count = 0
 
 
 class Recovery:
@@ -173,15 +177,18 @@ class Recovery:
     async def _compare_files(self, inventory: Inventory) -> _Comparison:
         comparison = _Comparison()
         has_one_origin = len({file.origin for file in inventory.current_files}) == 1
+        required_count = inventory.shard_map.replica_count // 2 + 1 if inventory.is_upgrade else 1
 
         async def compare_segment(segment: int) -> None:
             merger = SegmentMerger(self._environment, inventory, segment)
             digests = (file.summary.segment_digests for file in inventory.current_files)
-            if has_one_origin and merger.is_uniform() and any(segment in item for item in digests):
+            holder_count = sum(segment in item for item in digests)
+            if has_one_origin and merger.is_uniform() and holder_count >= required_count:
                 return
             for merge in (await merger.merge_keys()).values():
                 comparison.conflicting.update(merge.conflicting_files)
                 comparison.unmerged.update(merge.unmerged_files)
+                comparison.underreplicated_count += merge.shows_old_copy
                 if not merge.is_confirmed:
                     comparison.unconfirmed.update(merge.winner.heads.keys())
             comparison.damaged |= merger.damaged_files
@@ -205,6 +212,12 @@ class Recovery:
                 f"{node}/{name} is unreadable, or needs `stickymoe upgrade`"
                 for node, disk in inventory.disks.items()
                 for name in disk.unread_files
+            )
+        if comparison.underreplicated_count:
+            losses.append(
+                f"{comparison.underreplicated_count} keys have saved turns that less than a quorum "
+                "of the originals holds, so some original is an old copy, and its later turns "
+                "may be gone"
             )
         if comparison.unconfirmed:
             losses.append(
@@ -261,8 +274,20 @@ class Recovery:
         names = {node: list[str]() for node in self._goal.targets}
         for file in merged_files:
             names[file.node] += [file.name] if file.name != MAIN_FILE else []
-        await self._call_nodes({node: messages.Commit(attempt, (*names[node],)) for node in names})
+        errors: dict[str, UnavailableError] = {}
+
+        async def commit_node(node: str) -> None:
+            try:
+                await self._environment.call(node, messages.Commit(attempt, (*names[node],)))
+            except UnavailableError as error:
+                errors[node] = error
+
+        await self._environment.gather(map(commit_node, names))
+        for error in errors.values():
+            if len(errors) == len(names) or not isinstance(error, SilentNodeError):
+                raise error
         self.progress.timeline, self.progress.is_frozen = attempt, False
+        self.progress.late_nodes = sorted(errors)
 
 
 def _describe_counts(key_counts: Counter[SourceFile]) -> str:

@@ -6,8 +6,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from stickymoe.errors import UsageError
+from stickymoe.turn_log.core.fences import NO_GENERATION, Generation
 from stickymoe.turn_log.core.marks import is_outdated
 from stickymoe.turn_log.core.metadata import create_first_metadata
+from stickymoe.turn_log.core.records import Head
 from stickymoe.turn_log.core.recovery.messages import MAIN_FILE, DiskSummary, FileSummary
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ReplicaSet
 
@@ -108,7 +110,8 @@ class Inventory:
         for file in files:
             shard_map = file.summary.shard_map
             for shard in nodes_by_shard.keys() & file.summary.metadata.marks.complete_shards:
-                if self.shard_map.has_same_replica(shard_map, shard, file.node):
+                is_same_replica = self.shard_map.has_same_replica(shard_map, shard, file.node)
+                if is_same_replica and not self._predates_fence(file, shard):
                     nodes_by_shard[shard].add(file.node)
         return sum(
             any(
@@ -117,6 +120,39 @@ class Inventory:
             )
             for shard, replicas in self.shard_map.shards.items()
         )
+
+    def _predates_fence(self, file: SourceFile, shard: int) -> bool:
+        """A process stores its fence before any peer does, so this shows an old upgraded file."""
+
+        def get_fence(witness: SourceFile) -> Generation:
+            return witness.summary.released_fences.get(shard, {}).get(file.node, NO_GENERATION)
+
+        witnesses = (other for other in self.current_files if other.origin == file.origin)
+        return bool(file.origin) and max(map(get_fence, witnesses)) > get_fence(file)
+
+    def lacks_saved_write(self, key: str, heads: Mapping[SourceFile, Head]) -> bool:
+        """Return whether `heads` prove that a quorum had a turn which fewer upgraded files have.
+
+        One of the other files is then an old copy, and nothing shows which.
+        """
+        replicas = self.get_replicas(key)
+        heads = {file: head for file, head in heads.items() if file.is_current and file.origin}
+        saved_count = max((head.decided_length for head in heads.values()), default=0)
+        if not saved_count or replicas.is_transitional:
+            return False
+        shard = self.shard_map.get_shard(key)
+        complete_nodes = {
+            file.node
+            for file in self.current_files
+            if shard in file.summary.metadata.marks.complete_shards
+            and not (file.summary.metadata.is_salvaged() or self._predates_fence(file, shard))
+        }
+        holders = {
+            file.node
+            for file, head in heads.items()
+            if head.is_purged or head.length >= saved_count
+        }
+        return len(holders | ({*replicas.members} - complete_nodes)) < replicas.quorum_size
 
     def has_quorum(self, key: str, files: Iterable[SourceFile]) -> bool:
         """Return whether `files` are at a quorum of the members of `key`."""

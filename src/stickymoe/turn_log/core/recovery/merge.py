@@ -49,9 +49,12 @@ class KeyMerge(NamedTuple):
     """Also includes the quarantined files whose text the served history has superseded."""
     is_confirmed: bool
     """Otherwise the winner may be of an abandoned or foreign history."""
+    shows_old_copy: bool
+    """Fewer files have one of its turns than had it when it was saved."""
 
 
 def merge_versions(inventory: Inventory, key: str, versions: list[Version]) -> KeyMerge:
+    heads = {file: head for version in versions for file, head in version.heads.items()}
     winner = max(versions, key=_rank_version)
     losers = [version for version in versions if not winner.contains(version)]
     conflicting_files = []
@@ -67,6 +70,7 @@ def merge_versions(inventory: Inventory, key: str, versions: list[Version]) -> K
         conflicting_files,
         conflicting_files or unmerged_files,
         not winner.head.length or _is_confirmed(inventory, key, winner),
+        not conflicting_files and inventory.lacks_saved_write(key, heads),
     )
 
 

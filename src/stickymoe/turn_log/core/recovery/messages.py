@@ -2,6 +2,7 @@
 
 from typing import Any, Generic
 
+from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.messages import HeadPage, LogSuffix, ResponseT
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import Record
@@ -21,6 +22,8 @@ class FileSummary(Record, frozen=True):
     shard_map: ShardMap
     metadata: ReplicaMetadata
     segment_digests: dict[int, int]
+    released_fences: FenceTable
+    """Those of an upgraded file, which has no marks."""
 
 
 class DiskSummary(Record, frozen=True):
@@ -45,8 +48,8 @@ class ListFileHeads(RecoveryRequest[HeadPage], frozen=True):
     after_key: str | None
 
 
-class ReadLogs(RecoveryRequest[list[LogSuffix | None]], frozen=True):
-    """Return the whole logs of as many leading keys as fit in a page, or None for a damaged one."""
+class ReadLogs(RecoveryRequest[list[LogSuffix]], frozen=True):
+    """Return the logs of as many leading keys as fit in a page, without their damaged entries."""
 
     file_name: str
     keys: list[str]
@@ -92,7 +95,7 @@ class Commit(RecoveryRequest[None], frozen=True):
 RESPONSE_TYPES: dict[type[RecoveryRequest[Any]], Any] = {
     ListFiles: DiskSummary,
     ListFileHeads: HeadPage,
-    ReadLogs: list[LogSuffix | None],
+    ReadLogs: list[LogSuffix],
     Freeze: type(None),
     Quarantine: str,
     WriteLogs: type(None),

@@ -1,7 +1,6 @@
 """One node's part in a recovery."""
 
 from collections import defaultdict
-from contextlib import suppress
 from typing import Any, Protocol
 
 from msgspec.structs import replace
@@ -76,7 +75,8 @@ def _summarize_disk(disk: Disk) -> messages.DiskSummary:
     def summarize_file(file_name: str) -> messages.FileSummary:
         store = _open_file(disk, file_name)
         digests = _compute_segment_digests(store)
-        return messages.FileSummary(file_name, store.shard_map, store.metadata, digests)
+        fences = {} if store.metadata.origin_ids is None else store.fences
+        return messages.FileSummary(file_name, store.shard_map, store.metadata, digests, fences)
 
     return messages.DiskSummary(
         summarize_file(MAIN_FILE),
@@ -98,17 +98,17 @@ def _list_heads(store: Store, request: messages.ListFileHeads) -> HeadPage:
     return HeadPage(heads, is_last=True)
 
 
-def _read_logs(store: Store, request: messages.ReadLogs) -> list[LogSuffix | None]:
-    logs: list[LogSuffix | None] = []
-    byte_count = 0
+def _read_logs(store: Store, request: messages.ReadLogs) -> list[LogSuffix]:
+    logs, byte_count = [], 0
     for key in request.keys:
-        logs.append(None)
-        with suppress(DamagedEntriesError):
+        try:
             entries = store.get_entries(key, 0)
-            byte_count += count_payload_bytes(entries)
-            if not request.needs_payloads:
-                entries = [replace(entry, payload=entry.payload[:1]) for entry in entries]
-            logs[-1] = LogSuffix(key, store.get_head(key), 0, entries)
+        except DamagedEntriesError:
+            entries = store.list_intact_entries(key)
+        byte_count += count_payload_bytes(entries)
+        if not request.needs_payloads:
+            entries = [replace(entry, payload=entry.payload[:1]) for entry in entries]
+        logs.append(LogSuffix(key, store.get_head(key), 0, entries))
         if byte_count >= ranges.PAGE_BYTES:
             break
     return logs
@@ -162,8 +162,11 @@ def _commit_timeline(name: str, disk: Disk, request: messages.Commit) -> None:
         if (shard_map := store.metadata.next_map) is None or not store.metadata.is_verified():
             raise UnavailableError(f"the log was not verified for attempt={request.attempt}")
         metadata = create_first_metadata(name, shard_map, store.directory_id)
+        digests = store.metadata.original_digests
+        if store.metadata.is_salvaged() and store.metadata.origin_ids is not None:
+            digests = frozenset()  # The original has what the copy has lost.
         store.commit_fences({})
-        store.commit_metadata(replace(metadata, next_map=shard_map))
+        store.commit_metadata(replace(metadata, next_map=shard_map, original_digests=digests))
         store.commit_shard_map(shard_map)
         disk.restart_replica()
         store.commit_metadata(replace(store.metadata, next_map=None))

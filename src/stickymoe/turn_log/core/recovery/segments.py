@@ -6,10 +6,19 @@ from functools import reduce
 from operator import xor
 from typing import Protocol, TypeVar
 
-from stickymoe.errors import UsageError
+from msgspec.structs import replace
+
+from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core.messages import LogSuffix, ResponseT
 from stickymoe.turn_log.core.ranges import PAGE_HEAD_COUNT
-from stickymoe.turn_log.core.records import EMPTY_HEAD, Head, compute_head_checksum
+from stickymoe.turn_log.core.records import (
+    EMPTY_HEAD,
+    Entry,
+    Head,
+    compute_head_checksum,
+    get_last_digest,
+    link_entries,
+)
 from stickymoe.turn_log.core.recovery.inventory import Inventory, SourceFile
 from stickymoe.turn_log.core.recovery.merge import KeyMerge, Version, merge_versions
 from stickymoe.turn_log.core.recovery.messages import (
@@ -23,7 +32,12 @@ from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, UNKNOWN_SHARD_MAP
 
 ResultT = TypeVar("ResultT")
 
+_DAMAGED_HEAD = Head(digest=b"damaged")
 _MAP_SEGMENT = UNKNOWN_SHARD_MAP.get_shard(SHARD_MAP_KEY)
+
+
+class SilentNodeError(UnavailableError):
+    """A node has neither answered nor refused a request."""
 
 
 class RecoveryEnvironment(Protocol):
@@ -50,6 +64,7 @@ class SegmentMerger:
         }
         self._heads: dict[SourceFile, dict[str, Head]] = {}
         self._versions: dict[str, list[Version]] = {}
+        self._damaged_copies = set[tuple[SourceFile, str]]()
 
     def is_uniform(self) -> bool:
         """Return whether all files with keys in the segment have the same ones."""
@@ -99,8 +114,12 @@ class SegmentMerger:
     async def _read_versions(
         self, items: list[tuple[str, Version]], needs_payloads: bool
     ) -> AsyncIterator[list[tuple[Version, LogSuffix]]]:
-        """Yield pages of logs. A version that none of its files can read is dropped."""
+        """Yield pages of whole logs, each joined from the intact entries of its version's files.
+
+        A version with an entry that no file can read is cut before that entry, and not yielded.
+        """
         unread = {version: (key, list(version.heads)) for key, version in items}
+        intact = defaultdict[Version, list[Entry]](list)
         while unread:
             _, (file, *_) = next(iter(unread.values()))
             versions = [version for version, (_, files) in unread.items() if file in files]
@@ -108,18 +127,36 @@ class SegmentMerger:
             request, page = ReadLogs(file.name, keys, needs_payloads), []
             logs = await self._environment.call(file.node, request)
             for version, log in zip(versions, logs, strict=False):
-                key, files = unread[version]
+                (key, files), head = unread[version], version.head
                 files.remove(file)
-                if log is not None and log.head.digest == version.head.digest:
-                    page.append((version, log))
-                    files.clear()
-                elif not files:
+                # Otherwise the file is not frozen, and the key has changed.
+                if is_unchanged := log.head.digest == self._heads[file][key].digest:
+                    intact[version] += log.entries
+                    if len(log.entries) < log.head.length:
+                        self._damaged_copies.add((file, key))
+                entries = link_entries(intact[version])[: head.length]
+                if get_last_digest(entries) == head.digest:
+                    page.append((version, LogSuffix(key, head, 0, entries)))
+                elif files:
+                    continue
+                elif is_unchanged:
+                    self._truncate_version(key, version, entries)
+                else:
                     self._versions[key].remove(version)
-                    if log is None:  # Otherwise the file is not frozen, and the key has changed.
-                        self.damaged_files.update(version.heads)
-                if not files:
-                    del unread[version]
+                del unread[version], intact[version]
             yield page
+
+    def _truncate_version(self, key: str, version: Version, entries: list[Entry]) -> None:
+        """`entries` precede another one, so they are decided, and valid under any ballot."""
+        self.damaged_files.update(version.heads)
+        if len(entries) >= version.head.length or not entries:
+            self._versions[key].remove(version)
+            return
+        version.entries = [replace(entry, payload=entry.payload[:1]) for entry in entries]
+        version.heads = {
+            file: replace(head, length=len(entries), digest=entries[-1].digest)
+            for file, head in version.heads.items()
+        }
 
     async def copy_keys(self, attempt: int, members: Iterable[str], may_lose_keys: bool) -> int:
         """Make the main file of each of `members` equal to the merge, and return its digest."""
@@ -146,6 +183,10 @@ class SegmentMerger:
             )
         ]:
             async for page in self._read_versions(missing, needs_payloads=True):
+                for file, key in self._damaged_copies:  # Their equal heads must not skip the write.
+                    if files.get(file.node) is file and file.node in stored:
+                        stored[file.node][key] = _DAMAGED_HEAD
+                self._damaged_copies.clear()
                 await write_logs(
                     [LogSuffix(log.key, merges[log.key].head, 0, log.entries) for _, log in page]
                 )
