@@ -1,7 +1,6 @@
 """Times the turn log: the steps of a turn, long reads, and catch-up of a large or empty log.
 
     python -m benchmarks.turn_log operations
-    python -m benchmarks.turn_log turns --replicas 3 5
     python -m benchmarks.turn_log catch-up --turns 100000 1000000
     python -m benchmarks.turn_log scan --turns 1000000
     python -m benchmarks.turn_log repair --turns 100000
@@ -21,13 +20,11 @@ import time
 from contextlib import asynccontextmanager
 from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 import numpy as np
 import uvloop
 
 from stickymoe.cluster.process import raise_open_file_limit
-from stickymoe.transport.rpc import frames
 from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.messages import Read
 from stickymoe.turn_log.core.records import Ballot, Head, create_entry, get_last_digest
@@ -93,47 +90,6 @@ async def benchmark_operations():
             await time_operation(
                 f"cold read of {turn_count} turns", home.read_dialogue, [key] * 100
             )
-
-
-async def benchmark_turns(**topology_fields):
-    """Later turns of known dialogues, two at a time, so that few requests share a batch."""
-    byte_counts, encode_frame = [], frames.encode_frame
-
-    def count_frame(*arguments):
-        byte_counts.append(len(frame := encode_frame(*arguments)))
-        return frame
-
-    async def run_client(items):
-        for entry_node, key, view in items:
-            await entry_node.log.find_home(key)
-            start = time.perf_counter()
-            await view.take_over()
-            confirm_ms.append(1000 * (time.perf_counter() - start))
-            start = time.perf_counter()
-            await view.append(len(view.payloads), os.urandom(PAYLOAD_BYTES))
-            commit_ms.append(1000 * (time.perf_counter() - start))
-
-    async with create_cluster(12, **topology_fields) as cluster:
-        await cluster.start()
-        await cluster.wait_until_caught_up()
-        nodes, keys = cluster.nodes, [f"key-{index}" for index in range(300)]
-        items = [
-            (random.choice(nodes), key, random.choice(nodes).log.open_dialogue(key)) for key in keys
-        ]
-        confirm_ms, commit_ms = [], []
-        await run_client(items)
-        confirm_ms, commit_ms = [], []
-        start_loop, start_cpu = time.thread_time(), time.process_time()
-        with patch.object(frames, "encode_frame", count_frame):
-            await asyncio.gather(run_client(items[::2] * 4), run_client(items[1::2] * 4))
-        scale = 1000 / len(commit_ms)
-        loop_s, cpu_s = time.thread_time() - start_loop, time.process_time() - start_cpu
-        print(
-            f"{topology_fields}: per turn, event loops {scale * loop_s:.2f} ms, "
-            f"CPU {scale * cpu_s:.2f} ms, {len(byte_counts) / len(commit_ms):.1f} frames, "
-            f"{sum(byte_counts) / len(commit_ms):.0f} bytes; "
-            f"p50 confirm {np.median(confirm_ms):.2f} ms, commit {np.median(commit_ms):.2f} ms"
-        )
 
 
 def store_dialogues(indices, store):
@@ -263,18 +219,14 @@ def main():
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "benchmark", choices=["operations", "turns", *sized_benchmarks, "start", "simulated-start"]
+        "benchmark", choices=["operations", *sized_benchmarks, "start", "simulated-start"]
     )
     parser.add_argument("--turns", type=int, nargs="+", default=[100_000, 1_000_000])
     parser.add_argument("--sites", type=int, nargs="+", default=[7, 12])
-    parser.add_argument("--replicas", type=int, nargs="+", default=[3, 5])
     options = parser.parse_args()
     raise_open_file_limit()
     if options.benchmark == "operations":
         uvloop.run(benchmark_operations())
-    elif options.benchmark == "turns":
-        for replica_count in options.replicas:
-            uvloop.run(benchmark_turns(log_replicas=replica_count, log_shards=1024))
     elif options.benchmark in sized_benchmarks:
         for turn_count in options.turns:
             uvloop.run(sized_benchmarks[options.benchmark](turn_count))

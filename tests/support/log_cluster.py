@@ -70,6 +70,8 @@ class LogNode:
         await dialogue.take_over()
         for payload in payloads:
             assert await dialogue.append(len(dialogue.payloads), payload)
+        self.log._environment._spare_accepts._send_accepts()  # A partition may end right after.
+        await asyncio.sleep(0)
         return dialogue
 
     async def read_dialogue(self, key):

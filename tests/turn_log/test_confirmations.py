@@ -6,8 +6,9 @@ import threading
 import pytest
 
 from stickymoe.errors import BusyError
-from stickymoe.turn_log import node_environment, replica_worker
-from stickymoe.turn_log.core.messages import Read
+from stickymoe.turn_log import job_queue, node_environment
+from stickymoe.turn_log.core.messages import Accept, Read
+from stickymoe.turn_log.core.replica import Replica
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, save_on_all_replicas
 
@@ -35,25 +36,47 @@ async def block_disks(cluster):
     is_released.set()
 
 
-def record_reads(monkeypatch, node, silent_count=0):
-    """The first `silent_count` reads get no response."""
-    names, call = [], node.log._environment.call
+def record_calls(monkeypatch, node, request_type=Read, silent_count=0):
+    """The first `silent_count` calls get no response."""
+    names, start_vote = [], node.log._environment.start_vote
 
-    async def record_call(name, request):
-        if isinstance(request, Read):
+    def record_call(name, request, on_outcome):
+        if isinstance(request, request_type):
             names.append(name)
             if len(names) <= silent_count:
-                await asyncio.Future()
-        return await call(name, request)
+                return
+        start_vote(name, request, on_outcome)
 
-    monkeypatch.setattr(node.log._environment, "call", record_call)
+    monkeypatch.setattr(node.log._environment, "start_vote", record_call)
     return names
+
+
+async def test_append_asks_only_a_quorum_and_reaches_all_without_repair(home_view, monkeypatch):
+    home, view, replicas = home_view
+    monkeypatch.setattr(node_environment, "ACCEPT_HEDGE_MARGIN_S", 3600)
+    monkeypatch.setattr(Replica, "merge_suffixes", lambda *_: None)
+    names = record_calls(monkeypatch, home, Accept)
+
+    assert await view.append(2, b"third")
+
+    assert len(names) == 2
+    for node in replicas:
+        await node.wait_until_stored(KEY, view.payloads)
+
+
+async def test_append_does_not_wait_for_a_silent_replica(home_view, monkeypatch):
+    home, view, replicas = home_view
+    names = record_calls(monkeypatch, home, Accept, silent_count=1)
+
+    assert await view.append(2, b"third")
+
+    assert set(view.saved_on) == {node.site for node in replicas if node.name != names[0]}
 
 
 async def test_confirmation_asks_only_a_quorum(home_view, monkeypatch):
     home, view, _ = home_view
     monkeypatch.setattr(node_environment, "READ_HEDGE_MARGIN_S", 3600)
-    names = record_reads(monkeypatch, home)
+    names = record_calls(monkeypatch, home)
 
     assert await view.take_over()
 
@@ -62,7 +85,7 @@ async def test_confirmation_asks_only_a_quorum(home_view, monkeypatch):
 
 async def test_confirmation_does_not_wait_for_a_silent_replica(home_view, monkeypatch):
     home, view, replicas = home_view
-    names = record_reads(monkeypatch, home, silent_count=1)
+    names = record_calls(monkeypatch, home, silent_count=1)
 
     assert await view.take_over()
 
@@ -85,9 +108,9 @@ async def test_confirmation_needs_no_disk_but_sees_a_later_turn(home_view, block
 
 async def test_read_behind_a_late_queue_gets_busy(cluster, block_disks, monkeypatch):
     replicas = cluster.get_replicas(KEY)
-    monkeypatch.setattr(replica_worker, "MAX_QUEUE_DELAY_S", 0)
+    monkeypatch.setattr(job_queue, "MAX_QUEUE_DELAY_S", 0)
     block_disks(replicas)
-    await wait_until(lambda: all(node.log._worker._queue for node in replicas))
+    await wait_until(lambda: all(node.log._worker.queue for node in replicas))
 
     with pytest.raises(BusyError):
         await replicas[0].read_dialogue(KEY)

@@ -29,7 +29,7 @@ from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import PURGED_HEAD, TOMBSTONE
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.data_directory import LOG_FILE_NAME
-from stickymoe.turn_log.replica_worker import MAX_BATCH_JOBS, MAX_QUEUED_JOBS
+from stickymoe.turn_log.job_queue import MAX_BATCH_JOBS, MAX_QUEUED_JOBS
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
@@ -291,7 +291,7 @@ async def test_deleted_text_leaves_the_unreferenced_pages_of_a_restored_log(clus
 
 
 async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeypatch):
-    monkeypatch.setattr("stickymoe.turn_log.replica_worker.MAX_QUEUED_JOBS", 0)
+    monkeypatch.setattr("stickymoe.turn_log.job_queue.MAX_QUEUED_JOBS", 0)
     monkeypatch.setattr(service, "OPERATION_TIMEOUT_S", 1)
 
     with pytest.raises(RetryableError) as error:
@@ -320,8 +320,8 @@ async def test_sync_step_precedes_queued_votes_only_during_catch_up(cluster, is_
         await node.start()
     environment, worker = node.log._environment, node.log._worker
     votes = [environment.call(node.name, Read(KEY, None)) for _ in range(10 * MAX_BATCH_JOBS)]
-    initial_batch_count = worker.batch_count
-    sync_step = environment.run_on_replica(lambda _: worker.batch_count - initial_batch_count)
+    initial_batch_count = worker.queue.batch_count
+    sync_step = environment.run_on_replica(lambda _: worker.queue.batch_count - initial_batch_count)
 
     *_, earlier_batch_count = await asyncio.gather(*votes, sync_step)
 

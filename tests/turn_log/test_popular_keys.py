@@ -47,7 +47,7 @@ async def test_append_waits_for_one_round_of_many_reads(cluster, rounds):
     )
 
     assert is_saved
-    assert rounds.count(Read) == 1
+    assert rounds.count(Read) == 2  # The first starts at once, and the others share the next.
 
 
 async def test_views_of_one_node_share_a_ballot(cluster, rounds):

@@ -11,7 +11,8 @@ import pytest
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log import disk_thread
 from stickymoe.turn_log.core.records import PURGED_HEAD
-from stickymoe.turn_log.replica_worker import MAX_BATCH_JOBS, MAX_QUEUED_JOBS, ReplicaWorker
+from stickymoe.turn_log.job_queue import MAX_BATCH_JOBS, MAX_QUEUED_JOBS, JobKind
+from stickymoe.turn_log.replica_worker import ReplicaWorker
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.log_cluster import WAIT_TIMEOUT_S
 from tests.support.log_stores import create_log_file
@@ -133,15 +134,17 @@ async def test_unexpected_error_does_not_end_a_background_loop(cluster, monkeypa
 
 
 async def test_busy_event_loop_submits_several_batches_at_once(worker):
-    calls = asyncio.gather(*(worker.run_request(read_head) for _ in range(MAX_QUEUED_JOBS)))
-    initial_batch_count, iteration_count = worker.batch_count, 0
+    calls = asyncio.gather(
+        *(worker.run_job(read_head, JobKind.REQUEST) for _ in range(MAX_QUEUED_JOBS))
+    )
+    initial_batch_count, iteration_count = worker.queue.batch_count, 0
 
     while not calls.done():
         time.sleep(0.1)
         iteration_count += 1
         await asyncio.sleep(0)
 
-    assert worker.batch_count - initial_batch_count == MAX_QUEUED_JOBS // MAX_BATCH_JOBS
+    assert worker.queue.batch_count - initial_batch_count == MAX_QUEUED_JOBS // MAX_BATCH_JOBS
     assert iteration_count < MAX_QUEUED_JOBS // MAX_BATCH_JOBS
 
 

@@ -23,6 +23,7 @@ from stickymoe.transport.rpc.loop_delay import LoopDelay, get_timeout_allowance_
 from stickymoe.transport.rpc.methods import (
     ItemCallback,
     Method,
+    OutcomeCallback,
     PeerUnavailableError,
     Registration,
     RequestT,
@@ -96,6 +97,14 @@ class Transport:
         """Serve `handler(peer_name, request)`. It runs to completion even if the caller leaves."""
         self._handlers.calls[method.name] = Registration(method, handler, is_stream=False)
 
+    def register_callback(
+        self,
+        method: Method[RequestT, ResponseT],
+        handler: Callable[[str, RequestT, OutcomeCallback[ResponseT]], None],
+    ) -> None:
+        """Serve `handler(peer_name, request, respond)` without a task. Responses are not paced."""
+        self._handlers.calls[method.name] = Registration(method, handler, False, uses_callback=True)
+
     def register_stream(
         self,
         method: Method[RequestT, ResponseT],
@@ -129,6 +138,22 @@ class Transport:
         except TimeoutError:
             message = f"node {node} did not answer {method.name} within {timeout_s:.1f} s"
             raise PeerUnavailableError(message) from None
+
+    def start_call(
+        self,
+        node: str,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        timeout_s: float,
+        on_outcome: OutcomeCallback[ResponseT],
+    ) -> None:
+        """Like `call`, without a task or a timer, for a `request` that needs no pacing."""
+        try:
+            connection = self._get_connection(node, method.is_bulk)
+        except PeerUnavailableError as error:
+            return on_outcome(error)
+        timeout_s += get_timeout_allowance_s(self.loop_delay.delay_s, connection.peer.loop_delay_s)
+        connection.start_call(method, request, time.monotonic() + timeout_s, on_outcome)
 
     async def call_on_new_connection(
         self, node: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float

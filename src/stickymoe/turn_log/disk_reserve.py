@@ -53,6 +53,7 @@ class DiskReserve:
         self.allows_checkpoints = True
         self._connection = connection
         self._wal = wal
+        self._is_allocated = False  # The file has room for every page, up to the last write's.
         self._max_wal_bytes = min(MAX_WAL_BYTES, shutil.disk_usage(path).total // 4)
         self._file = path.open("r+b", buffering=0)
 
@@ -74,6 +75,11 @@ class DiskReserve:
     def provide_space(self, byte_count: int, floor: ReserveFloor) -> None:
         """Prepare a write. Raises DiskFullError unless it fits above `floor` or is essential."""
         byte_count += _PAGE_SPLIT_BYTES
+        self._is_allocated = (
+            not self.is_full and self._count_page_bytes() + byte_count <= self._get_file_bytes()
+        )
+        if self._is_allocated:
+            return
         if self._try_allocate(byte_count + self._count_bytes_below_floor(floor)):
             return
         self.is_full = True
@@ -89,8 +95,8 @@ class DiskReserve:
 
     def allocate_pages(self) -> None:
         """Call before a commit. Raises OSError if essential writes have exceeded the reserve."""
-        (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
-        self._extend_file(page_count * PAGE_BYTES)
+        if not self._is_allocated:
+            self._extend_file(self._count_page_bytes())
 
     def check_space(self) -> bool:
         """Update `is_full`. Returns whether `add_rows` is both needed and possible."""
@@ -100,6 +106,7 @@ class DiskReserve:
 
     def add_rows(self) -> None:
         """Add at most MIN_RESERVE_BYTES of the missing rows."""
+        self._is_allocated = False
         row_count = min(self._count_missing_rows(), MIN_RESERVE_BYTES // _ROW_BYTES)
         self._connection.execute("CREATE TABLE IF NOT EXISTS reserve (zeros BLOB)")
         self._connection.executemany(
@@ -116,6 +123,9 @@ class DiskReserve:
 
     def close(self) -> None:
         self._file.close()
+
+    def _count_page_bytes(self) -> int:
+        return int(self._connection.execute("PRAGMA page_count").fetchone()[0]) * PAGE_BYTES
 
     def _has_table(self) -> bool:
         return bool(self._connection.execute("PRAGMA table_info(reserve)").fetchall())

@@ -4,9 +4,11 @@ import asyncio
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from stickymoe.errors import UnavailableError
+from stickymoe.transport.rpc.methods import OutcomeCallback
 
 STALL_TIMEOUT_S = 15.0
 # The timeout is a count of polls, so a pause of the whole process counts as only one.
@@ -15,10 +17,20 @@ _POLLS_PER_TIMEOUT = 15
 ResultT = TypeVar("ResultT")
 
 
+def resolve_future(future: asyncio.Future[ResultT], outcome: ResultT | Exception) -> None:
+    if future.cancelled():
+        return
+    if isinstance(outcome, Exception):
+        future.set_exception(outcome)
+    else:
+        future.set_result(outcome)
+
+
 class DiskThread:
     """Runs functions in order. It is stalled after none has returned for STALL_TIMEOUT_S."""
 
     def __init__(self, name: str) -> None:
+        self.detects_stalls = True
         self._name = name
         self._executor = ThreadPoolExecutor(1, name)
         self._progress_count = 0
@@ -46,46 +58,61 @@ class DiskThread:
 
         return self._executor.submit(run_and_count)
 
-    async def run_function(self, function: Callable[[], ResultT]) -> ResultT:
-        """Raises UnavailableError during a stall. `function` may still run after that."""
-        self.check_progress()
-        loop = asyncio.get_running_loop()
-        future: asyncio.Future[ResultT] = loop.create_future()
-        timer: asyncio.TimerHandle
+    def start_function(
+        self, function: Callable[[], ResultT], on_outcome: OutcomeCallback[ResultT]
+    ) -> Future[None]:
+        """The outcome is an UnavailableError during a stall. `function` may still run after that.
+
+        `on_outcome` runs on the event loop, in the iteration that the thread wakes it for.
+        """
+        loop, is_finished = asyncio.get_running_loop(), False
         interval_s = STALL_TIMEOUT_S / _POLLS_PER_TIMEOUT
+        timer: asyncio.TimerHandle
 
-        def copy_outcome() -> None:
-            if future.done():
-                return
-            if error := job.exception():
-                future.set_exception(error)
-            else:
-                future.set_result(job.result())
+        def finish_call(outcome: ResultT | Exception) -> None:
+            nonlocal is_finished
+            if not is_finished:
+                is_finished = True
+                timer.cancel()
+                on_outcome(outcome)
 
-        def notify_loop(_job: Future[ResultT]) -> None:
+        def run_and_notify() -> None:
+            outcome: ResultT | Exception
+            try:
+                outcome = function()
+            except Exception as error:
+                outcome = error
+            self._progress_count += 1
             with suppress(RuntimeError):  # The loop may close during a stall.
-                loop.call_soon_threadsafe(copy_outcome)
+                loop.call_soon_threadsafe(finish_call, outcome)
 
         def poll_progress(previous_count: int, idle_poll_count: int) -> None:
             nonlocal timer
             count = self._progress_count
             idle_poll_count = idle_poll_count + 1 if count == previous_count else 0
-            if idle_poll_count == _POLLS_PER_TIMEOUT:
+            if job.cancelled():
+                return
+            if idle_poll_count == _POLLS_PER_TIMEOUT and self.detects_stalls:
                 self._stalled_at_count = count
                 self.submit_function(lambda: None)  # Cancelled functions cannot end the stall.
             if (stall_error := self.stall_error) is None:
                 timer = loop.call_later(interval_s, poll_progress, count, idle_poll_count)
-            elif not future.done():
-                future.set_exception(UnavailableError(stall_error))
+            else:
+                job.cancel()
+                finish_call(UnavailableError(stall_error))
 
-        # `wrap_future` with `wait` costs twice as many loop iterations, for every batch of votes.
+        job = self._executor.submit(run_and_notify)
         timer = loop.call_later(interval_s, poll_progress, self._progress_count, 0)
-        job = self.submit_function(function)
-        job.add_done_callback(notify_loop)
+        return job
+
+    async def run_function(self, function: Callable[[], ResultT]) -> ResultT:
+        """Like `start_function`, but raises the error."""
+        self.check_progress()
+        future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
+        job = self.start_function(function, partial(resolve_future, future))
         try:
             return await future
         finally:
-            timer.cancel()
             job.cancel()
 
     async def close(self) -> None:

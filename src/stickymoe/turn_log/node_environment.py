@@ -5,12 +5,14 @@ import random
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
+from functools import partial
+from operator import methodcaller
 from typing import Any, TypeGuard, cast
 
 from stickymoe.errors import BusyError, ServiceError, UnavailableError
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.membership.service import Membership
-from stickymoe.transport.rpc.methods import Method
+from stickymoe.transport.rpc.methods import Method, OutcomeCallback
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.broadcast import Broadcast
 from stickymoe.turn_log.core.environment import ArgumentsT, ResultT
@@ -30,14 +32,18 @@ from stickymoe.turn_log.core.messages import (
     ReplicaReport,
     Request,
     ResponseT,
+    Vote,
     VoteRequest,
 )
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
-from stickymoe.turn_log.core.records import Ballot, BallotFactory, count_payload_bytes
+from stickymoe.turn_log.core.records import TOMBSTONE, Ballot, BallotFactory, count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
+from stickymoe.turn_log.disk_thread import resolve_future
+from stickymoe.turn_log.job_queue import JobKind
 from stickymoe.turn_log.read_queue import ReadQueue
 from stickymoe.turn_log.replica_worker import ReplicaWorker, create_incarnation
+from stickymoe.turn_log.spare_accepts import SpareAccepts
 from stickymoe.turn_log.transfer_limiter import TransferLimiter
 
 CALL_TIMEOUT_S = 3.0
@@ -47,7 +53,12 @@ BACKOFF_UNIT_S = 0.002
 CONGESTED_CALL_DELAY_S = 0.5
 # Beyond the round trip to the nearest quorum. The other replicas are then asked too.
 READ_HEDGE_MARGIN_S = 0.02
+# A confirmation delays the first token, but an accept only the end of the reply.
+ACCEPT_HEDGE_MARGIN_S = 0.15
 _LARGE_REQUEST_TYPES = (Fetch, ListHeads, ListShard, ExchangeMaps, GetReport, Register)
+_JOB_KINDS: dict[type[Request[Any]], JobKind] = {Purge: JobKind.URGENT, Accept: JobKind.ADMITTED}
+VOTE_TYPES = (Read, Prepare, Accept, Purge)
+"""The requests whose responses are small. They are served without a task."""
 
 METHODS: dict[type[Request[Any]], Method[Any, Any]] = {
     request_type: Method(
@@ -79,6 +90,7 @@ class NodeEnvironment:
         self.full_queue_times_s: dict[str, float] = {}
         """When each replica last refused a request because of its load, by `time.monotonic`."""
         self.transfers = TransferLimiter()
+        self._spare_accepts = SpareAccepts(transport, worker)
 
     @property
     def shard_map(self) -> ShardMap:
@@ -134,24 +146,53 @@ class NodeEnvironment:
             if is_large:
                 return await self._transport.call_stream(node, method, request, lambda _item: None)
             return await self._transport.call(node, method, request, CALL_TIMEOUT_S)
-        except BusyError as error:
-            self.full_queue_times_s[node] = time.monotonic()
-            raise UnavailableError(error.message) from None
-        except UnavailableError:
-            raise
         except ServiceError as error:
-            raise UnavailableError(f"node {node} refused {method.name}: {error.message}") from None
+            raise self._convert_error(node, method, error) from None
+
+    def _convert_error(
+        self, node: str, method: Method[Any, Any], error: ServiceError
+    ) -> UnavailableError:
+        if isinstance(error, BusyError):
+            self.full_queue_times_s[node] = time.monotonic()
+            return UnavailableError(error.message)
+        if isinstance(error, UnavailableError):
+            return error
+        return UnavailableError(f"node {node} refused {method.name}: {error.message}")
+
+    def start_vote(
+        self, node: str, request: VoteRequest, on_outcome: OutcomeCallback[Vote]
+    ) -> None:
+        """Like `call`, without a task, for one of VOTE_TYPES that is no transfer."""
+        method = METHODS[type(request)]
+
+        def finish_call(outcome: Vote | Exception) -> None:
+            if isinstance(outcome, ServiceError):
+                outcome = self._convert_error(node, method, outcome)
+            elif isinstance(outcome, Exception):
+                context = {"message": f"{method.name} failed", "exception": outcome}
+                asyncio.get_running_loop().call_exception_handler(context)
+            on_outcome(outcome)
+
+        if node == self.name:
+            self.submit_local_request(request, finish_call)
+        else:
+            self._transport.start_call(node, method, request, CALL_TIMEOUT_S, finish_call)
+
+    def submit_local_request(
+        self, request: Request[ResponseT], on_outcome: OutcomeCallback[ResponseT]
+    ) -> None:
+        if type(request) is Read and (vote := self._worker.find_cached_vote(request)):
+            on_outcome(cast(ResponseT, vote))
+        else:
+            kind = _JOB_KINDS.get(type(request), JobKind.REQUEST)
+            self._worker.submit_job(methodcaller("handle_request", request), kind, on_outcome)
 
     async def run_local_request(self, request: Request[ResponseT]) -> ResponseT:
         """A replica that can run no job still reports its disk's failure, but no shard."""
-        if type(request) is Read and (vote := self._worker.find_cached_vote(request)):
-            return cast(ResponseT, vote)
+        future: asyncio.Future[ResponseT] = asyncio.get_running_loop().create_future()
+        self.submit_local_request(request, partial(resolve_future, future))
         try:
-            return await self._worker.run_request(
-                lambda replica: replica.handle_request(request),
-                is_urgent=isinstance(request, Purge),
-                is_admitted=isinstance(request, Accept),
-            )
+            return await future
         except UnavailableError:
             status = self._worker.status
             if not isinstance(request, GetReport) or status.write_error is None:
@@ -172,8 +213,8 @@ class NodeEnvironment:
         requests: Mapping[str, Request[ResponseT]],
         is_sufficient: Callable[[list[ResponseT]], bool],
     ) -> list[ResponseT]:
-        first_nodes, deferred_nodes, delay_s = self._plan_calls(requests)
         transfer_nodes = {node for node, request in requests.items() if _is_transfer(request)}
+        first_nodes, deferred_nodes, delay_s = self._plan_calls(requests, bool(transfer_nodes))
 
         def is_finished(responses: list[Any], pending_nodes: Iterable[str]) -> bool:
             """A small call is awaited even without a possible quorum: it may find a newer map."""
@@ -184,39 +225,57 @@ class NodeEnvironment:
             vote_count = sum(vote.generation is not None for vote in responses)
             return vote_count + len(nodes) < self._get_quorum_size()
 
-        calls = Broadcast[ResponseT](
-            lambda node: self.tasks.spawn_task(self._try_call(node, requests[node])), is_finished
-        )
+        transfers: list[asyncio.Task[Any]] = []
+
+        def start_call(node: str, on_outcome: OutcomeCallback[Any]) -> None:
+            if isinstance(request := requests[node], VOTE_TYPES) and node not in transfer_nodes:
+                return self.start_vote(node, request, on_outcome)
+            task = self.tasks.spawn_task(self._try_call(node, request))
+            task.add_done_callback(lambda _: on_outcome(_get_outcome(task)))
+            if node in transfer_nodes:
+                transfers.append(task)
+
+        calls = Broadcast[ResponseT](start_call, is_finished)
         try:
             return await calls.collect_responses(first_nodes, deferred_nodes, delay_s)
         finally:
-            for task, node in calls.pending.items():
-                if node in transfer_nodes:  # Repair finishes it with one copy.
-                    task.get_loop().call_later(CALL_TIMEOUT_S, task.cancel)
+            for task in transfers:  # Repair finishes it with one copy.
+                task.get_loop().call_later(CALL_TIMEOUT_S, task.cancel)
+            for node in calls.deferred_nodes:
+                is_spare = node not in transfer_nodes and not self._transport.is_congested(node)
+                if isinstance(request := requests[node], Accept) and is_spare:
+                    self._spare_accepts.queue_accept(node, request)
 
-    async def _try_call(self, node: str, request: Request[ResponseT]) -> ResponseT | None:
+    async def _try_call(
+        self, node: str, request: Request[ResponseT]
+    ) -> ResponseT | UnavailableError:
         try:
             return await self.call(node, request)
-        except UnavailableError:
-            return None
+        except UnavailableError as error:
+            return error
 
     def _plan_calls(
-        self, requests: Mapping[str, Request[Any]]
+        self, requests: Mapping[str, Request[Any]], has_transfers: bool
     ) -> tuple[list[str], list[str], float]:
         """Return the nodes to call at once, and the others with their delay.
 
         No caller waits for the slowest replica, so only deferral bounds a congested one's backlog.
-        Otherwise a write goes to every node, and a read to the nearest quorum.
+        Otherwise a read or a small turn goes to the nearest quorum. A prepare goes to every node,
+        since the first token waits for its fastest fsyncs, and it sets the home hint.
         """
         request = next(iter(requests.values()), None)
         if not isinstance(request, Read | Prepare | Accept):
             return list(requests), [], 0.0
         congested = [node for node in requests if self._transport.is_congested(node)]
         size = self._get_quorum_size()
-        if isinstance(request, Read) and not congested and len(requests) > size:
+        is_turn = isinstance(request, Accept) and request.entries[-1].payload != TOMBSTONE
+        needs_only_quorum = isinstance(request, Read) or (is_turn and not has_transfers)
+        if needs_only_quorum and not congested and len(requests) > size:
             distances = sorted((self.get_distance(node), node) for node in requests)
             nodes, (_, rtt_s) = [node for _, node in distances], distances[size - 1][0]
-            return nodes[:size], nodes[size:], rtt_s + READ_HEDGE_MARGIN_S
+            margin_s = READ_HEDGE_MARGIN_S if isinstance(request, Read) else ACCEPT_HEDGE_MARGIN_S
+            # More calls cannot make up for this node's own event loop, and only add to its delay.
+            return nodes[:size], nodes[size:], rtt_s + margin_s + self._transport.loop_delay.delay_s
         nodes = [node for node in requests if node not in congested]
         return nodes, congested, CONGESTED_CALL_DELAY_S
 
@@ -228,6 +287,12 @@ class NodeEnvironment:
         if not self._membership.is_available(node):
             return True, 0.0
         return False, self._membership.get_rtt_s(node)
+
+
+def _get_outcome(task: asyncio.Task[ResponseT]) -> ResponseT | Exception:
+    if task.cancelled() or task.exception() is not None:
+        return UnavailableError("the call has no outcome")
+    return task.result()
 
 
 def _is_transfer(request: Request[Any]) -> TypeGuard[VoteRequest]:

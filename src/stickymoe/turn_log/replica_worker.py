@@ -7,18 +7,19 @@ import shutil
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from stickymoe.errors import LogQueueError, UnavailableError, UsageError
-from stickymoe.tasks import contain_failure
+from stickymoe.transport.rpc.methods import OutcomeCallback
 from stickymoe.turn_log.core.head_cache import NO_VOTERS, HeadCache, VoterSnapshot
 from stickymoe.turn_log.core.messages import Read, Vote
 from stickymoe.turn_log.core.records import Entry, Head
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
-from stickymoe.turn_log.disk_thread import DiskThread
+from stickymoe.turn_log.disk_thread import DiskThread, resolve_future
+from stickymoe.turn_log.job_queue import Job, JobKind, JobQueue
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.reopening import create_replica, resume_replica
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
@@ -27,17 +28,10 @@ from stickymoe.turn_log.statistics import LogStatistics
 
 logger = logging.getLogger(__name__)
 
-MAX_QUEUED_JOBS = 4096
-MAX_QUEUE_DELAY_S = 2.0
-MAX_BATCH_JOBS = 128
-# A busy event loop enqueues many batches in the time that it takes to submit one.
-BATCH_TIME_PER_LOOP_DELAY = 4
-MAX_SUBMISSION_TIME_S = 1.0
 SCAN_KEY_COUNT = 32
 REOPEN_INTERVAL_S = 1.0
 
 ResultT = TypeVar("ResultT")
-Job = Callable[[Replica], Any]
 
 
 class ReplicaStatus(NamedTuple):
@@ -58,14 +52,6 @@ class ReplicaStatus(NamedTuple):
     needs_recovery: bool = False
 
 
-class _QueuedJob(NamedTuple):
-    job: Job
-    future: asyncio.Future[Any]
-    is_request: bool
-    is_urgent: bool
-    enqueued_s: float
-
-
 def create_incarnation() -> int:
     return secrets.randbits(63)
 
@@ -81,15 +67,18 @@ class ReplicaWorker:
         self.on_status_change: Callable[[ReplicaStatus], None] = lambda previous: None
         self.on_purge: Callable[[set[str]], None] = lambda keys: None
         """Gets the keys that a batch purged. Their deletion is decided even if it rolled back."""
-        self.batch_count = 0
-        self.batch_time_s = 0.0
         self._name = name
         self._site = site
         self._log_file = log_file
         self._thread = DiskThread("turn-log")
-        self._queue: list[_QueuedJob] = []
-        self._drain_task: asyncio.Task[None] | None = None
-        self._is_closed = False
+        self._thread.detects_stalls = False  # Opening a large file can take minutes.
+        self.queue = JobQueue(
+            name,
+            self._start_on_thread,
+            self._collect_outcomes,
+            lambda: self.status.catching_up_shards > 0,
+        )
+        self._is_closed = self._is_drained = False
         self._captured_status = self.status
         self._purged_keys: deque[str] = deque()
         self._head_cache = HeadCache()
@@ -106,51 +95,40 @@ class ReplicaWorker:
     def find_cached_vote(self, request: Read) -> Vote | None:
         return None if self._thread.stall_error else self._head_cache.find_vote(request)
 
-    async def run_job(self, job: Callable[[Replica], ResultT]) -> ResultT:
-        """Run an idempotent `job`. The first call opens the file.
+    def submit_job(
+        self, job: Callable[[Replica], ResultT], kind: JobKind, on_outcome: OutcomeCallback[ResultT]
+    ) -> None:
+        """Run an idempotent `job`. The first one opens the file.
 
-        Raises UnavailableError if the disk fails or stalls. `job` may still take effect.
-        The queue's limit does not apply, so the caller must bound its concurrent jobs.
+        The outcome is an UnavailableError if the disk fails or stalls, and `job` may then still
+        take effect. It is a LogQueueError if the queue is full.
         """
-        return await self._enqueue_job(job, is_request=False, is_urgent=False)
+        try:
+            self._check_open()
+            self.queue.add_job(job, kind, on_outcome)
+        except (UnavailableError, LogQueueError) as error:
+            on_outcome(error)
 
-    async def run_request(
-        self, job: Callable[[Replica], ResultT], is_urgent: bool = False, is_admitted: bool = False
+    async def run_job(
+        self, job: Callable[[Replica], ResultT], kind: JobKind = JobKind.INTERNAL
     ) -> ResultT:
-        """Like `run_job`, for jobs whose number grows with the load.
-
-        A full queue raises LogQueueError. Those of `run_job` precede them during a catch-up.
-        With `is_urgent`, `job` precedes other requests, and has twice their limit. So has one that
-        `is_admitted`: it ends work that an earlier request has begun.
-        """
-        queue = self._queue
-        if is_urgent or is_admitted:
-            is_full = len(queue) >= 2 * MAX_QUEUED_JOBS
-        else:  # The response would come after the caller's timeout.
-            is_late = queue and time.monotonic() - queue[0].enqueued_s > MAX_QUEUE_DELAY_S
-            is_full = bool(is_late) or len(queue) >= MAX_QUEUED_JOBS
-        if is_full and not self._thread.stall_error:
-            raise LogQueueError(f"{self._name} has {len(queue)} queued turn log requests")
-        return await self._enqueue_job(job, is_request=True, is_urgent=is_urgent)
-
-    async def _enqueue_job(
-        self, job: Callable[[Replica], ResultT], is_request: bool, is_urgent: bool
-    ) -> ResultT:
-        self._check_open()
+        """Like `submit_job`, but raises the error."""
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append(_QueuedJob(job, future, is_request, is_urgent, time.monotonic()))
-        if self._drain_task is None:
-            self._drain_task = asyncio.create_task(self._drain_queue())
+        self.submit_job(job, kind, partial(resolve_future, future))
         return await future
 
     async def run_between_batches(self, function: Callable[[], ResultT]) -> ResultT:
         """Call `function` on the storage thread, while `store` has no uncommitted writes."""
 
         def run_function() -> ResultT:
+            if future.cancelled():
+                raise UnavailableError("the caller has left")
             return self._run_transaction([lambda _: function()])[0]
 
         self._check_open()
-        return await self._run_on_thread(run_function)
+        future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
+        self._start_on_thread(run_function, partial(resolve_future, future))
+        return await future
 
     def submit_cleanup(self, function: Callable[[], None]) -> None:
         """Call `function` on the storage thread, also if the disk has failed. Does not wait."""
@@ -170,8 +148,8 @@ class ReplicaWorker:
             shard_map_version=status.shard_map.version,
             file_bytes=self._file_bytes,
             disk_free_bytes=self._disk_free_bytes,
-            batch_count=self.batch_count,
-            batch_time_s=self.batch_time_s,
+            batch_count=self.queue.batch_count,
+            batch_time_s=self.queue.batch_time_s,
             is_fenced=status.is_fenced,
             is_full=status.is_full,
             write_error=status.write_error,
@@ -225,16 +203,27 @@ class ReplicaWorker:
         return await self.run_job(read_page)
 
     async def find_purged_keys(self, keys: list[str]) -> set[str]:
-        return await self.run_request(lambda _replica: self.store.find_purged_keys(keys))
+        """A new dialogue's head is usually cached, which saves a job."""
+        heads = {key: self._head_cache.get_head(key) for key in keys}
+        purged_keys = {key for key, head in heads.items() if head and head.is_purged}
+        if uncached_keys := [key for key, head in heads.items() if head is None]:
+            purged_keys |= await self.run_job(
+                lambda _replica: self.store.find_purged_keys(uncached_keys), JobKind.REQUEST
+            )
+        return purged_keys
 
     async def close(self) -> None:
         if self._is_closed:
             return
-        self._is_closed = True
-        if self._drain_task is not None:
-            if not self.status.incarnation:  # Its job opens the file, and has no stall detection.
-                self._drain_task.cancel()
-            await asyncio.wait([self._drain_task])
+        self._is_closed = self._thread.detects_stalls = True
+        if self.status.incarnation:
+            drained: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+            self.queue.add_job(
+                lambda _replica: None, JobKind.INTERNAL, partial(resolve_future, drained)
+            )
+            with suppress(UnavailableError):
+                await drained
+        self._is_drained = True
         self._thread.submit_function(self._close_for_restart)
         self._thread.submit_function(self._log_file.close_quarantined)
         await self._thread.close()
@@ -244,55 +233,38 @@ class ReplicaWorker:
             raise UnavailableError(f"the turn log of {self._name} is closed")
         self._thread.check_progress()
 
-    async def _drain_queue(self) -> None:
-        time_limit_s = 0.0
-        while self._queue:
-            self._queue.sort(key=lambda queued: not queued.is_urgent)
-            if self.status.catching_up_shards:
-                self._queue.sort(key=lambda queued: queued.is_request)
-            jobs = [queued.job for queued in self._queue]
-            idle_time_s = time.monotonic() - self.batch_time_s
-            try:
-                outcomes = await self._run_on_thread(partial(self._run_batches, jobs, time_limit_s))
-            except Exception as error:
-                outcomes = [error] * len(jobs)
-            loop_delay_s = time.monotonic() - self.batch_time_s - idle_time_s
-            time_limit_s = min(BATCH_TIME_PER_LOOP_DELAY * loop_delay_s, MAX_SUBMISSION_TIME_S)
-            finished, self._queue = self._queue[: len(outcomes)], self._queue[len(outcomes) :]
-            if purged_keys := {self._purged_keys.popleft() for _ in range(len(self._purged_keys))}:
-                async with contain_failure("turn log purge notification", backoff_s=0):
-                    self.on_purge(purged_keys)
-            for (_, future, *_), outcome in zip(finished, outcomes, strict=True):
-                if future.cancelled():
-                    continue
-                if isinstance(outcome, Exception):
-                    future.set_exception(outcome)
-                else:
-                    future.set_result(outcome)
-        self._drain_task = None
-
-    async def _run_on_thread(self, function: Callable[[], ResultT]) -> ResultT:
-        """Also publishes the status that follows the call."""
-
+    def _start_on_thread(
+        self, function: Callable[[], ResultT], on_outcome: OutcomeCallback[ResultT]
+    ) -> None:
         def run_function() -> ResultT:
             try:
                 return function()
             finally:
                 self._capture_status()
 
-        try:
-            if not self.status.incarnation:  # Opening a large file can take minutes.
-                return await asyncio.wrap_future(self._thread.submit_function(run_function))
-            return await self._thread.run_function(run_function)
-        finally:
-            while self._cache_updates:
-                self._head_cache.apply_update(*self._cache_updates.popleft())
-            previous, self.status = self.status, self._captured_status
-            if stall_error := self._thread.stall_error:
-                self.status = self.status._replace(write_error=stall_error)
-            if self.status != previous:
-                self._log_faults(previous)
-                self.on_status_change(previous)
+        def release_outcome(outcome: ResultT | Exception) -> None:
+            try:
+                self._publish_changes()
+            finally:
+                on_outcome(outcome)
+
+        if refusal := self._thread.stall_error or (self._is_drained and "the turn log is closed"):
+            on_outcome(UnavailableError(refusal))
+        else:
+            self._thread.start_function(run_function, release_outcome)
+
+    def _publish_changes(self) -> None:
+        while self._cache_updates:
+            self._head_cache.apply_update(*self._cache_updates.popleft())
+        previous, self.status = self.status, self._captured_status
+        self._thread.detects_stalls |= bool(self.status.incarnation)
+        if stall_error := self._thread.stall_error:
+            self.status = self.status._replace(write_error=stall_error)
+        if self.status != previous:
+            self._log_faults(previous)
+            self.on_status_change(previous)
+        if self._purged_keys:
+            self.on_purge({self._purged_keys.popleft() for _ in range(len(self._purged_keys))})
 
     def _log_faults(self, previous: ReplicaStatus) -> None:
         status, fields = self.status, {"path": str(self._log_file.path)}
@@ -329,22 +301,6 @@ class ReplicaWorker:
             replica.is_frozen,
             replica.needs_recovery or replica.monitor.has_earlier_timeline(),
         )
-
-    def _run_batches(self, jobs: list[Job], time_limit_s: float) -> list[Any]:
-        """Return the outcomes of the first batch, and of those that start within `time_limit_s`."""
-        deadline_s, outcomes = time.monotonic() + time_limit_s, []
-        for offset in range(0, len(jobs), MAX_BATCH_JOBS):
-            outcomes += self._run_batch(jobs[offset : offset + MAX_BATCH_JOBS])
-            if time.monotonic() >= deadline_s:
-                break
-        return outcomes
-
-    def _run_batch(self, jobs: list[Job]) -> list[Any]:
-        start_s = time.monotonic()
-        outcomes = self._collect_outcomes(jobs)
-        self.batch_count += 1
-        self.batch_time_s += time.monotonic() - start_s
-        return outcomes
 
     def _collect_outcomes(self, jobs: list[Job]) -> list[Any]:
         """Return each job's result or exception. On a full disk, reads still succeed."""

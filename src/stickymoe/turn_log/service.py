@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership.service import Membership
+from stickymoe.transport.rpc.methods import OutcomeCallback
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
 from stickymoe.turn_log.address_checker import AddressChecker
@@ -41,10 +42,11 @@ from stickymoe.turn_log.core.shard_map import (
     ShardMap,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
+from stickymoe.turn_log.job_queue import JobKind
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import LogIdentity, read_authority_id
 from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
-from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, METHODS, NodeEnvironment
+from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, METHODS, VOTE_TYPES, NodeEnvironment
 from stickymoe.turn_log.quarantine_eraser import QuarantineEraser
 from stickymoe.turn_log.recovery_service import RecoveryService, get_locations
 from stickymoe.turn_log.replica_worker import ReplicaWorker
@@ -244,8 +246,11 @@ class TurnLog:
             self._watch_server.notify_watchers(keys)
 
         self._worker.on_purge = publish_purges
-        for method in METHODS.values():
-            transport.register(method, self._handle_request)
+        for request_type, method in METHODS.items():
+            if request_type in VOTE_TYPES:
+                transport.register_callback(method, self._handle_vote_request)
+            else:
+                transport.register(method, self._handle_request)
 
     @property
     def catching_up_shards(self) -> int:
@@ -409,10 +414,18 @@ class TurnLog:
         config = self._transport.config
         return [node.name for node in config.nodes if node.name != config.name]
 
+    def _handle_vote_request(
+        self, _peer: str, request: VoteRequest, respond: OutcomeCallback[Vote]
+    ) -> None:
+        if self._worker.status.incarnation:
+            self._environment.submit_local_request(request, respond)
+        else:
+            respond(
+                UnavailableError(f"node {self._environment.name} is still opening its turn log")
+            )
+
     async def _handle_request(self, peer: str, request: Request[Any]) -> Any:
         """A large call has no timeout, and no stall is detected while the log opens."""
-        if isinstance(request, VoteRequest) and self._worker.status.incarnation:
-            return await self._environment.run_local_request(request)
         with suppress(TimeoutError):
             async with asyncio.timeout(None if self._worker.status.incarnation else CALL_TIMEOUT_S):
                 return await self._call_local_replica(peer, request)
@@ -436,8 +449,8 @@ class TurnLog:
         """A peer's catch-up precedes the votes, which are late anyway if they have a backlog."""
         is_sync_step = isinstance(request, ExchangeMarks | Register | ListHeads | Fetch)
         if is_sync_step and self.abstentions.get_shard_mask(peer):
-            return await self._worker.run_request(
-                lambda replica: replica.handle_request(request), is_urgent=True
+            return await self._worker.run_job(
+                lambda replica: replica.handle_request(request), JobKind.URGENT
             )
         return await self._environment.call(self._environment.name, request)
 

@@ -77,24 +77,39 @@ class SharedProposer:
 
         `timeout_s` excludes transfers of entries. The execution ends with its last caller.
         """
-        if (execution := self._queued.get(operation)) is None:
-            task = asyncio.create_task(self._execute_operation(operation))
-            self._tasks.add_task(task)
-            execution = self._queued[operation] = _Execution(task)
-        execution.waiter_count += 1
         start_s = time.monotonic()
         try:
-            return await self._wait_for_snapshot(execution, timeout_s)
+            outcome = await self._wait_for_outcome(operation, timeout_s)
+            if isinstance(outcome, UnavailableError):
+                raise outcome.with_traceback(None)
         except UnavailableError:
             if operation in (self.proposer.read, self.proposer.take_over):  # They save nothing.
                 self._raise_if_overloaded(start_s)
             raise
+        return outcome
+
+    async def _join_execution(self, operation: Operation) -> LogSnapshot | UnavailableError:
+        async def execute_queued() -> LogSnapshot | UnavailableError:
+            async with self._lock:
+                del self._queued[operation]
+                return await self._execute_operation(operation)
+
+        if (execution := self._queued.get(operation)) is None:
+            task = asyncio.create_task(execute_queued())
+            self._tasks.add_task(task)
+            execution = self._queued[operation] = _Execution(task)
+        execution.waiter_count += 1
+        try:
+            await asyncio.wait([execution.task])
         finally:
             execution.waiter_count -= 1
             if not execution.waiter_count:
                 execution.task.cancel()
                 if self._queued.get(operation) is execution:
                     del self._queued[operation]
+        if execution.task.cancelled():
+            return self.proposer.create_quorum_error()
+        return execution.task.result()
 
     def _raise_if_overloaded(self, since_s: float) -> None:
         for node in self._get_members():
@@ -131,48 +146,59 @@ class SharedProposer:
         if success_s > self._read_enqueued_s:
             self._activity.last_success_s = max(self._activity.last_success_s, success_s)
 
-    async def _wait_for_snapshot(self, execution: _Execution, timeout_s: float) -> LogSnapshot:
-        task, activity, remaining_s = execution.task, self._activity, timeout_s
-        start_s = task.get_loop().time()
-        while remaining_s > 0 and not task.done():
-            await asyncio.wait([task], timeout=remaining_s)
+    async def _wait_for_outcome(
+        self, operation: Operation, timeout_s: float
+    ) -> LogSnapshot | UnavailableError:
+        loop, activity = asyncio.get_running_loop(), self._activity
+        start_s = loop.time()
+        timer: asyncio.TimerHandle
+
+        def check_deadline() -> None:
+            nonlocal timer
             self._record_queue_progress()
-            if task.done():
-                break
             # Replicas whose event loops are late are overloaded, not lost.
             allowance_s = self._environment.get_timeout_allowance_s(self._get_members())
             deadline_s = max(start_s, activity.last_success_s) + timeout_s + allowance_s
-            remaining_s = deadline_s - task.get_loop().time()
+            remaining_s = deadline_s - loop.time()
             if activity.pending_count:
                 remaining_s = max(remaining_s, TRANSFER_POLL_INTERVAL_S)
-        if not task.done() or task.cancelled():
-            raise self.proposer.create_quorum_error()
-        if isinstance(outcome := task.result(), UnavailableError):
-            raise outcome.with_traceback(None)
-        return outcome
+            if remaining_s > 0:
+                timer = loop.call_later(remaining_s, check_deadline)
+            else:
+                timeout.reschedule(deadline_s)
+
+        timer = loop.call_later(timeout_s, check_deadline)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                if self._lock.locked() or self._queued:
+                    return await self._join_execution(operation)
+                async with self._lock:  # The usual case needs no task.
+                    return await self._execute_operation(operation)
+        except TimeoutError:
+            return self.proposer.create_quorum_error()
+        finally:
+            timer.cancel()
 
     async def _execute_operation(self, operation: Operation) -> LogSnapshot | UnavailableError:
         """Return an expected error, since the last caller may leave without retrieving it."""
         proposer = self.proposer
-        async with self._lock:
-            del self._queued[operation]
-            if not self._has_current_timeline():
-                proposer.reset_history()
-            try:
-                await (self._read_in_order() if operation == proposer.read else operation())
-            except UnavailableError as error:
-                return error
-            finally:
-                self._retain_interrupted_read()
-            self._sequence += 1
-            return LogSnapshot(
-                self._sequence,
-                proposer.reset_count,
-                proposer.entries,
-                proposer.is_deleted,
-                proposer.home,
-                proposer.saved_on,
-            )
+        if not self._has_current_timeline():
+            proposer.reset_history()
+        try:
+            await (self._read_in_order() if operation == proposer.read else operation())
+        except UnavailableError as error:
+            return error
+        finally:
+            self._retain_interrupted_read()
+        self._sequence += 1
+        return LogSnapshot(
+            self._sequence,
+            proposer.reset_count,
+            proposer.entries,
+            proposer.is_deleted,
+            proposer.home,
+            proposer.saved_on,
+        )
 
     def _retain_interrupted_read(self) -> None:
         """Keep the transferred pages for a retry, which usually has a new view."""

@@ -69,6 +69,8 @@ class SqliteStore(MetadataTables):
         self.directory_id = read_directory_id(path.parent)
         super().__init__(path)
         self.key_hashes = KeyHashes()
+        # Saves `put_head` a query. Each statement takes the GIL from the event loop again.
+        self._last_lookup: dict[str, tuple[int | None, Head]] = {}
         self.has_checked_page_references = False
         self.dialogue_row_ids = RowIdSet()  # The heads of the dialogues that have entries.
         self.damaged_keys: set[str] = set()
@@ -121,7 +123,12 @@ class SqliteStore(MetadataTables):
         self.tombstoned_keys.update(key for (key,) in rows)
 
     def get_head(self, key: str) -> Head:
-        return self._find_head(key)[1]
+        self._last_lookup = {key: (found := self._find_head(key))}
+        return found[1]
+
+    def roll_back(self) -> None:
+        self._last_lookup = {}
+        super().roll_back()
 
     def find_purged_keys(self, keys: Sequence[str]) -> set[str]:
         """One query, without checksums: the repair of a damaged head calls `on_purge` again."""
@@ -151,13 +158,14 @@ class SqliteStore(MetadataTables):
         return msgspec.json.decode(encoded_keys, type=list[str]), first_id
 
     def _find_head(self, key: str) -> tuple[int | None, Head]:
-        bucket = get_bucket(key)
+        if not self.key_hashes.may_contain(bucket := get_bucket(key), key):
+            return None, EMPTY_HEAD
         row = self.connection.execute(
             "SELECT id, head, checksum FROM heads WHERE bucket = ? AND key = ?", (bucket, key)
         ).fetchone()
         if row:
             return row[0], decode_head(key, *row[1:])[1]
-        if self.key_hashes.may_contain(bucket, key) and key in self.read_bucket(bucket):
+        if key in self.read_bucket(bucket):
             raise CorruptLogError(f"the index of bucket={bucket} hides a key")
         return None, EMPTY_HEAD
 
@@ -305,7 +313,8 @@ class SqliteStore(MetadataTables):
         return ReserveFloor.ESSENTIAL if is_stored else ReserveFloor.NEW_KEY
 
     def _replace_head(self, key: str, head: Head, last_entries: Sequence[Entry]) -> None:
-        head_id, old_head = self._find_head(key)
+        lookup, self._last_lookup = self._last_lookup, {}
+        head_id, old_head = lookup.get(key) or self._find_head(key)
         bucket, checksum = get_bucket(key), compute_head_checksum(key, head)
         if head == EMPTY_HEAD:
             self.digests.get_ranges(bucket).merge_ranges(key)
@@ -339,6 +348,7 @@ class SqliteStore(MetadataTables):
             self._move_to_last_row(key)  # For the order of `list_purges`.
 
     def _move_to_last_row(self, key: str) -> None:
+        self._last_lookup = {}
         self.connection.execute(
             "UPDATE heads SET id = (SELECT max(id) + 1 FROM heads) WHERE bucket = ? AND key = ?",
             (get_bucket(key), key),
@@ -386,19 +396,12 @@ class SqliteStore(MetadataTables):
         first_id = head_id * MAX_ENTRY_COUNT
         if start_index < old_head.length:
             self._delete_entries(first_id + start_index, first_id + MAX_ENTRY_COUNT)
-        self.connection.executemany(
-            "INSERT INTO entries VALUES (?, ?, ?, zeroblob(?), ?)",
-            (
-                (
-                    entry_id,
-                    entry.parent_digest,
-                    entry.digest,
-                    _count_padding(key, entry),
-                    entry.payload,
-                )
-                for entry_id, entry in enumerate(entries, first_id + start_index)
-            ),
-        )
+        for entry_id, entry in enumerate(entries, first_id + start_index):
+            padding = _count_padding(key, entry)
+            self.connection.execute(
+                "INSERT INTO entries VALUES (?, ?, ?, zeroblob(?), ?)",
+                (entry_id, entry.parent_digest, entry.digest, padding, entry.payload),
+            )
 
     def _delete_entries(self, start_id: int, end_id: int) -> None:
         self._wal_has_erased_entries = True

@@ -96,8 +96,8 @@ class IncomingConnection(Connection):
         if handler := self._handlers.notifications.get(notification.method):
             try:
                 handler(self.peer.name, notification.payload)
-            except Exception:
-                self._log_handler_failure(notification.method)
+            except Exception as error:
+                self._log_handler_failure(notification.method, error)
 
     def _start_call(self, request: frames.Request) -> None:
         call_id = request.call_id
@@ -107,6 +107,14 @@ class IncomingConnection(Connection):
             self._send_failure(call_id, None, f"method {request.method!r} is not registered")
         elif self._call_count >= MAX_CONCURRENT_CALLS:
             self._send_failure(call_id, BusyError.code, f"{self._call_count} calls are running")
+        elif registration.uses_callback:
+            self._call_count += 1
+            respond = functools.partial(self._send_outcome, call_id, request.method)
+            try:
+                decoded = registration.method.request_decoder.decode(payload)
+                registration.handler(self.peer.name, decoded, respond)
+            except Exception as error:
+                respond(error)
         else:
             task = self._context.tasks.spawn_task(self._serve_call(call_id, registration, payload))
             task.add_done_callback(functools.partial(self._remove_call, call_id))
@@ -115,6 +123,22 @@ class IncomingConnection(Connection):
             if registration.is_stream:
                 self._cancellable_tasks[call_id] = task
                 self._cancel_delays_s[call_id] = registration.cancel_delay_s
+
+    def _send_outcome(self, call_id: int, method_name: str, outcome: object) -> None:
+        self._call_count -= 1
+        if isinstance(outcome, Exception):
+            self._send_error(call_id, method_name, outcome)
+        else:
+            payload = frames.encode_payload(outcome, frames.MAX_ITEM_BYTES)
+            self.send_message(frames.Response(call_id, payload), len(payload))
+
+    def _send_error(self, call_id: int, method_name: str, error: Exception) -> None:
+        if isinstance(error, ServiceError):
+            retry_after_s = getattr(error, "retry_after_s", 1.0)
+            self._send_failure(call_id, error.code, error.message, retry_after_s)
+        else:
+            self._log_handler_failure(method_name, error)
+            self._send_failure(call_id, None, f"{method_name} raised {type(error).__name__}")
 
     def _remove_call(self, call_id: int, _task: asyncio.Task[None]) -> None:
         self._call_count -= 1
@@ -129,15 +153,11 @@ class IncomingConnection(Connection):
             if registration.is_stream:
                 arguments.append(functools.partial(self._send_item, call_id))
             payload = frames.encode_payload(await registration.handler(*arguments))
-        except ServiceError as error:
-            retry_after_s = getattr(error, "retry_after_s", 1.0)
-            self._send_failure(call_id, error.code, error.message, retry_after_s)
         except asyncio.CancelledError:
             self._send_failure(call_id, None, f"{method.name} was cancelled")
             raise
         except Exception as error:
-            self._log_handler_failure(method.name)
-            self._send_failure(call_id, None, f"{method.name} raised {type(error).__name__}")
+            self._send_error(call_id, method.name, error)
         else:
             if call_id in self._awaited_calls:
                 if len(payload) > frames.MAX_UNFRAGMENTED_BYTES:
@@ -157,8 +177,9 @@ class IncomingConnection(Connection):
         failure = frames.Failure(call_id, code, encoded.decode(), float(retry_after_s))
         self.send_message(failure, len(encoded))
 
-    def _log_handler_failure(self, method_name: str) -> None:
-        logger.exception("handler failed", extra={"peer": self.peer.name, "method": method_name})
+    def _log_handler_failure(self, method_name: str, error: Exception) -> None:
+        fields = {"peer": self.peer.name, "method": method_name}
+        logger.error("handler failed", extra=fields, exc_info=error)
 
     def _abort_calls(self, reason: str) -> None:
         for call_id, task in self._cancellable_tasks.items():

@@ -1,6 +1,6 @@
 """Typed descriptions of remote methods, and the error of a call that got no answer."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -12,6 +12,8 @@ RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
 
 ItemCallback = Callable[[Any], None]
+OutcomeCallback = Callable[[ResponseT | Exception], None]
+"""Gets a response or an error, exactly once. It may be called before its caller returns."""
 
 
 class PeerUnavailableError(UnavailableError):
@@ -50,7 +52,8 @@ class Registration:
     """A method and its handler. Only the handlers of streams are cancelled with their caller."""
 
     method: Method[Any, Any]
-    handler: Callable[..., Awaitable[Any]]
+    handler: Callable[..., Any]
     is_stream: bool
     cancel_delay_s: float = 0.0
     """How long the handler of a stream outlives its connection."""
+    uses_callback: bool = False

@@ -25,6 +25,7 @@ from stickymoe.transport.rpc.methods import (
     ConnectionLostError,
     ItemCallback,
     Method,
+    OutcomeCallback,
     PeerUnavailableError,
     RequestT,
     ResponseT,
@@ -44,6 +45,14 @@ class _PendingCall:
     outcome: asyncio.Future[bytes | Exception]
 
 
+@dataclass(slots=True)
+class _CallbackCall:
+    method: Method[Any, Any]
+    deadline_s: float
+    on_outcome: OutcomeCallback[Any]
+    on_item: None = None
+
+
 class OutgoingConnection(Connection):
     """Connects in the background. Messages sent meanwhile are queued."""
 
@@ -57,7 +66,7 @@ class OutgoingConnection(Connection):
     ) -> None:
         super().__init__(context)
         self.peer = peer
-        self._calls: dict[int, _PendingCall] = {}
+        self._calls: dict[int, _PendingCall | _CallbackCall] = {}
         self._call_ids = itertools.count()
         self._idle_s = 0.0
         self._last_ping_s = -math.inf
@@ -73,7 +82,7 @@ class OutgoingConnection(Connection):
     ) -> ResponseT:
         payload = frames.encode_payload(request)
         call_id = next(self._call_ids)
-        call = self._calls[call_id] = _PendingCall(method, on_item, self._loop.create_future())
+        self._calls[call_id] = call = _PendingCall(method, on_item, self._loop.create_future())
         self._record_use()
         try:
             if len(payload) > frames.MAX_UNFRAGMENTED_BYTES:
@@ -95,6 +104,22 @@ class OutgoingConnection(Connection):
         except msgspec.DecodeError as error:
             raise self._create_error(f"invalid response to {method.name}: {error}") from None
 
+    def start_call(
+        self,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        deadline_s: float,
+        on_outcome: OutcomeCallback[ResponseT],
+    ) -> None:
+        """The call fails at the first tick after `deadline_s`, by `time.monotonic`."""
+        payload, call_id = (
+            frames.encode_payload(request, frames.MAX_ITEM_BYTES),
+            next(self._call_ids),
+        )
+        self._calls[call_id] = _CallbackCall(method, deadline_s, on_outcome)
+        self._record_use()
+        self.send_message(frames.Request(call_id, method.name, payload), len(payload))
+
     def count_pending_calls(self) -> int:
         return len(self._calls)
 
@@ -109,6 +134,9 @@ class OutgoingConnection(Connection):
         self.send_message(frames.Ping(self._context.loop_delay.delay_s))
 
     def check_timeouts(self) -> None:
+        for call_id, call in list(self._calls.items()):
+            if isinstance(call, _CallbackCall) and time.monotonic() > call.deadline_s:
+                self._finish_call(call_id, self._create_error(f"{call.method.name} timed out"))
         if self._is_queued:
             return
         self._idle_s += TICK_INTERVAL_S
@@ -204,7 +232,14 @@ class OutgoingConnection(Connection):
 
     def _finish_call(self, call_id: int, outcome: bytes | Exception) -> None:
         call = self._calls.pop(call_id, None)
-        if call is not None and not call.outcome.cancelled():
+        if isinstance(call, _CallbackCall):
+            if isinstance(outcome, bytes):
+                try:
+                    outcome = call.method.response_decoder.decode(outcome)
+                except msgspec.DecodeError as error:
+                    outcome = self._create_error(f"invalid response to {call.method.name}: {error}")
+            call.on_outcome(outcome)
+        elif call is not None and not call.outcome.cancelled():
             call.outcome.set_result(outcome)
 
     def _abort_calls(self, reason: str) -> None:

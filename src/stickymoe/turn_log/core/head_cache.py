@@ -41,6 +41,9 @@ class HeadCache:
             else:
                 self._heads.put(key, head)
 
+    def get_head(self, key: str) -> Head | None:
+        return self._heads.get(key) if self._voters.votes else None
+
     def find_vote(self, request: Read) -> Vote | None:
         """Return None if the caller may lack entries."""
         shard_map, votes = self._voters

@@ -1,0 +1,149 @@
+"""Orders the jobs of a replica, and submits them in batches, one submission at a time.
+
+It uses callbacks: on a saturated event loop, each task switch delays a vote by one iteration.
+"""
+
+import asyncio
+import enum
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NamedTuple
+
+from stickymoe.errors import LogQueueError
+from stickymoe.transport.rpc.methods import OutcomeCallback
+from stickymoe.turn_log.core.replica import Replica
+
+MAX_QUEUED_JOBS = 4096
+MAX_QUEUE_DELAY_S = 2.0
+MAX_BATCH_JOBS = 128
+# A busy event loop enqueues many batches in the time that it takes to submit one.
+BATCH_TIME_PER_LOOP_DELAY = 4
+MAX_SUBMISSION_TIME_S = 1.0
+MAX_DEFERRAL_S = 0.1
+
+Job = Callable[[Replica], Any]
+StartFunction = Callable[[Callable[[], list[Any]], OutcomeCallback[list[Any]]], None]
+
+
+class JobKind(enum.Enum):
+    INTERNAL = enum.auto()
+    """Its caller bounds the number of such jobs. It precedes requests during a catch-up."""
+    REQUEST = enum.auto()
+    """Refused if the queue is full or late."""
+    ADMITTED = enum.auto()
+    """Ends work that an earlier request has begun, so it has twice the limit."""
+    URGENT = enum.auto()
+    """Like ADMITTED, and precedes all other jobs."""
+    DEFERRED = enum.auto()
+    """Like ADMITTED, but nobody waits for it. It waits up to MAX_DEFERRAL_S for another's batch."""
+
+
+class _QueuedJob(NamedTuple):
+    job: Job
+    on_outcome: OutcomeCallback[Any]
+    kind: JobKind
+    enqueued_s: float
+
+
+class JobQueue:
+    """`start_function` runs a function on the storage thread, where `run_batch` is called."""
+
+    def __init__(
+        self,
+        name: str,
+        start_function: StartFunction,
+        run_batch: Callable[[list[Job]], list[Any]],
+        is_catching_up: Callable[[], bool],
+    ) -> None:
+        self.batch_count = 0
+        self.batch_time_s = 0.0
+        self._name = name
+        self._start_function = start_function
+        self._run_batch = run_batch
+        self._is_catching_up = is_catching_up
+        self._jobs: list[_QueuedJob] = []
+        self._is_draining = False
+        self._deferral_timer: asyncio.TimerHandle | None = None
+        self._time_limit_s = 0.0
+
+    def __len__(self) -> int:
+        return len(self._jobs)
+
+    def add_job(self, job: Job, kind: JobKind, on_outcome: OutcomeCallback[Any]) -> None:
+        """Raises LogQueueError if the queue is too long for `kind`."""
+        jobs, now_s = self._jobs, time.monotonic()
+        if kind is JobKind.REQUEST:  # A late response would come after the caller's timeout.
+            is_late = bool(jobs) and now_s - jobs[0].enqueued_s > MAX_QUEUE_DELAY_S
+            is_full = is_late or len(jobs) >= MAX_QUEUED_JOBS
+        else:
+            is_full = kind is not JobKind.INTERNAL and len(jobs) >= 2 * MAX_QUEUED_JOBS
+        if is_full:
+            raise LogQueueError(f"{self._name} has {len(jobs)} queued turn log requests")
+        jobs.append(_QueuedJob(job, on_outcome, kind, now_s))
+        if self._is_draining:
+            return
+        if kind is JobKind.DEFERRED:
+            self._defer_jobs()
+        else:  # The jobs of one iteration share a batch.
+            self._is_draining = True
+            asyncio.get_running_loop().call_soon(self._submit_jobs)
+
+    def _defer_jobs(self) -> None:
+        if self._deferral_timer is None:
+            loop = asyncio.get_running_loop()
+            self._deferral_timer = loop.call_later(MAX_DEFERRAL_S, self._end_deferral)
+
+    def _end_deferral(self) -> None:
+        if not self._is_draining:
+            self._is_draining = True
+            self._submit_jobs()
+
+    def _submit_jobs(self) -> None:
+        if self._deferral_timer is not None:
+            self._deferral_timer.cancel()
+            self._deferral_timer = None
+        self._jobs.sort(key=lambda queued: queued.kind is not JobKind.URGENT)
+        if self._is_catching_up():
+            self._jobs.sort(key=lambda queued: queued.kind is not JobKind.INTERNAL)
+        jobs, idle_time_s = [queued.job for queued in self._jobs], self._read_idle_time_s()
+        self._start_function(
+            partial(self._run_batches, jobs, self._time_limit_s),
+            partial(self._finish_jobs, len(jobs), idle_time_s),
+        )
+
+    def _read_idle_time_s(self) -> float:
+        return time.monotonic() - self.batch_time_s
+
+    def _run_batches(self, jobs: list[Job], time_limit_s: float) -> list[Any]:
+        """Return the outcomes of the first batch, and of those that start within `time_limit_s`."""
+        deadline_s, outcomes = time.monotonic() + time_limit_s, []
+        for offset in range(0, len(jobs), MAX_BATCH_JOBS):
+            start_s = time.monotonic()
+            outcomes += self._run_batch(jobs[offset : offset + MAX_BATCH_JOBS])
+            self.batch_count += 1
+            self.batch_time_s += time.monotonic() - start_s
+            if time.monotonic() >= deadline_s:
+                break
+        return outcomes
+
+    def _finish_jobs(
+        self, job_count: int, idle_time_s: float, result: list[Any] | Exception
+    ) -> None:
+        outcomes = [result] * job_count if isinstance(result, Exception) else result
+        loop_delay_s = self._read_idle_time_s() - idle_time_s
+        self._time_limit_s = min(BATCH_TIME_PER_LOOP_DELAY * loop_delay_s, MAX_SUBMISSION_TIME_S)
+        finished, self._jobs = self._jobs[: len(outcomes)], self._jobs[len(outcomes) :]
+        loop = asyncio.get_running_loop()
+        for queued, outcome in zip(finished, outcomes, strict=True):
+            try:
+                queued.on_outcome(outcome)
+            except Exception as error:
+                loop.call_exception_handler({"message": "job callback failed", "exception": error})
+        self._is_draining = any(queued.kind is not JobKind.DEFERRED for queued in self._jobs)
+        if self._is_draining:
+            loop.call_soon(self._submit_jobs)
+        elif self._jobs:
+            self._defer_jobs()
+        else:
+            self._time_limit_s = 0.0
