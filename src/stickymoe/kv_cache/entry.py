@@ -1,5 +1,6 @@
 """The state of one dialogue's cache."""
 
+import hashlib
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -21,6 +22,11 @@ def count_blocks(token_count: int) -> int:
 
 def round_down_to_block(token_count: int) -> int:
     return token_count - token_count % BLOCK_SIZE
+
+
+def hash_tokens(token_ids: TokenIds) -> bytes:
+    """Nodes compare their caches by this. A collision could give a wrong reply."""
+    return hashlib.sha256(token_ids.tobytes()).digest()
 
 
 @dataclass(eq=False, slots=True)

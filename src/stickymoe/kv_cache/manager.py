@@ -22,6 +22,7 @@ from stickymoe.kv_cache.entry import (
     SpillFile,
     TokenIds,
     count_blocks,
+    hash_tokens,
 )
 from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex
@@ -196,7 +197,21 @@ class KvCacheManager:
 
         Raises UnavailableError if that thread is stalled. The caller must then release `lease`.
         """
-        return await self._reader.load_lease(lease, progress)
+        return await self._reader.load_lease(lease, lease.entry.file, progress)
+
+    def find_saved_prefix(self, key: str, token_count: int, digest: bytes) -> SpillFile | None:
+        """Return the file of `key` if its first `token_count` tokens have that `hash_tokens`."""
+        entry = self.get_entry(key)
+        if entry is None or not 0 < token_count <= entry.saved_token_count or self.is_disk_stalled:
+            return None
+        return entry.file if hash_tokens(entry.token_ids[:token_count]) == digest else None
+
+    async def load_prefix(
+        self, lease: CacheLease, file: SpillFile, token_count: int, progress: LoadProgress
+    ) -> bool:
+        """Like `load`, from another cache's file into a lease that is released without tokens."""
+        lease.num_cached_tokens = token_count
+        return await self._reader.load_lease(lease, file, progress)
 
     def release(self, lease: CacheLease, computed_token_ids: TokenIds) -> None:
         """Keep the KV of `computed_token_ids` (counted from position 0) and free the rest."""

@@ -15,7 +15,14 @@ from stickymoe.errors import UnavailableError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.disk_jobs import COPY_BLOCKS, BlockCopy
 from stickymoe.kv_cache.disk_queue import DiskQueue
-from stickymoe.kv_cache.entry import CacheEntry, CacheLease, LoadProgress, Pool, count_blocks
+from stickymoe.kv_cache.entry import (
+    CacheEntry,
+    CacheLease,
+    LoadProgress,
+    Pool,
+    SpillFile,
+    count_blocks,
+)
 from stickymoe.kv_cache.lease_manager import LeaseManager
 from stickymoe.kv_cache.spill_store import SpillStore, describe_blocks
 from stickymoe.native.job_threads import BACKGROUND_NICENESS
@@ -61,8 +68,10 @@ class SpillReader:
         for queue in self._queues:
             queue.close()
 
-    async def load_lease(self, lease: CacheLease, progress: LoadProgress | None) -> bool:
-        reads = self._start_reads(lease, progress)
+    async def load_lease(
+        self, lease: CacheLease, file: SpillFile | None, progress: LoadProgress | None
+    ) -> bool:
+        reads = self._start_reads(lease, file, progress)
         task = self.load_tasks[lease] = asyncio.create_task(self._finish_load(lease, reads))
         return await asyncio.shield(task)
 
@@ -106,9 +115,9 @@ class SpillReader:
         raise OSError("the cache changed during the read")
 
     def _start_reads(
-        self, lease: CacheLease, progress: LoadProgress | None
+        self, lease: CacheLease, file: SpillFile | None, progress: LoadProgress | None
     ) -> list[asyncio.Future[None]]:
-        if (file := lease.entry.file) is None or self._is_disk_stalled():
+        if file is None or self._is_disk_stalled():
             return []
         # A stalled read may outlive the caller's descriptor, whose number would then be reused.
         progress = progress and LoadProgress(progress.kv_lengths, os.dup(progress.wakeup_fd))

@@ -11,12 +11,11 @@ import sys
 
 import msgspec
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.kernels.kv_layout import BLOCK_SIZE, LAYOUT_VERSION
-from stickymoe.kv_cache.entry import CacheEntry, HistoryTail, TokenIds, count_blocks
+from stickymoe.kv_cache.entry import CacheEntry, HistoryTail, count_blocks, hash_tokens
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.transport.bulk import BulkService
 from stickymoe.transport.rpc.methods import ItemCallback, Method
@@ -84,7 +83,7 @@ class CacheTransfer:
             if (entry := self._manager.get_entry(key)) is None or not len(entry.token_ids):
                 raise NotFoundError("this node has no cache of the key")
             if sufficient_count < len(entry.token_ids):
-                digest = _hash_tokens(entry.token_ids[:sufficient_count])
+                digest = hash_tokens(entry.token_ids[:sufficient_count])
                 query = _PrefixQuery(key, sufficient_count, digest)
                 if await self._transport.call(peer, _HAS_PREFIX, query, _CALL_TIMEOUT_S):
                     return True
@@ -175,7 +174,7 @@ class CacheTransfer:
 
     async def _has_prefix(self, _peer: str, query: _PrefixQuery) -> bool:
         entry = self._manager.get_entry(query.key)
-        if entry is None or _hash_tokens(entry.token_ids[: query.token_count]) != query.digest:
+        if entry is None or hash_tokens(entry.token_ids[: query.token_count]) != query.digest:
             return False
         self._manager.mark_used(query.key)  # Its dialogue has had a turn.
         return True
@@ -191,7 +190,3 @@ class CacheTransfer:
     def _is_sibling(self, peer: str) -> bool:
         config = self._transport.config
         return config.get_node(peer).site == config.address.site
-
-
-def _hash_tokens(token_ids: TokenIds) -> bytes:
-    return xxhash.xxh3_128_digest(token_ids.tobytes())

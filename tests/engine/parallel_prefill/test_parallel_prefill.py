@@ -14,6 +14,7 @@ from stickymoe.engine.parallel_prefill import client as segment_client
 from stickymoe.engine.parallel_prefill import server as segment_server
 from stickymoe.engine.parallel_prefill.messages import COMPUTE_SEGMENT, SegmentRequest
 from stickymoe.errors import InvalidRequestError, UnavailableError
+from stickymoe.kv_cache.transfer import CacheTransfer
 from tests.support.configs import create_topology
 from tests.support.engines import (
     EXPERT_SHAPE,
@@ -24,6 +25,7 @@ from tests.support.engines import (
     start_engines,
 )
 from tests.support.kv_caches import evict_from_memory
+from tests.support.transports import start_services
 from tests.support.waiting import wait_until
 
 COSTS = TurnCosts(MODEL.config)
@@ -185,6 +187,37 @@ async def test_home_recomputes_after_lost_frames(tmp_path, monkeypatch, is_heale
         result = await generation
         assert count_prefills(home) == (1, 1)
     assert_matches_reference(request, result)
+
+
+@pytest.mark.parametrize("copy_state", ["intact", "damaged", "other_history"])
+@pytest.mark.parametrize("prompt_length", [700, 757])
+async def test_peers_with_a_copy_read_the_context_from_their_disks(
+    tmp_path, monkeypatch, copy_state, prompt_length
+):
+    """The cache of the longer prompt ends with a whole block."""
+    request = create_request("key", prompt_length)
+    async with start_splitting_engines(tmp_path, monkeypatch) as nodes:
+        home, *peers = nodes
+        next_request = create_next_request(request, await home.generate(request), 300)
+        if copy_state == "other_history":
+            await home.generate(create_request("key", prompt_length, seed=1))
+        transfers = [CacheTransfer(node.kv_cache, node.transport) for node in nodes]
+        async with start_services(transfers):
+            for peer in peers:
+                assert await transfers[0].send_cache(peer.name, "key", is_standby=True)
+        if copy_state == "other_history":
+            await home.generate(request)
+        await evict_from_memory(home.kv_cache)
+        if copy_state == "damaged":
+            (path,) = peers[0].transport.config.data_dir.rglob("*.kv")
+            path.write_bytes(bytes(path.stat().st_size))
+        result = await home.generate(next_request)
+        assert count_prefills(home)[1] == (copy_state == "damaged")
+        assert bool(peers[0].kv_cache.get_usage().loaded_bytes) == (copy_state == "intact")
+        assert bool(peers[0].kv_cache.count_tokens("key")) == (copy_state != "damaged")
+        for peer in peers:
+            peer.kv_cache.drop("key")
+    assert_matches_reference(next_request, result)
 
 
 @pytest.mark.parametrize("tier", ["disk", "damaged_disk"])

@@ -16,6 +16,7 @@ from stickymoe.engine.parallel_prefill.messages import (
     NOTIFY_PREFILL,
     SEGMENT_TIMEOUT_S,
     STREAM_ID_BITS,
+    CachedPrefix,
     PrefillNotice,
     SegmentProgress,
     SegmentRequest,
@@ -24,6 +25,7 @@ from stickymoe.errors import ServiceError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.experts.exchange.state import NO_PEER
 from stickymoe.experts.wire.kv_streams import MIN_BYTE_NS
+from stickymoe.kv_cache.entry import hash_tokens, round_down_to_block
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.transport import Transport
 
@@ -79,11 +81,18 @@ class SegmentClient:
             for node in self._peers:
                 self._transport.send_notification(node, NOTIFY_PREFILL, PrefillNotice(duration_s))
 
-    async def compute_segments(self, sequence: RunningSequence, plan: PrefillPlan) -> bool:
+    async def compute_segments(
+        self, sequence: RunningSequence, plan: PrefillPlan, cache_key: str
+    ) -> bool:
         """Return whether `sequence` has received the KV of all segments, or has ended."""
         reports = {segment: asyncio.Future[tuple[str, ...]]() for segment in plan.segments}
+        # The last cached token is always sent, so no segment returns before the home's own load.
+        token_count = round_down_to_block(max(plan.num_cached_tokens - 1, 0))
+        prefix = CachedPrefix(cache_key, token_count, hash_tokens(sequence.token_ids[:token_count]))
         calls = [
-            self._tasks.spawn_task(self._call_peer(sequence, segment, plan.prompt_work_s, report))
+            self._tasks.spawn_task(
+                self._call_peer(sequence, segment, plan.prompt_work_s, prefix, report)
+            )
             for segment, report in reports.items()
         ]
         try:
@@ -136,6 +145,7 @@ class SegmentClient:
         sequence: RunningSequence,
         segment: Segment,
         prompt_work_s: float,
+        prefix: CachedPrefix,
         report: asyncio.Future[tuple[str, ...]],
     ) -> None:
         """Keep the segment's stream open until cancelled, or until the peer fails."""
@@ -152,13 +162,15 @@ class SegmentClient:
                     self._executor.open_kv_stream(
                         sequence,
                         stream_id,
-                        sent_positions=range(start_position),
+                        sent_positions=range(
+                            prefix.token_count * progress.has_prefix, start_position
+                        ),
                         received_positions=range(start_position, end_position),
                         peer_index=self._dispatcher.get_peer_index(node),
                     )
                 )
 
-            request = SegmentRequest(stream_id, start_position, token_ids, prompt_work_s)
+            request = SegmentRequest(stream_id, start_position, token_ids, prompt_work_s, prefix)
             try:
                 await self._transport.call_stream(node, COMPUTE_SEGMENT, request, handle_progress)
             except ServiceError as error:

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.transport.rpc.methods import Method
 
 SEGMENT_TIMEOUT_S = 0.8
@@ -20,18 +21,28 @@ class PrefillOffer(msgspec.Struct, frozen=True):
     expert_wait_s: float
 
 
+class CachedPrefix(msgspec.Struct, frozen=True):
+    """Whole blocks of the context, which a peer with a copy of the cache need not receive."""
+
+    cache_key: str = ""
+    token_count: Annotated[int, msgspec.Meta(ge=0, multiple_of=BLOCK_SIZE)] = 0
+    digest: bytes = b""
+
+
 class SegmentRequest(msgspec.Struct, frozen=True):
     stream_id: Annotated[int, msgspec.Meta(ge=0, lt=2**STREAM_ID_BITS)]
     start_position: Annotated[int, msgspec.Meta(ge=0)]
     token_ids: Annotated[list[int], msgspec.Meta(min_length=1)]
     prompt_work_s: _Seconds = 0.0
     """The core-seconds of the whole prompt, which set the segment's priority."""
+    prefix: CachedPrefix = CachedPrefix()
 
 
 class SegmentProgress(msgspec.Struct, frozen=True):
     """Sent when the peer's stream is open, and with `expert_sites` when its segment is computed."""
 
     expert_sites: tuple[str, ...] | None = None
+    has_prefix: bool = False
 
 
 class PrefillNotice(msgspec.Struct, frozen=True):

@@ -20,7 +20,8 @@ from stickymoe.engine.parallel_prefill.messages import (
     SegmentRequest,
 )
 from stickymoe.engine.step_loop.control import abort_sequence
-from stickymoe.errors import BusyError, InvalidRequestError
+from stickymoe.errors import BusyError, InvalidRequestError, UnavailableError
+from stickymoe.kv_cache.entry import CacheLease, LoadProgress
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
 from stickymoe.model.sampling import SamplingParams
@@ -57,6 +58,8 @@ class SegmentServer:
         check_token_ids(np.array(request.token_ids), self._executor.scheduler.decoder.vocab_size)
         if request.start_position + len(request.token_ids) > MAX_CONTEXT_TOKENS:
             raise InvalidRequestError(f"the segment ends beyond position {MAX_CONTEXT_TOKENS}")
+        if request.prefix.token_count >= max(request.start_position, 1):
+            raise InvalidRequestError(f"the prefix reaches position {request.start_position}")
 
     async def _get_offer(self, _peer: str, _request: None) -> PrefillOffer:
         self._check_availability()
@@ -91,7 +94,7 @@ class SegmentServer:
         self._planner.start_plan(plan)
         sequence.status.add_done_callback(lambda _status: self._planner.finish_plan(plan))
         try:
-            await self._stream_kv(sequence, request.stream_id, positions, send_item)
+            await self._stream_kv(sequence, request, lease, positions, send_item)
         finally:
             if not sequence.status.done():
                 abort_sequence(self._executor.scheduler, sequence.state)
@@ -100,12 +103,28 @@ class SegmentServer:
             )
 
     async def _stream_kv(
-        self, sequence: RunningSequence, stream_id: int, positions: range, send_item: ItemCallback
+        self,
+        sequence: RunningSequence,
+        request: SegmentRequest,
+        lease: CacheLease,
+        positions: range,
+        send_item: ItemCallback,
     ) -> None:
+        """A mirror reads most of the context from its own disk."""
+        prefix, kv_cache = request.prefix, self._kv_cache
+        file = kv_cache.find_saved_prefix(prefix.cache_key, prefix.token_count, prefix.digest)
+        received_positions = range(prefix.token_count if file else 0, positions.start)
         with self._executor.open_kv_stream(
-            sequence, stream_id, sent_positions=positions, received_positions=range(positions.start)
+            sequence, request.stream_id, positions, received_positions
         ):
-            send_item(SegmentProgress())
+            send_item(SegmentProgress(has_prefix=file is not None))
+            progress = LoadProgress(
+                sequence.kv_lengths, self._executor.scheduler.exchange.wakeup_fd
+            )
+            if file and not await kv_cache.load_prefix(lease, file, prefix.token_count, progress):
+                if not kv_cache.has_primary_cache(prefix.cache_key):
+                    kv_cache.drop(prefix.cache_key)
+                raise UnavailableError("the node cannot read its copy of the cache")
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(SEGMENT_TIMEOUT_S):
                     await asyncio.shield(sequence.status)

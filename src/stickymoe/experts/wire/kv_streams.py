@@ -11,6 +11,7 @@ from stickymoe.experts.exchange.channel import HEADER_BYTES, Channel, FrameHeade
 from stickymoe.experts.exchange.state import NEVER_NS, Exchange, KvRange, KvStream
 from stickymoe.experts.wire.frames import KV_FRAGMENT, KV_ROW_BYTES, queue_frame
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
+from stickymoe.native.atomic import fetch_and_add
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer, cast_pointer
@@ -113,6 +114,8 @@ def receive_fragment(exchange: Exchange, channel: Channel, frame: FrameHeader) -
         stream.channel_generation = channel.generation
         payload = cast_pointer(frame, np.uint8) + HEADER_BYTES
         if _copy_fragment(stream, kv_range, payload, row_count):
-            stream.kv_lengths[layer] = max(stream.kv_lengths[layer], kv_range.end_position)
+            # A thread that reads earlier positions from disk adds its own count.
+            token_count = kv_range.end_position - kv_range.start_position
+            fetch_and_add(stream.kv_lengths + layer, token_count)
         break
     return True
