@@ -62,6 +62,7 @@ async def apply_placement(nodes, masks):
 def create_engine_node(transport):
     config = transport.config
     memory_bytes, disk_bytes = config.site.kv_memory_mib << 20, config.site.kv_disk_mib << 20
+    config.data_dir.mkdir(parents=True, exist_ok=True)
     kv_cache = KvCacheManager(
         MODEL.config, MODEL.fingerprint, memory_bytes, disk_bytes, config.data_dir / "kv"
     )
