@@ -100,7 +100,7 @@ async def test_spilled_cache_is_reloaded_or_rebuilt(tmp_path, is_damaged):
     assert_matches_reference(request, result)
 
 
-@pytest.mark.parametrize("method_name", ["load", "_copy_blocks"])
+@pytest.mark.parametrize("method_name", ["load", "read_blocks"])
 async def test_an_unexpected_exception_releases_the_lease(tmp_path, monkeypatch, method_name):
     def raise_thread_error(*_arguments):
         raise RuntimeError("can't start new thread")
@@ -109,7 +109,7 @@ async def test_an_unexpected_exception_releases_the_lease(tmp_path, monkeypatch,
     async with start_engines(tmp_path, SMALL_MEMORY_TOPOLOGY) as (node, *_):
         await node.generate(request)
         await evict_from_memory(node.kv_cache)
-        if method_name == "_copy_blocks":
+        if method_name == "read_blocks":
             request = dataclasses.replace(request, cache_key="branch", parent_cache_key="spilled")
         with monkeypatch.context() as patch, pytest.raises(RuntimeError):
             patch.setattr(node.kv_cache, method_name, raise_thread_error)
