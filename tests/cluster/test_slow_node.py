@@ -24,9 +24,15 @@ def cluster(tmp_path):
         yield cluster
 
 
-async def wait_for_health(node, expected):
+async def wait_for_slow_state(cluster, site):
     async with asyncio.timeout(120):
-        while await node.is_ready() != expected:
+        while (await cluster.get_status(site))["state"] != "slow":
+            await asyncio.sleep(0.2)
+
+
+async def wait_until_healthy(node):
+    async with asyncio.timeout(120):
+        while not await node.is_ready():
             await asyncio.sleep(0.2)
 
 
@@ -40,13 +46,13 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
         node = NodeClient(session, cluster.get_node(slow_site).url, cluster.api_key)
         assert (await slow_client.put_turn("d", 0, REQUEST)).home == slow_site
         with throttle_processes([cluster.get_node(slow_site).pid]):
-            await wait_for_health(node, expected=False)
-            assert (await cluster.get_status(slow_site))["state"] == "slow"
+            await wait_for_slow_state(cluster, slow_site)  # /health may fail earlier, as degraded.
+            assert not await node.is_ready()
             with pytest.raises(UnavailableError, match="is slow"):
                 await node.put_turn("d", 1, REQUEST)
             new_home = (await client.put_turn("d", 1, REQUEST)).home
             assert new_home != slow_site
-        await wait_for_health(node, expected=True)
+        await wait_until_healthy(node)
         assert (await slow_client.put_turn("d", 2, REQUEST)).home == new_home
         assert_equal_to_reference([await client.get_dialogue("d")])
     assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in other_sites)
