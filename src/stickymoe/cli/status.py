@@ -13,7 +13,7 @@ from stickymoe.turn_log.data_directory import ORIGINAL_FILE_PREFIX, QUARANTINED_
 
 STATUS_TIMEOUT_S = 5.0
 MIB = 1 << 20
-HEALTHY_STATES = ("ready", "draining", "overloaded")
+HEALTHY_STATES = ("ready", "draining", "overloaded", "degraded")
 
 NodeStatus = dict[str, Any]
 

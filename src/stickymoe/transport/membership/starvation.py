@@ -23,7 +23,7 @@ from stickymoe.transport.membership.service import Membership
 
 logger = logging.getLogger(__name__)
 
-DEGRADED_RATIO, SLOW_RATIO = 4.0, 10.0
+DEGRADED_RATIO, SLOW_RATIO = 4.0, 15.0
 """Of the node's mean wakeup delay to its median neighbor's."""
 MIN_WAKEUP_DELAY_S = 0.0025
 """A shorter mean delay is harmless, whatever the ratio."""
