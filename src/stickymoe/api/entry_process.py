@@ -1,5 +1,6 @@
 """The main function of an entry process, and the state that it shares with its node."""
 
+import asyncio
 import gc
 import multiprocessing
 import os
@@ -17,12 +18,16 @@ from stickymoe.dialogues.entry.tenant_usage import TenantUsageTable
 from stickymoe.dialogues.relay.channel import HandlerTable, SocketChannel
 from stickymoe.model.registry import load_pinned_model
 from stickymoe.tasks import stop_on_failure
+from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.emulation.site_link import SharedLinkStates
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
 
 # A collection pauses every stream for tens of milliseconds, and turns leave few cycles.
 GC_ALLOCATION_THRESHOLD = 50_000
+# A turn must not wait for a handshake, and only turns would use an entry process's connections.
+CONNECTED_PEER_COUNT = 256
+PING_INTERVAL_S, PING_SPACING_S = 20.0, 0.0625
 
 
 class EntrySetup(msgspec.Struct, frozen=True):
@@ -79,6 +84,7 @@ class EntryProcess:
         )
         Entry(dialogues, transport, setup.admin_routes, self._handlers)
         await transport.start(is_listening=False)
+        dialogues.tasks.spawn_essential_task(_keep_peers_connected(transport))
         if setup.scheduling_policy == os.SCHED_BATCH:
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         gc.freeze()
@@ -87,3 +93,14 @@ class EntryProcess:
     def _set_condition(self, condition: NodeCondition) -> None:
         self._condition = condition
         self._shedder.shed_turns_if_slow()
+
+
+async def _keep_peers_connected(transport: Transport) -> None:
+    config = transport.config
+    peers = (node.name for node in config.nodes if node.name != config.name)
+    nearest_peers = sorted(peers, key=transport.get_rtt_s)[:CONNECTED_PEER_COUNT]
+    while True:
+        for peer in nearest_peers:
+            await asyncio.sleep(get_aligned_delay_s(PING_SPACING_S))
+            transport.send_ping(peer)
+        await asyncio.sleep(PING_INTERVAL_S)
