@@ -60,16 +60,23 @@ class EventStream:
 
     def write_text(self, text: str, token_count: int) -> None:
         """Send a text event, or a comment if there is neither text nor a token."""
-        self._pending_text += text
-        self._pending_token_count += token_count
         transport = self._transport
-        if transport is None:
-            self._open_task = self._open_task or asyncio.create_task(self._open_response())
-        elif not (
-            transport.is_closing() or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
+        if (
+            transport is None
+            or transport.is_closing()
+            or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
         ):
-            event = escape_line_separators(self.take_pending_events()) or KEEP_ALIVE_COMMENT
-            transport.write(b"%x\r\n%b\r\n" % (len(event), event))
+            self._pending_text += text
+            self._pending_token_count += token_count
+            self._open_task = self._open_task or asyncio.create_task(self._open_response())
+            return
+        if self._pending_token_count or self._pending_text:
+            text, token_count = self._pending_text + text, self._pending_token_count + token_count
+            self._pending_text, self._pending_token_count = "", 0
+        event = self._encode_text(text, token_count) if token_count or text else b""
+        if not (event and event.isascii()):
+            event = escape_line_separators(event) or KEEP_ALIVE_COMMENT
+        transport.write(b"%x\r\n%b\r\n" % (len(event), event))
 
     def take_pending_events(self) -> bytes:
         """Encode the text that has not been sent, if any. The caller must send it."""

@@ -107,7 +107,10 @@ class TurnStatistics:
 
         def write_text(text: str, token_count: int) -> None:
             if sink is not None:
-                token_times.extend([time.monotonic()] * token_count)
+                if token_count == 1:
+                    token_times.append(time.monotonic())
+                else:
+                    token_times.extend([time.monotonic()] * token_count)
                 sink(text, token_count)
 
         try:

@@ -1,5 +1,6 @@
 """The entry node's copy of one reply, which outlives every attempt at a home."""
 
+import functools
 import time
 from typing import Self
 
@@ -31,6 +32,9 @@ class ReplyStream:
         """The tokens received so far."""
         self._skipped_count = call.starting_after
         self._decoder = StopDecoder(tokenizer.create_decoder(), call.turn_input.stop or ())
+        # Most tokens need no decoder: they are whole characters, and no text is held before them.
+        self._token_texts = None if call.turn_input.stop else _decode_vocabulary(tokenizer)
+        self._is_decoder_idle = True
         self._sink = sink
         self._timer = timer
         self._schedule = ReleaseSchedule(time.monotonic_ns())
@@ -85,12 +89,15 @@ class ReplyStream:
             self._sink(reply[len(sent_text) :], unsent_count)
 
     def _append_tokens(self, event: Tokens) -> None:
-        repeated_ids = self.token_ids[event.offset : event.offset + len(event.token_ids)]
-        if self._has_diverged or repeated_ids != event.token_ids[: len(repeated_ids)]:
-            self._has_diverged = True
+        new_ids = event.token_ids
+        if event.offset < len(self.token_ids):
+            repeated_ids = self.token_ids[event.offset : event.offset + len(new_ids)]
+            self._has_diverged |= repeated_ids != new_ids[: len(repeated_ids)]
+            new_ids = new_ids[len(repeated_ids) :]
+        if self._has_diverged:
             del self.token_ids[self._decoded_count :]
             return
-        self.token_ids += event.token_ids[len(repeated_ids) :]
+        self.token_ids += new_ids
         if self._decoded_count < self._skipped_count:
             self._decode_tokens(self.token_ids[self._decoded_count : self._skipped_count])
 
@@ -112,12 +119,19 @@ class ReplyStream:
         start_index = self._decoded_count
         buffered_count = len(self.token_ids) - start_index
         self._is_scheduled = False
-        if buffered_count > 0 and self._timer is not None:
-            count = self._schedule.plan_release(buffered_count, slot)
-            if count < buffered_count:
-                self._is_scheduled = True
-                self._timer.call_at_slot(self._schedule.next_slot, self._release_due_tokens)
+        if buffered_count <= 0 or self._timer is None:
+            return
+        count = self._schedule.plan_release(buffered_count, slot)
+        if count < buffered_count:
+            self._is_scheduled = True
+            self._timer.call_at_slot(self._schedule.next_slot, self._release_due_tokens)
+        texts = self._token_texts if count == 1 and self._is_decoder_idle else None
+        if texts is None or (text := texts[self.token_ids[start_index]]) is None:
             self._send_tokens(self.token_ids[start_index : start_index + count])
+        else:
+            self._text_parts.append(text)
+            self._decoded_count += 1
+            self._sink(text, 1)
 
     def _flush_tokens(self) -> None:
         if token_ids := self.token_ids[self._decoded_count :]:
@@ -135,7 +149,7 @@ class ReplyStream:
         for token_id in token_ids:
             self._held_text += self._decode_tokens([token_id])
             self._held_count += 1
-            if not self._decoder.has_pending_text:
+            if self._is_decoder_idle:
                 text += self._held_text
                 count += self._held_count
                 self._held_text, self._held_count = "", 0
@@ -145,4 +159,12 @@ class ReplyStream:
         text = self._decoder.decode(token_ids)
         self._text_parts.append(text)
         self._decoded_count += len(token_ids)
+        self._is_decoder_idle = not self._decoder.has_pending_text
         return text
+
+
+@functools.cache
+def _decode_vocabulary(tokenizer: ChatTokenizer) -> list[str | None]:
+    """Return each token's text, or None if it is not valid UTF-8 by itself."""
+    texts = [data.decode(errors="replace") for data in tokenizer.token_bytes]
+    return [None if "\ufffd" in text else text for text in texts]
