@@ -19,6 +19,8 @@ import msgspec
 from stickymoe.errors import ERROR_TYPES, RetryableError, ServiceError, UnavailableError
 from stickymoe.schema import (
     CancelRequest,
+    ClientSecret,
+    ClientSecretRequest,
     CompleteEvent,
     Dialogue,
     DialoguePage,
@@ -122,6 +124,9 @@ class NodeClient:
 
     async def erase_dialogues(self, user: str) -> None:
         await self._send_request("DELETE", _get_user_path(UserQuery(user)))
+
+    async def create_client_secret(self, request: ClientSecretRequest) -> ClientSecret:
+        return await self.request_json("POST", "/v1/client_secrets", ClientSecret, request)
 
     async def is_ready(self) -> bool:
         try:
@@ -352,7 +357,7 @@ def _get_turn_path(dialogue_id: str, index: int) -> str:
     return f"{_get_dialogue_path(dialogue_id)}/turns/{index}"
 
 
-def _get_user_path(query: UserQuery) -> str:
+def _get_user_path(query: UserQuery | PageQuery) -> str:
     fields = msgspec.structs.asdict(query).items()
     return "/v1/dialogues?" + urlencode([field for field in fields if field[1] is not None])
 

@@ -26,6 +26,8 @@ Penalty = Annotated[float, Meta(ge=-2, le=2)]
 Logprobs = list[list[tuple[int, float]]]
 # The percent-encoded form of 512 characters fits in a request line. Empty means no end user.
 EndUser = Annotated[str, Meta(max_length=512)]
+UserName = Annotated[EndUser, Meta(min_length=1)]
+MAX_SECRET_TTL_S = 86_400
 RequestT = TypeVar("RequestT", bound=Struct)
 
 
@@ -130,6 +132,12 @@ class ChatFormat(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     max_context_tokens: MaxTokens | None = None
 
 
+class Usage(Struct, frozen=True):
+    prompt_tokens: int
+    cached_tokens: int
+    completion_tokens: int
+
+
 class Turn(TurnInput, frozen=True, kw_only=True):
     """A turn of `GET /v1/dialogues/{id}`, or of `reference` input, where outputs may be missing.
 
@@ -160,6 +168,14 @@ class Turn(TurnInput, frozen=True, kw_only=True):
             )
 
 
+class AccountedTurn(Turn, frozen=True, kw_only=True):
+    """What the server sends for a `Turn`. Earlier releases may not have saved the Unix times."""
+
+    usage: Usage | UnsetType = UNSET
+    created_at: int | UnsetType = UNSET
+    completed_at: float | UnsetType = UNSET
+
+
 class Dialogue(Struct, frozen=True):
     """Body of the response to `GET /v1/dialogues/{id}`."""
 
@@ -169,9 +185,10 @@ class Dialogue(Struct, frozen=True):
 
 
 class DialogueQuery(Struct, frozen=True):
-    """Query of `GET /v1/dialogues/{id}`."""
+    """Query of `GET` and `DELETE /v1/dialogues/{id}`."""
 
     after: Annotated[int, Meta(ge=-1)] = -1
+    user: UserName | None = None
 
 
 class TurnQuery(Struct, frozen=True):
@@ -179,23 +196,43 @@ class TurnQuery(Struct, frozen=True):
 
     stream: bool = False
     resumable: bool = False
+    user: UserName | None = None
 
 
 class UserQuery(Struct, frozen=True):
     """Query of `DELETE /v1/dialogues`."""
 
-    user: Annotated[EndUser, Meta(min_length=1)]
+    user: UserName
 
 
-class PageQuery(UserQuery, frozen=True):
-    """Query of `GET /v1/dialogues`."""
+class PageQuery(Struct, frozen=True):
+    """Query of `GET /v1/dialogues`. Only a client secret may omit `user`."""
 
+    user: UserName | None = None
     limit: Annotated[int, Meta(ge=1, le=1000)] = 100
     after: str | None = None
+    order: Literal["stable", "recent"] = "stable"
 
 
-class DialogueSummary(Struct, frozen=True):
+class ClientSecretRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """Body of `POST /v1/client_secrets`."""
+
+    user: UserName
+    expires_in_s: Annotated[int, Meta(ge=1, le=MAX_SECRET_TTL_S)] = 600
+
+
+class ClientSecret(Struct, frozen=True):
+    value: str
+    expires_at: int
+
+
+class DialogueSummary(Struct, frozen=True, omit_defaults=True):
+    """Only `order=recent` sets the fields after `id`."""
+
     id: str
+    turn_count: int | None = None
+    updated_at: float | None = None
+    title: str | None = None
 
 
 class DialoguePage(Struct, frozen=True):
@@ -213,14 +250,22 @@ class TokenEvent(Struct, frozen=True, gc=False):
     token_count: int
 
 
-class Usage(Struct, frozen=True):
-    prompt_tokens: int
-    cached_tokens: int
-    completion_tokens: int
+class TurnTrace(Struct, frozen=True):
+    """Where a request's time went. The first four are the phases at the home that saved it."""
+
+    lookup_ms: float
+    first_token_ms: float
+    decode_ms: float
+    commit_ms: float
+    total_ms: float
+    failed_homes: tuple[str, ...] = ()
 
 
-class CompleteEvent(Struct, frozen=True):
-    """A saved turn. `home`, `saved_on` and `expert_sites` are site names."""
+class CompleteEvent(Struct, frozen=True, eq=False):
+    """A saved turn. `home`, `saved_on` and `expert_sites` are site names.
+
+    `replayed` and `trace` describe one request for it, and equality ignores them.
+    """
 
     index: int
     reply: str
@@ -233,6 +278,14 @@ class CompleteEvent(Struct, frozen=True):
     created_at: int = 0
     """Unix time at which the saved request arrived."""
     logprobs: Logprobs | UnsetType = UNSET
+    remaining_tokens: int | None = None
+    """Of the context, for the next turn's framing, message and reply."""
+    replayed: bool = False
+    trace: TurnTrace | UnsetType = UNSET
+
+    def __eq__(self, other: object) -> bool:
+        astuple = msgspec.structs.astuple
+        return isinstance(other, CompleteEvent) and astuple(self)[:-2] == astuple(other)[:-2]
 
 
 class ShardAssignment(Struct, frozen=True):
@@ -255,7 +308,7 @@ class ErrorDetail(Struct, frozen=True):
     code: str
     message: str
     type: str = "server_error"
-    param: None = None
+    param: str | None = None
 
 
 class ErrorEvent(Struct, frozen=True):

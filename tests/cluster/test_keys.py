@@ -35,6 +35,20 @@ def test_tenant_key_rotation_and_limit(tmp_path, keys_file):
     assert store.find_tenant(new_key).max_concurrent_requests is not None
 
 
+def test_tenant_options_are_validated_and_replaced(tmp_path, keys_file):
+    options = ["--fresh-seeds", "--model-alias=a", "--model-alias=b", "--allow-origin=*"]
+    run_keys_command(tmp_path, "set", "default", *options)
+    run_keys_command(tmp_path, "set", "default", "--allow-origin=")
+    result = run_keys_command(tmp_path, "set", "default", "--allow-origin=https://a.example/path")
+    assert_usage_error(result, "allowed_origins")
+    tenant = KeyStore(keys_file).find_tenant(load_cluster_file(tmp_path).api_key)
+    assert (tenant.draws_fresh_seeds, tenant.model_aliases, tenant.allowed_origins) == (
+        True,
+        ("a", "b"),
+        (),
+    )
+
+
 def test_admin_key_is_revocable_only_after_it_has_a_successor(tmp_path, keys_file):
     old_key = load_cluster_file(tmp_path).admin_key
     old_key_id = get_key_id(hash_key(old_key))

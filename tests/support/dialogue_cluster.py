@@ -144,6 +144,21 @@ class DialogueNode:
     def connect(self, key):
         return NodeClient(self._cluster.session, self.url, key)
 
+    def configure_tenant(self, **fields):
+        """Change fields of the tenant `alice` at this node."""
+        tenants = (replace(API_KEYS.tenants[0], **fields), *API_KEYS.tenants[1:])
+        write_json_file(self.config.api_keys_file, replace(API_KEYS, tenants=tenants))
+        self.key_store.reload_keys()
+
+    async def send_json(self, method, path, body=None, key="alice", headers=()):
+        """Return the status, the headers and the text of the response."""
+        headers = {"Authorization": f"Bearer {key}", **dict(headers)}
+        request = self._cluster.session.request(method, self.url + path, json=body, headers=headers)
+        async with request as response:
+            return SimpleNamespace(
+                status=response.status, headers=response.headers, text=await response.text()
+            )
+
     def put_turn(self, dialogue_id, index, message="hello", key="alice", **fields):
         request = TurnRequest(message=message, **({"max_tokens": 12} | fields))
         return StreamedTurn(self.connect(key), dialogue_id, index, request)
@@ -176,7 +191,7 @@ class DialogueNode:
             await self.entries.add_processes(entry_processes.sockets, MODEL.fingerprint)
         else:
             entry = self.entries.add_local_entry(MODEL)
-            self.entry, self.server = entry.dialogues, entry.server
+            self.entry, self.server, self.key_store = entry.dialogues, entry.server, entry.key_store
         for service in services:
             await service.start()
         await self.entries.start_listening()

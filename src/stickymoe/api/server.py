@@ -13,6 +13,7 @@ from stickymoe.api.dialogue_routes import DialogueRoutes
 from stickymoe.api.http.connection import HttpConnection, UnauthenticatedBudget
 from stickymoe.api.http.protocol import check_expectation, convert_errors
 from stickymoe.api.http.request_limiter import create_request_limiter
+from stickymoe.api.http.response_headers import ResponseHeaders
 from stickymoe.api.http.slow_node_limiter import SlowNodeLimiter
 from stickymoe.api.http.tls_handshake import attach_connection
 from stickymoe.api.openai.routes import OpenAiRoutes
@@ -51,12 +52,15 @@ class HttpServer:
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
         self._limiter = SlowNodeLimiter(dialogues.shedder.get_condition, key_store)
+        headers = ResponseHeaders(key_store)
         middlewares: list[Middleware] = [
             convert_errors,
+            headers.answer_preflight,
             self._limiter.limit_requests,
             create_request_limiter(key_store, dialogues.usage_table),
         ]
         application = web.Application(middlewares=middlewares)
+        application.on_response_prepare.append(headers.add_headers)
         application.add_routes(routes)
         self._runner = web.AppRunner(
             application,

@@ -10,8 +10,10 @@ import typer
 from stickymoe.cli.options import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.keys import KeyEditor, get_key_id, lock_keys
-from stickymoe.config.api_keys import LIMIT_NAMES
+from stickymoe.config.api_keys import LIMIT_NAMES, USER_LIMIT_NAMES
 from stickymoe.errors import UsageError
+
+OPTION_NAMES = ("draws_fresh_seeds", "model_aliases", "allowed_origins")
 
 app = typer.Typer(no_args_is_help=True, help="Manage tenants, API keys and per-tenant limits.")
 
@@ -52,16 +54,54 @@ def set_limits(
     max_concurrent_requests: Annotated[
         int | None, typer.Option(min=0, help="Requests of any kind in flight.")
     ] = None,
+    max_user_concurrent_turns: Annotated[
+        int | None, typer.Option(min=0, help="Per end user. A client secret has 4 by default.")
+    ] = None,
+    max_user_turns_per_minute: Annotated[
+        int | None, typer.Option(min=0, help="Per end user. A client secret has 60 by default.")
+    ] = None,
     data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
 ) -> None:
     """Set a tenant's limits, which apply per entry node. 0 removes a limit."""
-    values = (max_concurrent_turns, max_turns_per_minute, max_concurrent_requests)
+    values = (
+        max_concurrent_turns,
+        max_turns_per_minute,
+        max_concurrent_requests,
+        max_user_concurrent_turns,
+        max_user_turns_per_minute,
+    )
     if all(value is None for value in values):
         raise UsageError("give at least one limit: see `stickymoe keys limit --help`")
     with _edit_keys(data_directory) as editor:
-        for limit_name, value in zip(LIMIT_NAMES, values, strict=True):
+        for limit_name, value in zip(LIMIT_NAMES + USER_LIMIT_NAMES, values, strict=True):
             if value is not None:
-                editor.set_limit(tenant, limit_name, value or None)
+                editor.set_field(tenant, limit_name, value or None)
+
+
+@app.command("set")
+def set_options(
+    tenant: str,
+    draws_fresh_seeds: Annotated[
+        bool | None,
+        typer.Option("--fresh-seeds/--no-fresh-seeds", help="For OpenAI requests without a seed."),
+    ] = None,
+    model_aliases: Annotated[
+        list[str] | None, typer.Option("--model-alias", help="Another name of the model.")
+    ] = None,
+    allowed_origins: Annotated[
+        list[str] | None,
+        typer.Option("--allow-origin", help="For CORS, such as https://example.com or *."),
+    ] = None,
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+) -> None:
+    """Set a tenant's options. Repeat an option for a list, and pass "" to empty it."""
+    values = (draws_fresh_seeds, model_aliases, allowed_origins)
+    if all(value is None for value in values):
+        raise UsageError("give at least one option: see `stickymoe keys set --help`")
+    with _edit_keys(data_directory) as editor:
+        for name, value in zip(OPTION_NAMES, values, strict=True):
+            if value is not None:
+                editor.set_field(tenant, name, [] if value == [""] else value)
 
 
 @app.command("list")
@@ -71,6 +111,11 @@ def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> N
     print("admin keys:", *map(get_key_id, editor.admin_key_hashes))
     for tenant in editor.tenants.values():
         limits = ", ".join(f"{name}={getattr(tenant, name) or 'unlimited'}" for name in LIMIT_NAMES)
+        limits += "".join(
+            f", {name}={value}"
+            for name in USER_LIMIT_NAMES + OPTION_NAMES
+            if (value := getattr(tenant, name))
+        )
         print(f"tenant {tenant.name} ({limits}) keys:", *map(get_key_id, tenant.key_hashes))
 
 

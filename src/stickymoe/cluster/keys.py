@@ -8,14 +8,13 @@ from msgspec.structs import replace
 
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.locks import lock_directory, signal_lock_owner
-from stickymoe.config.api_keys import ApiKeys, Tenant, generate_key, hash_key
+from stickymoe.config.api_keys import KEY_ID_LENGTH, ApiKeys, Tenant, generate_key, hash_key
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.config.files import load_file, write_json_file
 from stickymoe.config.node_config import load_node_config
 from stickymoe.errors import UsageError
 
 DEFAULT_TENANT = "default"
-KEY_ID_LENGTH = 12
 # The lock's owner syncs several files per node.
 KEYS_LOCK_TIMEOUT_S = 60.0
 
@@ -90,10 +89,14 @@ class KeyEditor:
         if self._build_api_keys() == previous_keys:
             raise UsageError(f"no key has the id {key_id!r}: see `stickymoe keys list`")
 
-    def set_limit(self, name: str, limit_name: str, value: int | None) -> None:
+    def set_field(self, name: str, field_name: str, value: object) -> None:
         if name not in self.tenants:
             raise UsageError(f"unknown tenant {name!r}: see `stickymoe keys list`")
-        self.tenants[name] = replace(self.tenants[name], **{limit_name: value})
+        try:
+            fields = msgspec.structs.asdict(self.tenants[name]) | {field_name: value}
+            self.tenants[name] = msgspec.convert(fields, Tenant)
+        except msgspec.ValidationError as error:
+            raise UsageError(f"invalid {field_name}={value!r}: {error}") from None
 
     def save_keys(self) -> list[str]:
         """Write every copy of the keys and send SIGHUP to the nodes that run from this directory.

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from stickymoe.dialogues.messages import Redirect
-from stickymoe.schema import CompleteEvent
+from stickymoe.schema import CompleteEvent, TurnTrace
 
 
 class KeepAlive(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
@@ -29,6 +29,9 @@ class Saved(msgspec.Struct, frozen=True, array_like=True, tag=3):
 
     complete: CompleteEvent
     token_ids: list[int]
+    attempt_id: int = 0
+    """Of the request that ran it."""
+    trace: TurnTrace | None = None
 
 
 TurnEvent = KeepAlive | Tokens

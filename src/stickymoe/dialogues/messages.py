@@ -33,6 +33,8 @@ class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
     """A hash. Requests with different values share no cache."""
     created_at_s: int = 0
     """Unix time at the entry node."""
+    attempt_id: int = 0
+    """Random for each HTTP request, so any other one knows that it replays the turn."""
 
     def may_repeat(self, original: "TurnOrigin") -> bool:
         """Return whether this sender may join or replay an equal turn of `original`."""
@@ -41,6 +43,13 @@ class TurnOrigin(msgspec.Struct, frozen=True, array_like=True):
     def is_same_request(self, original: "TurnOrigin") -> bool:
         """An OpenAI request's id covers its content, so its retry needs no other comparison."""
         return bool(self.request_id) and self.request_id == original.request_id
+
+
+class TraceIds(msgspec.Struct, frozen=True, array_like=True):
+    """The headers of a request whose entry node and home log its phases."""
+
+    traceparent: str
+    request_id: str | None
 
 
 class HistoryHint(enum.IntEnum):
@@ -93,6 +102,7 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     """Cancels the turn after this many tokens. 0 keeps those so far, and at least one."""
     sent_token_ids: tuple[int, ...] = ()
     """The reply's tokens from earlier attempts, which a new home verifies instead of decoding."""
+    trace_ids: TraceIds | None = None
 
     @property
     def waiter_key(self) -> str:

@@ -23,6 +23,10 @@ class _FileTurn(Turn, frozen=True, kw_only=True, forbid_unknown_fields=True):
     usage: object = None
     expert_sites: object = None
     created_at: object = None
+    completed_at: object = None
+    remaining_tokens: object = None
+    replayed: object = None
+    trace: object = None
 
 
 class _History(msgspec.Struct, forbid_unknown_fields=True):

@@ -55,7 +55,8 @@ async def test_stream_has_the_documented_format(cluster):
     *tokens, complete = map(json.loads, re.findall(r"^data: (.*)", body, re.MULTILINE))
     assert set(tokens[0]) == {"text", "token_count"}
     expected_names = (
-        "index reply finish_reason state_digest home saved_on usage expert_sites created_at"
+        "index reply finish_reason state_digest home saved_on usage expert_sites created_at "
+        "remaining_tokens replayed trace"
     )
     assert " ".join(complete) == expected_names
     assert complete["usage"] == {"prompt_tokens": 7, "cached_tokens": 0, "completion_tokens": 256}

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import logging
 import math
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
 import msgspec
 from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
 
-from stickymoe.config.api_keys import KeyStore, Tenant
+from stickymoe.config.api_keys import Caller, KeyStore
 from stickymoe.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -26,15 +27,17 @@ from stickymoe.schema import MAX_BODY_BYTES, ErrorDetail, ErrorEvent
 MAX_WRITE_BYTES = 64 << 10
 BODY_TIMEOUT_S = 60.0
 BODY_KEY = web.RequestKey("body", bytes)
+# A message about one field begins with its name.
+_PARAMETER_PATTERN = re.compile(r"(?:unknown field ')?(?!body=)(\w+)(?:'?=|\[| has | is nested)")
 
 logger = logging.getLogger(__name__)
 
 
-def authenticate_tenant(request: web.Request, key_store: KeyStore) -> Tenant:
-    tenant = key_store.find_tenant(_get_bearer_key(request.headers))
-    if tenant is None:
-        raise UnauthorizedError("the bearer key does not belong to a tenant")
-    return tenant
+def authenticate_caller(request: web.Request, key_store: KeyStore) -> Caller:
+    caller = key_store.find_caller(_get_bearer_key(request.headers))
+    if caller is None:
+        raise UnauthorizedError("the bearer key does not belong to a tenant, or has expired")
+    return caller
 
 
 def authenticate_admin(request: web.Request, key_store: KeyStore) -> None:
@@ -118,7 +121,8 @@ def to_service_error(error: Exception) -> ServiceError:
 
 def to_error_event(error: ServiceError) -> ErrorEvent:
     error_type = "server_error" if isinstance(error, RetryableError) else "invalid_request_error"
-    return ErrorEvent(ErrorDetail(error.code, error.message, error_type))
+    match = _PARAMETER_PATTERN.match(error.message) if error_type != "server_error" else None
+    return ErrorEvent(ErrorDetail(error.code, error.message, error_type, match and match[1]))
 
 
 async def check_expectation(

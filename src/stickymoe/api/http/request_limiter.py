@@ -11,13 +11,15 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from stickymoe.api.http.body_decoding import count_json_values, decompress_body
-from stickymoe.api.http.protocol import BODY_KEY, authenticate_tenant, read_body
+from stickymoe.api.http.protocol import BODY_KEY, authenticate_caller, read_body
 from stickymoe.config.api_keys import KeyStore, Tenant
 from stickymoe.dialogues.entry.tenant_usage import RequestUsage, TenantUsageTable
 from stickymoe.errors import BusyError
 from stickymoe.schema import MAX_BODY_BYTES
 
 MAX_TENANT_BODY_BYTES = 256 << 20
+# Of one end user's client secrets: concurrent requests of any kind, and those per minute.
+SECRET_REQUEST_LIMITS = 16, 600
 MAX_REPLAY_REQUESTS = 256
 MAX_REPLAY_BODY_BYTES = 64 << 20
 # An uncompressed body of this size costs about as much as the rest of its request.
@@ -97,7 +99,17 @@ def create_request_limiter(key_store: KeyStore, usage_table: TenantUsageTable) -
     async def limit_requests(request: web.Request, handler: Handler) -> web.StreamResponse:
         if not request.path.startswith("/v1/") or request.match_info.http_exception is not None:
             return await handler(request)
-        tenant = authenticate_tenant(request, key_store)
+        tenant, _, user = authenticate_caller(request, key_store)
+        if user is None:
+            return await serve_request(request, handler, tenant)
+        with usage_table.users.count_use(
+            f"{tenant.name}/{user}", "requests", *SECRET_REQUEST_LIMITS
+        ):
+            return await serve_request(request, handler, tenant)
+
+    async def serve_request(
+        request: web.Request, handler: Handler, tenant: Tenant
+    ) -> web.StreamResponse:
         name = tenant.name
         reservation = _Reservation(request, tenant, usage_table)
         request[RESERVE_BYTES_KEY] = reserve_bytes = reservation.reserve_bytes

@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from stickymoe.api.http.protocol import authenticate_tenant, create_error_response, to_error_event
+from stickymoe.api.http.protocol import authenticate_caller, create_error_response, to_error_event
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.dialogues.entry.shedding import NodeCondition
 from stickymoe.errors import UnavailableError
@@ -51,7 +51,7 @@ class SlowNodeLimiter:
         if not request.path.startswith("/v1/"):
             return await handler(request)
         if self._running_count >= self._get_limit() and self._get_condition().is_saturated:
-            authenticate_tenant(request, self._key_store)
+            authenticate_caller(request, self._key_store)
             return create_error_response(_ERROR)
         self._running_count += 1
         try:

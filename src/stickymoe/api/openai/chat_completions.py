@@ -74,6 +74,7 @@ class ChatEncoder:
             "created": event.created_at,
             "choices": [choice | self._list_logprobs(event)],
             "usage": _build_usage(event.usage),
+            "remaining_tokens": event.remaining_tokens,
         }
 
     def encode_start(self) -> bytes:
@@ -97,7 +98,9 @@ class ChatEncoder:
             {}, _get_finish_reason(event, output), **self._list_logprobs(event)
         )
         if self._includes_usage:
-            chunks += self._encode_chunk(choices=[], usage=_build_usage(event.usage))
+            chunks += self._encode_chunk(
+                choices=[], usage=_build_usage(event.usage), remaining_tokens=event.remaining_tokens
+            )
         return chunks + b"data: [DONE]\n\n"
 
     def encode_error(self, detail: ErrorDetail) -> bytes:

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from stickymoe.api.http.event_stream import EventStream
 from stickymoe.api.http.protocol import to_error_event, to_service_error
+from stickymoe.api.http.response_headers import IS_REPLAY_KEY
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
 from stickymoe.dialogues.entry.chat_service import ChatCall
 from stickymoe.dialogues.home.running_turn import KEEP_ALIVE_INTERVAL_S
@@ -109,6 +110,7 @@ class ReplyWriter:
 
     async def _build_body(self, run_turn: TurnRunner) -> dict[str, object]:
         event = await run_turn(self._call, None)
+        self._request[IS_REPLAY_KEY] = event.replayed
         encoder = self._create_encoder(self._call.position, self._call.request_tag)
         return encoder.build_body(event)
 
@@ -125,6 +127,9 @@ class ReplyWriter:
                 self._call.position, self._call.request_tag
             )
             return await stream.finish(text_events + encoder.encode_error(detail))
+        self._request[IS_REPLAY_KEY] = (
+            event.replayed
+        )  # A saved reply arrives whole, before headers.
         # Events are numbered in the order of their encoding. An empty reply has not started yet.
         text_events = stream.take_pending_events() or (
             b"" if self._encoder else self._encode_text("", 0)

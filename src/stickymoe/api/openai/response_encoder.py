@@ -1,6 +1,6 @@
 """The body and the events of a response."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -29,7 +29,7 @@ class ResponseEncoder:
         self,
         model_name: str,
         token_bytes: Sequence[bytes],
-        turn_input: ChatInput,
+        get_turn_input: Callable[[], ChatInput],
         created_at_s: int,
         tag: InstructionsTag,
         position: Position,
@@ -38,7 +38,8 @@ class ResponseEncoder:
     ) -> None:
         self.position, self.request_tag = position, request_tag
         turn_id = f"{position.dialogue_id}{request_tag}_{position.turn_index}"
-        self._token_bytes = token_bytes
+        self._token_bytes, self._get_turn_input = token_bytes, get_turn_input
+        turn_input = get_turn_input()
         self._sequence_number = -1
         self._starting_after = starting_after
         self._parser = OutputParser(turn_input)
@@ -79,11 +80,13 @@ class ResponseEncoder:
     def build_body(self, event: CompleteEvent) -> dict[str, object]:
         output, is_truncated = self._parser.parse_output(event), event.finish_reason == "length"
         return self._response | {
+            **_list_request_fields(self._get_turn_input()),
             "created_at": event.created_at,
             "status": "cancelled" if event.finish_reason == "cancelled" else _get_status(event),
             "incomplete_details": {"reason": "max_output_tokens"} if is_truncated else None,
             "output": [*self._list_message_items(event, output), *_list_call_items(output)],
             "usage": _build_usage(event.usage),
+            "remaining_tokens": event.remaining_tokens,
         }
 
     def encode_start(self) -> bytes:

@@ -1,5 +1,6 @@
 """`/v1/models`, `/v1/chat/completions` and `/v1/responses`."""
 
+import contextlib
 import reprlib
 import time
 from functools import partial
@@ -7,12 +8,14 @@ from functools import partial
 from aiohttp import web
 from msgspec.structs import replace
 
+from stickymoe.api.access import DialogueAccess, select_user
 from stickymoe.api.http.protocol import (
-    authenticate_tenant,
+    authenticate_caller,
     create_json_response,
     read_body,
 )
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY
+from stickymoe.api.http.response_headers import IS_REPLAY_KEY, get_trace_ids
 from stickymoe.api.openai.chat_completions import ChatEncoder, ChatRequest
 from stickymoe.api.openai.parameters import decode_parameters
 from stickymoe.api.openai.reply_writer import (
@@ -28,18 +31,16 @@ from stickymoe.api.openai.responses import (
     ResponseRequest,
     parse_response_id,
 )
-from stickymoe.config.api_keys import KeyStore, Tenant
+from stickymoe.config.api_keys import Caller, KeyStore
 from stickymoe.dialogues.entry.chat_service import ChatCall, PreviousTurn
 from stickymoe.dialogues.entry.layer import EntryLayer
 from stickymoe.dialogues.entry.node_methods import FoundTurn
-from stickymoe.dialogues.keys import (
-    build_dialogue_key,
-)
+from stickymoe.dialogues.keys import build_dialogue_key
 from stickymoe.dialogues.messages import TextSink
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.request_ids import build_public_id, get_request_tag
 from stickymoe.dialogues.storage.user_index import build_user_keys
-from stickymoe.errors import NotFoundError
+from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.lru import LruCache
 from stickymoe.schema import CompleteEvent, convert_fields
 
@@ -49,12 +50,12 @@ class OpenAiRoutes:
         self._chat_service = dialogues.chat_service
         self._dialogue_service = dialogues.service
         self._control = dialogues.turn_control
+        self._access = DialogueAccess(dialogues.service, dialogues.turn_control)
         self._key_store = key_store
         self._model_name = model_name
         self._token_bytes = self._chat_service.token_bytes
         self._disconnect_times_s = LruCache[float](DISCONNECT_CACHE_CAPACITY)
         self._model_description = {
-            "id": model_name,
             "object": "model",
             "created": int(time.time()),
             "owned_by": "stickymoe",
@@ -72,22 +73,26 @@ class OpenAiRoutes:
         ]
 
     async def _list_models(self, request: web.Request) -> web.Response:
-        tenant = authenticate_tenant(request, self._key_store)
-        response = create_json_response({"object": "list", "data": [self._model_description]})
+        caller = authenticate_caller(request, self._key_store)
+        names = dict.fromkeys((self._model_name, *caller.tenant.model_aliases))
+        models = [{"id": name} | self._model_description for name in names]
+        response = create_json_response({"object": "list", "data": models})
         # The page keeps unsaved text across a key change only if this is unchanged.
-        response.headers["X-Tenant-Digest"] = compute_digest(tenant.name)
+        response.headers["X-Tenant-Digest"] = compute_digest(
+            caller.tenant.name, *filter(None, [caller.user])
+        )
         return response
 
     async def _get_model(self, request: web.Request) -> web.Response:
-        authenticate_tenant(request, self._key_store)
-        self._check_model(request.match_info["model"])
-        return create_json_response(self._model_description)
+        name = request.match_info["model"]
+        self._check_model(authenticate_caller(request, self._key_store), name)
+        return create_json_response({"id": name} | self._model_description)
 
     async def _create_chat_completion(self, request: web.Request) -> web.StreamResponse:
-        tenant = authenticate_tenant(request, self._key_store)
+        caller = authenticate_caller(request, self._key_store)
         parameters = decode_parameters(await read_body(request), ChatRequest)
-        self._check_model(parameters.model)
-        call = _create_call(request, tenant, parameters)
+        self._check_model(caller, parameters.model)
+        call = _create_call(request, caller, parameters)
         prompt_token_count, options = None, parameters.stream_options
         if parameters.stream and options is not None and options.continuous_usage_stats:
             prompt_token_count = await self._dialogue_service.count_prompt_tokens(call.turn_input)
@@ -103,19 +108,19 @@ class OpenAiRoutes:
         return await writer.send_reply(self._chat_service.run_turn, parameters.stream)
 
     async def _create_response(self, request: web.Request) -> web.StreamResponse:
-        tenant = authenticate_tenant(request, self._key_store)
+        caller = authenticate_caller(request, self._key_store)
         parameters = decode_parameters(await read_body(request), ResponseRequest)
-        self._check_model(parameters.model)
-        call = _create_call(request, tenant, parameters, parameters.parse_previous_turn())
+        self._check_model(caller, parameters.model)
+        call = _create_call(request, caller, parameters, parameters.parse_previous_turn())
         create_encoder = partial(
             ResponseEncoder,
             self._model_name,
             self._token_bytes,
-            call.turn_input,
+            lambda: call.turn_input,
             call.created_at_s,
             InstructionsTag(),
         )
-        run_turn = partial(self._run_response, parameters)
+        run_turn = partial(self._run_response, request, parameters)
         if parameters.background and not parameters.stream:
             event = await self._control.start_in_background(partial(run_turn, call))
             return _create_json_response(create_encoder(call.position, call.request_tag), event)
@@ -127,20 +132,31 @@ class OpenAiRoutes:
         )
 
     async def _run_response(
-        self, parameters: ResponseRequest, call: ChatCall, sink: TextSink | None
+        self,
+        request: web.Request,
+        parameters: ResponseRequest,
+        call: ChatCall,
+        sink: TextSink | None,
     ) -> CompleteEvent:
         try:
-            return await self._chat_service.run_turn(call, sink)
+            event = await self._chat_service.run_turn(call, sink)
         except NotFoundError as error:
             if call.previous is None:
                 raise
             response_id = parameters.previous_response_id
             raise NotFoundError(f"previous_response_id={response_id!r}: {error}") from None
+        if event.replayed:  # The saved request may differ in fields that do not change a reply.
+            request[IS_REPLAY_KEY] = True
+            key = build_dialogue_key(call.tenant.name, call.position.dialogue_id)
+            with contextlib.suppress(ServiceError):
+                turn = await self._control.find_turn(key, call.position.turn_index)
+                call.turn_input = turn.call.turn_input
+        return event
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
-        tenant = authenticate_tenant(request, self._key_store)
+        caller = authenticate_caller(request, self._key_store)
         query = convert_fields(dict(request.query), ResponseQuery, is_strict=False)
-        turn, encoder = await self._find_response(request, tenant, query.starting_after)
+        turn, encoder = await self._find_response(request, caller, query.starting_after)
         if not query.stream:
             return _create_json_response(encoder, turn.complete)
         follow_turn = partial(self._control.follow_turn, turn)
@@ -149,26 +165,25 @@ class OpenAiRoutes:
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
         """Save the response with the tokens that it has now."""
-        tenant = authenticate_tenant(request, self._key_store)
-        turn, encoder = await self._find_response(request, tenant)
+        caller = authenticate_caller(request, self._key_store)
+        turn, encoder = await self._find_response(request, caller)
         call = replace(turn.call, is_streamed=False, kept_token_count=0)
         event = turn.complete or await self._control.follow_turn(turn._replace(call=call), None)
         return _create_json_response(encoder, event)
 
     async def _find_response(
-        self, request: web.Request, tenant: Tenant, starting_after: int = -1
+        self, request: web.Request, caller: Caller, starting_after: int = -1
     ) -> tuple[FoundTurn, ResponseEncoder]:
         response_id = request.match_info["id"]
         position, request_tag, tag = parse_response_id("id", response_id)
-        key = build_dialogue_key(tenant.name, position.dialogue_id)
-        turn = await self._control.find_turn(key, position.turn_index)
+        turn = await self._access.find_turn(caller, position.dialogue_id, position.turn_index)
         origin = turn.call.origin
         if get_request_tag(origin.request_id) != request_tag:  # Its slot holds another request.
             raise NotFoundError(f"id={response_id!r} does not exist")
         encoder = ResponseEncoder(
             self._model_name,
             self._token_bytes,
-            turn.call.turn_input,
+            lambda: turn.call.turn_input,
             origin.created_at_s,
             tag,
             position,
@@ -178,15 +193,15 @@ class OpenAiRoutes:
         return turn, encoder
 
     async def _delete_response(self, request: web.Request) -> web.Response:
-        tenant = authenticate_tenant(request, self._key_store)
-        _, encoder = await self._find_response(request, tenant)
+        caller = authenticate_caller(request, self._key_store)
+        _, encoder = await self._find_response(request, caller)
         public_id = build_public_id(encoder.position.dialogue_id, encoder.request_tag)
-        await self._dialogue_service.delete_dialogue(tenant, public_id)
+        await self._dialogue_service.delete_dialogue(caller.tenant, public_id)
         body = {"id": request.match_info["id"], "object": "response", "deleted": True}
         return create_json_response(body)
 
-    def _check_model(self, model_name: str | None) -> None:
-        if model_name not in (None, self._model_name):
+    def _check_model(self, caller: Caller, model_name: str | None) -> None:
+        if model_name not in (None, self._model_name, *caller.tenant.model_aliases):
             raise NotFoundError(
                 f"model={reprlib.repr(model_name)} is not served; expected {self._model_name!r}"
             )
@@ -201,17 +216,23 @@ def _create_json_response(encoder: ResponseEncoder, event: CompleteEvent | None)
 
 def _create_call(
     request: web.Request,
-    tenant: Tenant,
+    caller: Caller,
     parameters: ChatRequest | ResponseRequest,
     previous: PreviousTurn | None = None,
 ) -> ChatCall:
+    users = [
+        select_user(caller, name, getattr(parameters, name))
+        for name in ("user", "safety_identifier")
+    ]
     return ChatCall(
-        tenant,
+        caller.tenant,
         parameters.to_turn_input(),
         has_seed=parameters.seed is not None,
-        user_keys=build_user_keys(tenant.name, [parameters.user, parameters.safety_identifier]),
+        user_keys=build_user_keys(caller.tenant.name, users),
         idempotency_key=request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape"),
         previous=previous,
         cache_salt=parameters.cache_salt,
         busy_message=request.get(BUSY_MESSAGE_KEY),
+        trace_ids=get_trace_ids(request),
+        has_client_secret=caller.user is not None,
     )

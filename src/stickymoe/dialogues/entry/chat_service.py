@@ -20,7 +20,7 @@ from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.keys import (
     build_dialogue_key,
 )
-from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
+from stickymoe.dialogues.messages import TextSink, TraceIds, TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.key_aliases import KeyAlias, decode_alias, is_alias
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import HistoryCodec, collect_user_keys, decode_record
@@ -28,6 +28,7 @@ from stickymoe.dialogues.storage.released_keys import ReleasedTurnLocator
 from stickymoe.dialogues.storage.request_ids import (
     Position,
     build_claim_key,
+    create_attempt_id,
     create_request_id,
     derive_dialogue_id,
     derive_request_id,
@@ -65,6 +66,9 @@ class ChatCall:
     cache_salt: str = ""
     busy_message: str | None = None
     """Names the limit that the request has exceeded, if any."""
+    trace_ids: TraceIds | None = None
+    has_client_secret: bool = False
+    """Its keys, caches and previous responses are then those of its one end user."""
     created_at_s: int = field(default_factory=lambda: int(time.time()))
     request_digest: str = field(init=False)
     request_id: str = field(init=False)
@@ -86,10 +90,14 @@ class ChatCall:
 
     @property
     def needs_fresh_seed(self) -> bool:
-        return self.turn_input.seed == FRESH_SEED if self.has_seed else bool(self.idempotency_key)
+        if self.has_seed:
+            return self.turn_input.seed == FRESH_SEED
+        return bool(self.idempotency_key) or self.tenant.draws_fresh_seeds
 
     def build_claim_key(self) -> str:
-        return build_claim_key(self.tenant.name, self.idempotency_key)
+        # No header has a newline.
+        scope = f"{self.user_keys[0]}\n".encode() if self.has_client_secret else b""
+        return build_claim_key(self.tenant.name, scope + self.idempotency_key)
 
 
 class ChatService:
@@ -103,7 +111,7 @@ class ChatService:
         turn_call = _build_turn_call(call, is_streamed=sink is not None)
         run, replay = partial(self._run, call, turn_call), partial(self._replay, call, turn_call)
         return await self._dialogues.run_within_limits(
-            call.tenant, run, replay, sink, call.busy_message
+            call.tenant, call.user_keys, run, replay, sink, call.busy_message
         )
 
     async def _run(self, call: ChatCall, turn_call: TurnCall, sink: TextSink) -> CompleteEvent:
@@ -163,6 +171,8 @@ class ChatService:
         if view.is_deleted and call.idempotency_key:  # An earlier attempt may be running.
             return replace(turn_call, may_start=False)
         payloads = _select_payloads(view.payloads, previous.position, previous.request_tag)
+        if call.has_client_secret and collect_user_keys(view.payloads) != set(call.user_keys):
+            raise NotFoundError(MISSING_TURN)
         user_keys = collect_user_keys(payloads) or set(call.user_keys)
         if not user_keys.issuperset(call.user_keys):
             raise NotFoundError(MISSING_TURN)
@@ -193,16 +203,23 @@ def _build_turn_call(call: ChatCall, is_streamed: bool) -> TurnCall:
     seed = derive_seed(call.request_id) if call.needs_fresh_seed else call.turn_input.seed
     fields = call.turn_input.response_fields
     cache_salt = call.cache_salt and compute_digest(call.cache_salt)
+    if call.has_client_secret:
+        cache_salt = compute_digest(cache_salt, call.user_keys)
     return TurnCall(
         build_dialogue_key(call.tenant.name, call.position.dialogue_id),
         0,
         replace(call.turn_input, seed=seed),
         is_streamed,
         origin=TurnOrigin(
-            call.user_keys, call.request_id, cache_salt=cache_salt, created_at_s=call.created_at_s
+            call.user_keys,
+            call.request_id,
+            cache_salt=cache_salt,
+            created_at_s=call.created_at_s,
+            attempt_id=create_attempt_id(),
         ),
         is_background=fields is not None and fields.is_background,
         retry_key=None if call.idempotency_key else call.request_digest,
+        trace_ids=call.trace_ids,
     )
 
 

@@ -12,7 +12,7 @@ from stickymoe.dialogues.events import Saved
 from stickymoe.dialogues.keys import DialogueKey
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.model.chat_input import ChatInput
-from stickymoe.schema import CompleteEvent, DialoguePage
+from stickymoe.schema import CompleteEvent, DialoguePage, PageQuery
 from stickymoe.transport.rpc.methods import Method
 
 
@@ -57,7 +57,7 @@ DELETE_DIALOGUE: Method[tuple[DialogueKey, str | None], None] = Method(
 )
 """With a request tag, deletes the dialogue only if that request is its turn 0."""
 LIST_USER_DIALOGUES = Method(
-    "node.list_user_dialogues", tuple[Tenant, str, int, str | None], DialoguePage
+    "node.list_user_dialogues", tuple[Tenant, PageQuery, bool], DialoguePage
 )
 ERASE_USER_DIALOGUES: Method[tuple[Tenant, str], None] = Method(
     "node.erase_user_dialogues", tuple[Tenant, str], type(None)

@@ -13,6 +13,7 @@ from stickymoe.dialogues.entry.node_methods import (
 )
 from stickymoe.dialogues.entry.routed_turns import RoutedTurns
 from stickymoe.dialogues.entry.shedding import TurnShedder
+from stickymoe.dialogues.entry.tracing import RequestTracer
 from stickymoe.dialogues.events import Saved
 from stickymoe.dialogues.messages import Redirect, TextSink, TurnCall
 from stickymoe.dialogues.relay.channel import Channel
@@ -42,11 +43,13 @@ class TurnRouter:
         with (
             self._relay.open_stream(call, sink) as stream,
             self.routed_turns.track_turn(call, stream.token_ids),
+            RequestTracer(call) as tracer,
         ):
-            return await self._stream_turn(call, stream)
+            return tracer.create_event(await self._stream_turn(call, stream, tracer.failed_nodes))
 
-    async def _stream_turn(self, call: TurnCall, stream: ReplyStream) -> CompleteEvent:
-        failed_nodes: list[str] = []
+    async def _stream_turn(
+        self, call: TurnCall, stream: ReplyStream, failed_nodes: list[str]
+    ) -> Saved:
         try:
             async with self._shedder.guard_turn():
                 saved = await self._try_homes(call, stream, failed_nodes)
@@ -57,7 +60,7 @@ class TurnRouter:
             message = f"home {failed_nodes[0]} failed, and its replacement is busy: {error}"
             raise UnavailableError(message, error.retry_after_s) from error
         stream.finish(saved)
-        return saved.complete
+        return saved
 
     async def _try_homes(
         self, call: TurnCall, stream: ReplyStream, failed_nodes: list[str]

@@ -1,6 +1,7 @@
 """The protocol-neutral dialogue operations of an entry node. HTTP APIs are thin layers on it."""
 
 import asyncio
+import contextlib
 import itertools
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -26,7 +27,7 @@ from stickymoe.dialogues.storage.records import HistoryCodec
 from stickymoe.dialogues.storage.request_ids import parse_public_id
 from stickymoe.errors import BusyError, RetryableError, ServiceError
 from stickymoe.model.chat_input import ChatInput
-from stickymoe.schema import CompleteEvent, DialoguePage, Turn
+from stickymoe.schema import CompleteEvent, DialoguePage, PageQuery, Turn
 
 
 class DialogueService:
@@ -45,6 +46,7 @@ class DialogueService:
         self._router = router
         self._shedder = shedder
         self._limiter = TurnLimiter(usage_table)
+        self._user_limiter = usage_table.users
         self.statistics = TurnStatistics()
 
     async def run_turn(
@@ -55,11 +57,14 @@ class DialogueService:
         Cancelling the call counts as the client's disconnect.
         """
         run, replay = partial(self.route_turn, call), partial(self.replay_turn, call)
-        return await self.run_within_limits(tenant, run, replay, sink, busy_message)
+        return await self.run_within_limits(
+            tenant, call.origin.user_keys, run, replay, sink, busy_message
+        )
 
     async def run_within_limits(
         self,
         tenant: Tenant,
+        user_keys: Sequence[str],
         run: Callable[[TextSink], Awaitable[CompleteEvent]],
         replay: Callable[[TextSink], Awaitable[CompleteEvent | None]],
         sink: TextSink | None,
@@ -69,11 +74,14 @@ class DialogueService:
 
         `busy_message` names a limit that the caller has found to be exceeded.
         """
-        with self.statistics.measure_turn(sink) as timed_sink:
+        with self.statistics.measure_turn(sink) as timed_sink, contextlib.ExitStack() as stack:
             try:
                 if busy_message is not None:
                     raise BusyError(busy_message)
                 self._shedder.raise_if_shedding()
+                limits = tenant.max_user_concurrent_turns, tenant.max_user_turns_per_minute
+                for user_key in user_keys if any(limits) else ():
+                    stack.enter_context(self._user_limiter.count_use(user_key, "turns", *limits))
                 self._limiter.acquire_turn(tenant, time.monotonic())
             except RetryableError:
                 if (saved := await replay(timed_sink)) is None:
@@ -105,9 +113,11 @@ class DialogueService:
         await self._node.call(node_methods.CONVERT_CLAIM, claim_key)
 
     async def list_user_dialogues(
-        self, tenant: Tenant, user: str, limit: int, after: str | None
+        self, tenant: Tenant, query: PageQuery, is_exclusive: bool
     ) -> DialoguePage:
-        return await self._node.call(node_methods.LIST_USER_DIALOGUES, (tenant, user, limit, after))
+        return await self._node.call(
+            node_methods.LIST_USER_DIALOGUES, (tenant, query, is_exclusive)
+        )
 
     async def erase_user_dialogues(self, tenant: Tenant, user: str) -> None:
         await self._node.call(node_methods.ERASE_USER_DIALOGUES, (tenant, user))

@@ -8,6 +8,7 @@ from contextlib import AbstractContextManager
 
 from xxhash import xxh3_64_intdigest
 
+from stickymoe.dialogues.entry.user_limiter import UserLimiter
 from stickymoe.errors import UnavailableError
 
 MAX_TENANT_COUNT = 1 << 20
@@ -45,6 +46,7 @@ class TenantUsageTable:
 
     def __init__(self, lock: AbstractContextManager[object] | None = None) -> None:
         self.lock = lock or contextlib.nullcontext()
+        self.users = UserLimiter(self.lock)
         array_type = TenantUsage * MAX_TENANT_COUNT
         self._slots = array_type.from_buffer(mmap.mmap(-1, ctypes.sizeof(array_type)))
         self._known_usages: dict[str, TenantUsage] = {}

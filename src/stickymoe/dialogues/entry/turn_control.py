@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.entry.node_methods import FIND_TURN, FoundTurn
 from stickymoe.dialogues.entry.service import DialogueService
@@ -69,7 +71,8 @@ class TurnControl:
         """Stream `turn` as one more of its clients. That adds no work, so no turn limit applies."""
         if turn.complete and (saved := await self._dialogues.replay_turn(turn.call, sink)):
             return saved
-        return await self._dialogues.route_turn(turn.call, sink or (lambda _text, _count: None))
+        event = await self._dialogues.route_turn(turn.call, sink or (lambda _text, _count: None))
+        return replace(event, replayed=True)
 
     async def cancel_turn(
         self, tenant: Tenant, call: TurnCall, busy_message: str | None

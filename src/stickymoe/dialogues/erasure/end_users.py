@@ -11,6 +11,8 @@ import reprlib
 from collections.abc import AsyncGenerator
 from functools import partial
 
+from msgspec.structs import replace
+
 from stickymoe.config.api_keys import Tenant
 from stickymoe.dialogues.erasure.deletion import DialogueDeleter
 from stickymoe.dialogues.home.lifecycle import Home
@@ -18,6 +20,7 @@ from stickymoe.dialogues.keys import (
     build_dialogue_key,
 )
 from stickymoe.dialogues.storage.key_aliases import get_first_request_tag
+from stickymoe.dialogues.storage.recent_dialogues import select_recent_page, summarize_dialogue
 from stickymoe.dialogues.storage.records import collect_user_keys
 from stickymoe.dialogues.storage.request_ids import OPENAI_DIALOGUE_ID_PATTERN, build_public_id
 from stickymoe.dialogues.storage.user_index import (
@@ -27,7 +30,7 @@ from stickymoe.dialogues.storage.user_index import (
     get_bucket_order,
 )
 from stickymoe.errors import InvalidRequestError, UnavailableError
-from stickymoe.schema import DialoguePage, DialogueSummary
+from stickymoe.schema import DialoguePage, DialogueSummary, PageQuery
 from stickymoe.tasks import run_pipelined
 
 CURSOR_PATTERN = re.compile(rf"b([{PATH_DIGITS}]{{0,43}})-([0-9]{{1,2}})")
@@ -43,15 +46,24 @@ class EndUserService:
         self._deleter = deleter
 
     async def list_dialogues(
-        self, tenant: Tenant, user: str, limit: int, after: str | None
+        self, tenant: Tenant, query: PageQuery, is_exclusive: bool
     ) -> DialoguePage:
-        """A dialogue keeps its rank in the order, so pages neither skip nor repeat it."""
+        """With `is_exclusive`, omit the dialogues that also have another end user.
+
+        In the stable order a dialogue keeps its rank, so pages neither skip nor repeat it.
+        """
+        if query.order == "recent":
+            dialogues = self._iterate_dialogues(tenant, replace(query, after=None), is_exclusive)
+            return await select_recent_page((item async for item, _ in dialogues), query)
         page: list[DialogueSummary] = []
-        async with contextlib.aclosing(self._iterate_dialogues(tenant, user, after)) as dialogues:
-            async for dialogue_id, cursor in dialogues:
-                if len(page) == limit:
+        after = query.after
+        async with contextlib.aclosing(
+            self._iterate_dialogues(tenant, query, is_exclusive)
+        ) as dialogues:
+            async for summary, cursor in dialogues:
+                if len(page) == query.limit:
                     return DialoguePage(page, has_more=True, next_cursor=after)
-                page.append(DialogueSummary(dialogue_id))
+                page.append(summary)
                 after = cursor
         return DialoguePage(page, has_more=False, next_cursor=None)
 
@@ -74,11 +86,14 @@ class EndUserService:
         )
 
     async def _iterate_dialogues(
-        self, tenant: Tenant, user: str, after: str | None
-    ) -> AsyncGenerator[tuple[str, str], None]:
-        """Yield the public id and cursor of each saved dialogue that follows the cursor `after`."""
-        (user_key,) = build_user_keys(tenant.name, [user])
-        start_path, start_index = _parse_cursor(after)
+        self, tenant: Tenant, query: PageQuery, is_exclusive: bool
+    ) -> AsyncGenerator[tuple[DialogueSummary, str], None]:
+        """Yield each saved dialogue that follows the cursor `query.after`, and its cursor."""
+        (user_key,) = build_user_keys(tenant.name, [query.user])
+        read_summary = partial(
+            self._read_summary, tenant, user_key, is_exclusive, query.order == "recent"
+        )
+        start_path, start_index = _parse_cursor(query.after)
         start = get_bucket_order(start_path), start_index
         # A bucket that was rebuilt after a data loss may repeat the ids of its descendants.
         earlier_ids: set[str] = set()
@@ -92,18 +107,26 @@ class EndUserService:
             earlier_ids.update(*(bucket.list_dialogue_ids() for bucket in buckets))
             for offset in range(0, len(entries), MAX_CONCURRENT_DIALOGUES):
                 batch = entries[offset : offset + MAX_CONCURRENT_DIALOGUES]
-                reads = (self._read_public_id(tenant, user_key, item) for item, _ in batch)
-                for public_id, (_, cursor) in zip(await asyncio.gather(*reads), batch, strict=True):
-                    if public_id is not None:
-                        yield public_id, cursor
+                reads = (read_summary(item) for item, _ in batch)
+                for summary, (_, cursor) in zip(await asyncio.gather(*reads), batch, strict=True):
+                    if summary is not None:
+                        yield summary, cursor
 
-    async def _read_public_id(self, tenant: Tenant, user_key: str, dialogue_id: str) -> str | None:
+    async def _read_summary(
+        self, tenant: Tenant, user_key: str, is_exclusive: bool, has_details: bool, dialogue_id: str
+    ) -> DialogueSummary | None:
         """Return None unless the dialogue has a saved turn of `user_key`."""
         view = self._home.open_view(build_dialogue_key(tenant.name, dialogue_id))
         await view.read()
-        if user_key not in collect_user_keys(view.payloads):
+        user_keys = collect_user_keys(view.payloads)
+        if user_key not in user_keys or (is_exclusive and len(user_keys) > 1):
             return None
-        return build_public_id(dialogue_id, get_first_request_tag(view.payloads))
+        public_id = build_public_id(dialogue_id, get_first_request_tag(view.payloads))
+        return (
+            summarize_dialogue(public_id, view.payloads)
+            if has_details
+            else DialogueSummary(public_id)
+        )
 
     async def _erase_buckets(self, tenant: Tenant, user_key: str, buckets: list[Bucket]) -> None:
         deleted_ids: set[str] = set()

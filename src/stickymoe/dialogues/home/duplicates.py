@@ -40,5 +40,5 @@ def find_saved_turn(codec: HistoryCodec, call: TurnCall, view: DialogueLog) -> S
             )
         ):
             complete = record.to_complete_event(call.index, view.saved_on)
-            return Saved(complete, codec.get_sampled_token_ids(record))
+            return Saved(complete, codec.get_sampled_token_ids(record), record.origin.attempt_id)
     raise TurnConflictError(f"index={call.index} holds a different request")

@@ -312,4 +312,4 @@ class Home(HomeState):
         if not call.origin.request_id:
             self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
             self._caches.set_history(call.key, len(view.payloads), self.codec.get_history(view))
-        return saved
+        return msgspec.structs.replace(saved, trace=turn.create_trace())

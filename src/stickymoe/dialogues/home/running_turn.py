@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import copy
 import dataclasses
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
+
+from msgspec.structs import asdict
 
 from stickymoe.dialogues.events import EventSink, KeepAlive, Tokens, TurnEvent, TurnOutcome
 from stickymoe.dialogues.messages import Redirect, TurnCall
@@ -21,6 +24,7 @@ from stickymoe.errors import BusyError, RetryableError, ServiceError, Unavailabl
 from stickymoe.model.chat_input import ChatInput
 from stickymoe.model.stop_strings import StopDecoder
 from stickymoe.model.tokenizer import ChatTokenizer
+from stickymoe.schema import TurnTrace
 from stickymoe.ticks import extend_to_tick_s
 
 MAX_ATTACHED_REQUESTS = 256
@@ -51,7 +55,7 @@ class RunningTurn:
     ) -> None:
         self._submit_ns = time.monotonic_ns()
         self._arrival_ns = arrival_ns or self._submit_ns
-        self._first_token_ns = self._streaming_ns = 0
+        self._first_token_ns = self._streaming_ns = self._result_ns = 0
         self._engine = engine
         self._was_paced = False
         self.call = call
@@ -128,7 +132,7 @@ class RunningTurn:
             result = await generation.wait()
         finally:
             self._keep_alive_timer.cancel()
-        self.has_result = True
+        self.has_result, self._result_ns = True, time.monotonic_ns()
         if result.finish_reason == "cancelled":  # The decoder may be past the kept tokens.
             self._decoder = StopDecoder(self._tokenizer.create_decoder(), self.resolved_input.stop)
             self._text_parts = [self._decoder.decode(result.output_token_ids)]
@@ -137,6 +141,26 @@ class RunningTurn:
         if not (self._text_parts or self.resolved_input.stop):
             self._text_parts = [self._decoder.decode(self._token_ids)]
         return "".join(self._text_parts) + self._decoder.flush(), result
+
+    def create_trace(self) -> TurnTrace:
+        """Call it once the turn is saved."""
+        first_text_ns = max(self._first_token_ns or self._result_ns, self._streaming_ns)
+        times_ns = (
+            self._arrival_ns,
+            self._submit_ns,
+            first_text_ns,
+            self._result_ns,
+            time.monotonic_ns(),
+        )
+        lookup_ms, first_ms, decode_ms, commit_ms = (
+            (end - start) // 100_000 / 10 for start, end in itertools.pairwise(times_ns)
+        )
+        trace = TurnTrace(
+            lookup_ms, first_ms, decode_ms, commit_ms, (times_ns[-1] - times_ns[0]) // 100_000 / 10
+        )
+        if (ids := self.call.trace_ids) is not None:
+            logger.info("traced turn served", extra=asdict(ids) | asdict(trace))
+        return trace
 
     def abort_generation(self) -> None:
         if not isinstance(self._admission, RetryableError):

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import xxhash
 from msgspec import UNSET, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from numpy.typing import ArrayLike
 
 from stickymoe.dialogues.storage.released_records import ReleasedRecord
@@ -24,7 +24,14 @@ from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput, to_turn
 from stickymoe.model.prompt import encode_messages
 from stickymoe.model.registry import Model
-from stickymoe.schema import DEFAULT_MAX_TOKENS, Logprobs, Message, Turn, resolve_max_tokens
+from stickymoe.schema import (
+    DEFAULT_MAX_TOKENS,
+    AccountedTurn,
+    Logprobs,
+    Message,
+    Turn,
+    resolve_max_tokens,
+)
 from stickymoe.turn_log.service import DialogueLog
 
 logger = logging.getLogger(__name__)
@@ -171,13 +178,16 @@ class HistoryCodec:
         record = decode_record(payload)
         chat_format, is_cancelled = record.model.chat_format, record.finish_reason == "cancelled"
         return replace(
-            to_turn(record.turn_input),
+            AccountedTurn(**asdict(to_turn(record.turn_input))),
             keep_tokens=record.usage.completion_tokens if is_cancelled else UNSET,
             index=index,
             reply=record.reply,
             finish_reason=record.finish_reason,
             state_digest=record.state_digest,
             reply_token_ids=self._get_ambiguous_ids(record),
+            usage=record.usage,
+            created_at=record.origin.created_at_s or UNSET,
+            completed_at=record.get_completion_time_s() or UNSET,
             logprobs=record.content.logprobs or UNSET,
             chat_format=UNSET if chat_format == self.model_identity.chat_format else chat_format,
         )

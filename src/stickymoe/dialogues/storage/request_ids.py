@@ -36,6 +36,10 @@ def create_request_id() -> str:
     return _REQUEST_ID_PREFIX + secrets.token_hex(_ID_HEX_DIGITS // 2)
 
 
+def create_attempt_id() -> int:
+    return secrets.randbits(63)
+
+
 def derive_request_id(dialogue_id: str, request_digest: str) -> str:
     return _REQUEST_ID_PREFIX + compute_digest(dialogue_id, request_digest)[:_ID_HEX_DIGITS]
 

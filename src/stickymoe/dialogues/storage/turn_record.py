@@ -4,6 +4,7 @@ Add fields only at the end and with a default. Any other change needs a new tag,
 in `released_records.py`.
 """
 
+import math
 import zlib
 from collections.abc import Sequence
 from functools import cached_property
@@ -76,7 +77,15 @@ class TurnRecord(
     def reply(self) -> str:
         return self.content.reply
 
+    def get_completion_time_s(self) -> float | None:
+        return round(self.finished_at_s, 3) if math.isfinite(self.finished_at_s) else None
+
     def to_complete_event(self, index: int, saved_on: Sequence[str]) -> CompleteEvent:
+        """It is marked as a replay, except by the entry node of the request that ran the turn."""
+        limit, used_count = (
+            self.context_limit,
+            self.usage.prompt_tokens + self.usage.completion_tokens,
+        )
         return CompleteEvent(
             index=index,
             reply=self.reply,
@@ -88,6 +97,8 @@ class TurnRecord(
             expert_sites=self.expert_sites,
             created_at=self.origin.created_at_s,
             logprobs=self.content.logprobs or msgspec.UNSET,
+            remaining_tokens=None if limit is None else limit - used_count,
+            replayed=True,
         )
 
 
