@@ -67,7 +67,7 @@ def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
 def _create_batch(scheduler: Scheduler, row_count: int, is_decode: bool) -> Batch:
     batch: Batch = scheduler.batches[pop_index(scheduler.free_batches)]
     batch.experts.layer = 0
-    batch.experts.has_failed = batch.experts.may_copy_requests = False
+    batch.experts.has_failed = batch.experts.is_short_first_pass = False
     batch.experts.is_decode = is_decode
     batch.experts.calls.row_count = row_count
     zero_elements(batch.experts.row_peers, MAX_BATCH_ROWS)
@@ -118,7 +118,9 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
         batch = _create_batch(scheduler, row_count, False)
         _add_rows(batch, 0, row_count, sequence)
         is_short = sequence.prefill_row_count <= MAX_BATCH_ROWS
-        batch.experts.may_copy_requests = is_short and sequence.max_length > sequence.prompt_length
+        batch.experts.is_short_first_pass = (
+            is_short and sequence.max_length > sequence.prompt_length
+        )
         batch.deadline_ns = sequence.deadline_ns
         batch.layer_budget_ns = sequence.layer_budget_ns
         sequence.deadline_ns += sequence.chunk_budget_ns

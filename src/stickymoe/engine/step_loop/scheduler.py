@@ -102,6 +102,17 @@ def find_runnable_batch(scheduler: Scheduler) -> int:
 
 
 @kernel
+def precedes_requests(scheduler: Scheduler, batch: Batch) -> bool:
+    """Whether `batch` is a first pass whose layer delays expert calls by at most one slice."""
+    costs = scheduler.costs
+    row_ns = 2 * costs.dense_row_ns + batch.rows[0].position * costs.prefill_position_ns
+    is_cheap = (
+        batch.experts.calls.row_count * row_ns < _MAX_DECODE_SLICE_NS * scheduler.worker_count
+    )
+    return bool(batch.experts.is_short_first_pass and is_cheap)
+
+
+@kernel
 def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
     """Each dense slice reads the whole matrix, so use the fewest that occupy every worker."""
     batch_count = scheduler.cohort_count + scheduler.prefill_batch_count

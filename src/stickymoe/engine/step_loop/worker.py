@@ -1,11 +1,13 @@
 """The step loop. Every compute thread runs it, without the GIL, for the life of the node.
 
-A step does the pending expert I/O and then one short task: expert calls if any wait, otherwise
-the most urgent slice. The lock is held except during tasks and system calls.
+A step does the pending expert I/O and then one short task: the most urgent slice if it is of a
+short first pass, otherwise expert calls if any wait, otherwise that slice. The lock is held except
+during tasks and system calls.
 
 Only these functions release it, so any shared state may have changed when they return:
 
-- here, `_run_local_request`, `_run_slice`, `_poll_until`, `_wait_for_work` and `_process_events`;
+- here, `_run_local_request`, `_run_slice`, `_poll_until`, `_wait_for_work`, `_flush_due_output`
+  and `_process_events`;
 - in `idle_workers.py`, all that wake, park, spin or yield;
 - in `experts/wire/sockets.py`, `flush_channels`, `read_channels` and `poll_channels`.
 
@@ -26,13 +28,20 @@ from stickymoe.engine.step_loop.scheduler import (
     dispatch_deferred_batches,
     find_runnable_batch,
     finish_slice,
+    precedes_requests,
     resume_batches,
 )
 from stickymoe.engine.step_loop.stages import run_stage
 from stickymoe.engine.step_loop.state import ATTEND, Batch, Scheduler, Worker
 from stickymoe.experts.accounting import record_local_result
 from stickymoe.experts.calls.delivery import deliver_frames
-from stickymoe.experts.calls.dispatch import combine_sums, free_request, is_request_stale
+from stickymoe.experts.calls.dispatch import (
+    EXPERT_READ_FACTOR,
+    combine_sums,
+    free_request,
+    is_request_stale,
+    pop_local_request,
+)
 from stickymoe.experts.calls.hedging import run_timers
 from stickymoe.experts.exchange.state import NEVER_NS
 from stickymoe.experts.wire.frames import pack_request
@@ -47,15 +56,12 @@ from stickymoe.experts.wire.sockets import (
 from stickymoe.kernels.experts import run_experts
 from stickymoe.native.atomic import release_lock
 from stickymoe.native.compiler import kernel
-from stickymoe.native.index_list import remove_index
 from stickymoe.native.libc import eventfd_write, prctl, zero_elements
 from stickymoe.native.poller import Poller
 
 _MAX_SLEEP_NS = 1_000_000_000
 _MIN_WAKEUP_TASK_NS = 25_000
 """Waking another worker takes longer than finishing a task shorter than this."""
-_EXPERT_READ_FACTOR = 10
-"""A call that reads its weights from memory takes about this many times a batched one."""
 _PR_SET_TIMERSLACK = 29
 _TIMER_SLACK_NS = 10_000
 
@@ -78,8 +84,7 @@ def _unlock_for_task(
 @kernel
 def _run_local_request(scheduler: Scheduler, worker: Worker) -> None:
     exchange, calls = scheduler.exchange, worker.calls
-    request = exchange.requests[exchange.local_requests.values[0]]
-    remove_index(exchange.local_requests, request.index)
+    request = pop_local_request(exchange)
     if is_request_stale(request):
         free_request(exchange, request)
         return
@@ -87,7 +92,7 @@ def _run_local_request(scheduler: Scheduler, worker: Worker) -> None:
     pack_request(exchange, request, calls)
     addresses = worker.expert_addresses + request.batch.layer * exchange.num_experts
     start_ns = exchange.now_ns
-    cost_ns = float(request.call_count * exchange.call_cost_ns * _EXPERT_READ_FACTOR)
+    cost_ns = float(request.call_count * exchange.call_cost_ns * EXPERT_READ_FACTOR)
     _unlock_for_task(scheduler, worker, cost_ns, 0)
     zero_elements(worker.sums, calls.row_count * exchange.hidden_size)
     run_experts(
@@ -165,8 +170,18 @@ def _wait_for_work(scheduler: Scheduler, worker: Worker) -> int:
 
 
 @kernel
+def _flush_due_output(scheduler: Scheduler) -> None:
+    exchange = scheduler.exchange
+    if exchange.now_ns >= exchange.next_flush_ns:
+        start_ns = exchange.now_ns
+        flush_channels(exchange)
+        scheduler.statistics.send_ns += exchange.now_ns - start_ns
+
+
+@kernel
 def _process_events(scheduler: Scheduler, worker: Worker) -> None:
     exchange = scheduler.exchange
+    _flush_due_output(scheduler)
     # The poller may be asleep on a virtual CPU that takes milliseconds to wake.
     if exchange.now_ns >= exchange.last_poll_ns + exchange.poll_interval_ns:
         start_ns = exchange.now_ns
@@ -177,11 +192,7 @@ def _process_events(scheduler: Scheduler, worker: Worker) -> None:
     if exchange.now_ns >= exchange.next_timer_ns:
         run_timers(exchange)
     send_fragments(exchange)
-    has_last_response = exchange.has_responses and exchange.local_requests.count == 0
-    if exchange.now_ns >= exchange.next_flush_ns or has_last_response:
-        start_ns = exchange.now_ns
-        flush_channels(exchange)
-        scheduler.statistics.send_ns += exchange.now_ns - start_ns
+    _flush_due_output(scheduler)
     if exchange.now_ns >= scheduler.notification_ns:
         scheduler.notification_ns = NEVER_NS
         release_lock(exchange.lock)
@@ -208,9 +219,12 @@ def run_worker(scheduler: Scheduler, worker: Worker) -> None:
     while not scheduler.is_stopping:
         start_ns = worker.step_ns = exchange.now_ns
         _process_events(scheduler, worker)
-        has_yielded = yield_cpu(scheduler, worker)
         batch_index = find_runnable_batch(scheduler)
-        if exchange.local_requests.count > 0:
+        is_first = batch_index >= 0 and precedes_requests(scheduler, scheduler.batches[batch_index])
+        has_yielded = not is_first and yield_cpu(scheduler, worker)
+        if has_yielded:
+            batch_index = find_runnable_batch(scheduler)
+        if exchange.local_requests.count > 0 and not is_first:
             _run_local_request(scheduler, worker)
         elif batch_index >= 0:
             _run_slice(scheduler, scheduler.batches[batch_index], worker)

@@ -7,8 +7,10 @@ from stickymoe.experts.calls.channel_choice import choose_channel, choose_duplic
 from stickymoe.experts.calls.congestion import release_link, reserve_link
 from stickymoe.experts.calls.node_choice import choose_copy_node, record_sent_request
 from stickymoe.experts.calls.replica_choice import choose_replicas
+from stickymoe.experts.exchange.channel import Channel
 from stickymoe.experts.exchange.state import (
     LOCAL_PEER,
+    NEVER_NS,
     NO_PEER,
     PEER_SLOT_COUNT,
     Exchange,
@@ -27,7 +29,41 @@ _MIN_HEDGE_MARGIN_NS = 3_000_000
 _MIN_TIMEOUT_NS = 50_000_000
 _MAX_HEDGE_CREDIT = 64.0
 _MAX_RESPONSE_DELAY_NS = 200_000
-"""A response waits at most this long for queued requests, to share a write with theirs."""
+"""A response waits at most this long for its caller's queued requests, to share a write."""
+EXPERT_READ_FACTOR = 10
+"""A call that reads its weights from memory takes about this many times a batched one."""
+
+
+@kernel
+def _estimate_batch_ns(exchange: Exchange, batch: ExpertBatch) -> int:
+    return batch.calls.row_count * exchange.top_k * exchange.call_cost_ns * EXPERT_READ_FACTOR
+
+
+@kernel
+def pop_local_request(exchange: Exchange) -> Request:
+    """Take the request that would finish first if each batch had started when it was issued.
+
+    So a first pass precedes cohorts and long prompts, which wait at most their own duration longer.
+    """
+    best_index, best_ns = -1, NEVER_NS
+    for position in range(exchange.local_requests.count):
+        request = exchange.requests[exchange.local_requests.values[position]]
+        due_ns = request.issue_ns + _estimate_batch_ns(exchange, request.batch)
+        if due_ns < best_ns:
+            best_index, best_ns = request.index, due_ns
+    remove_index(exchange.local_requests, best_index)
+    best_request: Request = exchange.requests[best_index]
+    return best_request
+
+
+@kernel
+def _choose_response_flush_ns(exchange: Exchange, channel: Channel) -> int:
+    for position in range(exchange.local_requests.count):
+        batch = exchange.requests[exchange.local_requests.values[position]].batch
+        is_short = _estimate_batch_ns(exchange, batch) < _MAX_RESPONSE_DELAY_NS
+        if is_short and batch.is_served and batch.origin_channel.index == channel.index:
+            return exchange.now_ns + _MAX_RESPONSE_DELAY_NS
+    return exchange.now_ns
 
 
 @kernel
@@ -48,7 +84,7 @@ def finish_batch(exchange: Exchange, batch: ExpertBatch) -> None:
     if batch.has_failed:
         queue_empty_frame(exchange, channel, REFUSAL, batch.origin_request_id)
         return
-    flush_ns = exchange.now_ns + _MAX_RESPONSE_DELAY_NS
+    flush_ns = _choose_response_flush_ns(exchange, channel)
     byte_count = queue_response(exchange, channel, batch, flush_ns)
     duplicate_channel = choose_duplicate_channel(exchange, channel, byte_count)
     if duplicate_channel.index != channel.index:
@@ -180,7 +216,7 @@ def dispatch_calls(
             exchange.target_requests[target] = -1
             request.excluded_peers = excluded_peers
             copy_index = NO_PEER
-            if batch.may_copy_requests and not excluded_peers and LOCAL_PEER < target < NO_PEER:
+            if batch.is_short_first_pass and not excluded_peers and LOCAL_PEER < target < NO_PEER:
                 copy_index = choose_copy_node(exchange, request)
             _issue_request(exchange, request)
             if copy_index != NO_PEER and exchange.free_requests.count > 0:

@@ -52,8 +52,8 @@ class ExpertBatch(Struct):
     """The sequence of each row of a decode batch. A sequence's rows are adjacent."""
     send_interval_ns: int
     """The batch's requests may wait until this long after their channel's previous write."""
-    may_copy_requests: bool
-    """Whether a request may go to two nodes of a site at once. The first response counts."""
+    is_short_first_pass: bool
+    """Its requests may go to two nodes of a site at once. The first response counts."""
     has_failed: bool
     start_ns: int
     is_served: bool
@@ -251,5 +251,4 @@ class Exchange(Struct):
     last_poll_ns: int
     wakeup_fd: int
     next_flush_ns: int
-    has_responses: bool
     next_delivery_ns: int

@@ -203,7 +203,6 @@ def queue_response(exchange: Exchange, channel: Channel, batch: ExpertBatch, flu
         copy_elements(cast_pointer(payload, np.uint8), bit_counts, row_count)
         words = cast_pointer(payload + _align_bytes(row_count), np.uint32)
         pack_bits(batch.sums, row_count, size, bit_counts, words)
-        exchange.has_responses = True
         frame = cast_pointer(payload - HEADER_BYTES, FrameHeader)[0]
         queue_ns = exchange.now_ns - batch.start_ns - batch.compute_ns
         frame.request_link_ns = np.int32(batch.request_link_ns)

@@ -121,16 +121,14 @@ def _send_output(exchange: Exchange, channel: Channel) -> None:
 
 @kernel
 def flush_channels(exchange: Exchange) -> None:
-    """Write the output that is due, and all responses once no request waits to be computed."""
-    flushes_responses = exchange.local_requests.count == 0
-    exchange.has_responses &= not flushes_responses
+    """Write the output that is due."""
     exchange.next_flush_ns = NEVER_NS
     # In reverse: a channel that closes meanwhile then shifts none past the cursor.
     for position in range(exchange.open_channels.count - 1, -1, -1):
         channel = exchange.channels[exchange.open_channels.values[position]]
         if channel.flush_ns == NEVER_NS or channel.is_sending or not channel.is_open:
             continue
-        if channel.flush_ns <= exchange.now_ns or (flushes_responses and channel.is_inbound):
+        if channel.flush_ns <= exchange.now_ns:
             _send_output(exchange, channel)
         exchange.next_flush_ns = min(exchange.next_flush_ns, channel.flush_ns)
 

@@ -1,0 +1,39 @@
+import pytest
+
+from stickymoe.engine.load_control.costs import estimate_costs
+from stickymoe.engine.step_loop.scheduler import precedes_requests
+from stickymoe.engine.step_loop.state import Batch, Scheduler
+from stickymoe.experts.calls.dispatch import pop_local_request
+from stickymoe.experts.exchange.state import Calls, Exchange, ExpertBatch, Request
+from stickymoe.native.compiler import kernel
+from stickymoe.native.index_list import create_index_list
+from stickymoe.native.struct import allocate_array
+from tests.support.engines import MODEL
+from tests.support.kernels import create_rows
+
+
+@kernel
+def pop_request_index(exchange):
+    return pop_local_request(exchange).index
+
+
+def test_a_small_request_overtakes_large_ones_only_until_they_have_waited_their_duration():
+    issue_times_ns, row_counts = [0, 0, 10**6, 10**6, 10**7], [256, 256, 100, 10, 1]
+    requests = allocate_array(Request, len(row_counts))
+    for index, (issue_ns, row_count) in enumerate(zip(issue_times_ns, row_counts, strict=True)):
+        batch = ExpertBatch(calls=Calls(row_count=row_count))
+        requests[index].set_fields(index=index, issue_ns=issue_ns, batch=batch)
+    indices = create_index_list(5, range(5))
+    exchange = Exchange(requests=requests, local_requests=indices, top_k=2, call_cost_ns=1000)
+    assert [pop_request_index(exchange) for _ in row_counts] == [3, 2, 0, 1, 4]
+
+
+@pytest.mark.parametrize(
+    ("is_first", "row_count", "position", "expected"),
+    [(True, 50, 6000, True), (False, 50, 6000, False), (True, 250, 30_000, False)],
+)
+def test_only_a_cheap_first_pass_precedes_expert_calls(is_first, row_count, position, expected):
+    scheduler = Scheduler(costs=estimate_costs(MODEL.config), worker_count=8)
+    experts = ExpertBatch(calls=Calls(row_count=row_count), is_short_first_pass=is_first)
+    batch = Batch(experts=experts, rows=create_rows([{"position": position}]))
+    assert precedes_requests(scheduler, batch) == expected
