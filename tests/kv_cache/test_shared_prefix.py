@@ -1,9 +1,11 @@
 import asyncio
+import contextlib
 import random
 
 import numpy as np
 import pytest
 
+from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.kv_cache.shared_prefix import hash_prefix
 from tests.support import kv_caches
 from tests.support.kv_caches import (
@@ -128,6 +130,40 @@ async def test_a_failed_load_keeps_the_shared_blocks(manager, tmp_path):
     assert await run_turn(manager, "b") == 699
 
 
+async def test_the_prefix_is_spilled_once_survives_a_restart_and_is_erased_last(tmp_path):
+    async with start_services([create_manager(tmp_path, 12, 100)]) as (manager,):
+        for key in "abcd":
+            await run_turn(manager, key)
+            await wait_for_writes(manager)
+        assert manager.get_usage().written_bytes == (3 + 2 + 3) * SMALL_BLOCK_BYTES
+        disk_used_bytes = manager.get_usage().disk_used_bytes
+        assert 8 * SMALL_BLOCK_BYTES < disk_used_bytes < 11 * SMALL_BLOCK_BYTES
+    (tmp_path / "prefix-unused.kv").write_bytes(b"text")
+    async with start_services([create_manager(tmp_path, 12, 100)]) as (manager,):
+        assert manager.get_usage().disk_used_bytes <= disk_used_bytes
+        copies = [
+            await manager.read_blocks(manager.get_entry(key), range(2), range(3)) for key in "ab"
+        ]
+        assert (copies[0] == copies[1]).all()
+        for key in "abc":
+            manager.drop(key)
+        assert await run_turn(manager, "d") == 699
+        manager.drop("d")
+        assert manager.get_usage().disk_used_bytes == 0
+    assert list(tmp_path.iterdir()) == []
+
+
+async def test_no_further_cache_refers_to_a_damaged_prefix_file(manager, tmp_path):
+    for key in "abc":
+        await run_turn(manager, key)
+    await evict_from_memory(manager)
+    for path in tmp_path.glob("prefix-*"):
+        path.write_bytes(b"")
+    assert [await run_turn(manager, key) for key in "bd"] == [0, 600]
+    await evict_from_memory(manager)
+    assert await run_turn(manager, "d") == 699
+
+
 async def test_duplicates_of_concurrent_turns_are_merged_at_their_release(manager):
     for lease, token_ids in [acquire_lease(manager, key) for key in "abc"]:
         write_and_verify_kv(manager, lease, token_ids)
@@ -135,6 +171,19 @@ async def test_duplicates_of_concurrent_turns_are_merged_at_their_release(manage
     assert count_used_blocks(manager) == 5
     await evict_from_memory(manager)
     assert [await run_turn(manager, key) for key in "abc"] == [699] * 3
+
+
+async def copy_cache(manager, key, target_key):
+    """Read a cache and store it as a peer does, so that later turns verify the copy."""
+    if (entry := manager.get_entry(key)) is None or key == target_key or not len(entry.token_ids):
+        return
+    token_ids, target = entry.token_ids, manager.get_entry(target_key)
+    first_block = target.count_common_tokens(token_ids[:-1]) // 256 if target else 0
+    with contextlib.suppress(OSError):
+        indices = range(first_block, count_blocks(len(token_ids)))
+        blocks = await manager.read_blocks(entry, indices, range(len(manager.pool)))
+        if entry.token_ids is token_ids:
+            await manager.append_blocks(target_key, token_ids, blocks, is_standby=True)
 
 
 async def run_random_turns(manager, rng, histories):
@@ -163,6 +212,8 @@ async def run_random_turns(manager, rng, histories):
         write_and_verify_kv(manager, lease, token_ids)
         manager.release(lease, token_ids[: rng.choice([1200, 1200, rng.randrange(1200)])])
         histories[key] = token_ids, min(prefix_length, len(token_ids))
+        if rng.random() < 0.2:
+            await copy_cache(manager, key, rng.choice(list(histories)))
         if rng.random() < 0.1:
             manager.rename(key, rng.choice(list(histories.keys() - {key})), rng.randrange(1200))
 
@@ -171,12 +222,15 @@ async def run_random_turns(manager, rng, histories):
 async def test_random_interleavings_never_give_wrong_kv_or_leak_blocks(tmp_path, seed):
     rng = random.Random(seed)
     histories = {f"dialogue-{index}": (SYSTEM_IDS, 600) for index in range(10)}
-    manager = create_manager(tmp_path, rng.choice([8, 20]), [0, 5, 30, 200][seed % 4])
-    async with start_services([manager]):
-        await asyncio.gather(*(run_random_turns(manager, rng, histories) for _ in range(4)))
-        await wait_for_writes(manager)
-        for key in histories:
-            manager.drop(key)
+    for _ in range(2):
+        manager = create_manager(tmp_path, rng.choice([8, 20]), [0, 5, 30, 200][seed % 4])
+        async with start_services([manager]):
+            await asyncio.gather(*(run_random_turns(manager, rng, histories) for _ in range(4)))
         usage = manager.get_usage()
-    assert usage.memory_used_bytes == usage.leased_bytes == usage.failed_loads == 0
+        assert usage.leased_bytes == usage.failed_loads == usage.failed_writes == 0
+        assert usage.disk_used_bytes <= usage.disk_bytes
+    for key in histories:
+        manager.drop(key)
+    assert manager.get_usage().memory_used_bytes == manager.get_usage().disk_used_bytes == 0
     assert manager.count_shared_tokens(hash_prefix("", SYSTEM_IDS)) == 0
+    assert list(tmp_path.iterdir()) == []

@@ -16,7 +16,14 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
-from stickymoe.kv_cache.entry import CacheEntry, SpillFile, count_blocks, round_down_to_block
+from stickymoe.kv_cache.entry import (
+    PREFIX_FILE_TAG,
+    CacheEntry,
+    PrefixFile,
+    SpillFile,
+    count_blocks,
+    round_down_to_block,
+)
 from stickymoe.kv_cache.index import STANDBY_EVICTION_FACTOR, CacheIndex, SpillWrite
 
 # The reserve covers two of the largest leases: a lease that exceeds it discards unsaved caches.
@@ -54,9 +61,12 @@ class DiskPlanner:
         kept_count = first_block * BLOCK_SIZE
         if entry.saved_token_count < kept_count or (index.write and index.write.entry is entry):
             return None
+        if entry.file and first_block < entry.file.first_own_block:
+            index.drop(key)  # The sender's next attempt starts from the first block.
+            return None
         entry.last_used_s = now_s
         file = entry.file or SpillFile(uuid.uuid4().hex)
-        added_bytes = max(0, self._get_file_bytes(block_count) - file.size_bytes)
+        added_bytes = self._count_added_bytes(file, block_count)
         while index.disk_used_bytes + added_bytes > self.disk_limit_bytes:
             victim = self._find_disk_victim(now_s)
             if not victim or _get_weighted_idle_s(victim, now_s) < _MIN_IDLE_S_DISPLACED_BY_COPY:
@@ -85,23 +95,28 @@ class DiskPlanner:
         """Reserve disk space for the next write, if one is due. One write runs at a time."""
         index = self._index
         for entry in index.dirty_entries.values():
-            size_bytes = self._get_file_bytes(len(entry.block_ids))
-            if size_bytes <= self.disk_limit_bytes:
+            if entry.file and entry.saved_token_count // BLOCK_SIZE < entry.file.first_own_block:
+                index.remove_file(entry)
+            # What is written to a prefix file instead takes no more space, but for its overhead.
+            extra_bytes = 0 if entry.file or not entry.shared_block_count else self._get_file_bytes(0)
+            if self._get_file_bytes(len(entry.block_ids)) + extra_bytes <= self.disk_limit_bytes:
                 break
         else:
             return None
         file = entry.file or SpillFile(uuid.uuid4().hex)
-        added_bytes = max(0, size_bytes - file.size_bytes)
+        added_bytes = self._count_added_bytes(file, len(entry.block_ids)) + extra_bytes
         is_full = index.disk_used_bytes + added_bytes > self.disk_limit_bytes
         if is_full and (self._has_reserve() or not self.free_disk_space(added_bytes, now_s, file)):
             return None
-        entry.file = file
+        prefix_ids = [] if entry.file else self._attach_prefix_file(entry, file)
+        entry.file, added_bytes = file, self._count_added_bytes(file, len(entry.block_ids))
         file.size_bytes += added_bytes
         index.disk_used_bytes += added_bytes
         file.token_count = round_down_to_block(file.token_count)
-        first = file.token_count // BLOCK_SIZE
+        first = max(file.token_count // BLOCK_SIZE, file.first_own_block)
         intact_count = np.array([len(entry.token_ids)], np.int64)
-        index.write = SpillWrite(entry, file, first, entry.block_ids[first:], intact_count)
+        block_ids = entry.block_ids[first:]
+        index.write = SpillWrite(entry, file, first, block_ids, intact_count, prefix_ids)
         return index.write
 
     def finish_write(self, write: SpillWrite) -> None:
@@ -110,10 +125,11 @@ class DiskPlanner:
         index.write = None
         if write.entry.file is not write.file:
             return
-        if write.token_count == 0:
+        if write.is_empty:
             index.remove_file(write.entry)
         else:
-            size_bytes = self._get_file_bytes(count_blocks(write.token_count))
+            block_count = count_blocks(write.token_count) - write.file.first_own_block
+            size_bytes = self._get_file_bytes(block_count)
             index.disk_used_bytes += size_bytes - write.file.size_bytes
             write.file.size_bytes, write.file.token_count = size_bytes, write.token_count
         index.requeue_entry(write.entry)
@@ -133,6 +149,24 @@ class DiskPlanner:
             else:
                 return False
         return True
+
+    def _count_added_bytes(self, file: SpillFile, block_count: int) -> int:
+        return max(0, self._get_file_bytes(block_count - file.first_own_block) - file.size_bytes)
+
+    def _attach_prefix_file(self, entry: CacheEntry, file: SpillFile) -> list[int]:
+        """Leave the shared blocks out of the new `file`. Return them if no file has them yet."""
+        index, block_count = self._index, min(entry.shared_block_count, len(entry.block_ids) - 1)
+        block_ids = entry.block_ids[:block_count]
+        block_hash = block_ids and index.allocator.prefixes.get_whole_block_hash(block_ids[-1])
+        if not block_hash:
+            return []
+        if is_new := block_hash not in index.prefix_files:
+            sizes = self._get_file_bytes(block_count), block_count * BLOCK_SIZE
+            prefix_file = SpillFile(PREFIX_FILE_TAG + uuid.uuid4().hex, *sizes)
+            index.prefix_files[block_hash] = PrefixFile(prefix_file, block_hash)
+        file.prefix = index.prefix_files[block_hash]
+        index.add_prefix_reference(file.prefix)
+        return block_ids if is_new else []
 
     def _find_disk_victim(self, now_s: float) -> CacheEntry | None:
         index = self._index

@@ -14,6 +14,7 @@ from stickymoe.model.arrays import count_common_prefix
 Pool = NDArray[np.uint8]
 TokenIds = NDArray[np.int32]
 Checksums = NDArray[np.uint64]
+PREFIX_FILE_TAG = "prefix-"
 
 
 def count_blocks(token_count: int) -> int:
@@ -37,6 +38,27 @@ class SpillFile:
     size_bytes: int = 0
     token_count: int = 0
     checksums: Checksums = field(default_factory=lambda: np.empty((0, 0), np.uint64))
+    prefix: "PrefixFile | None" = None
+    """Has the first blocks, for which this file has a hole."""
+
+    @property
+    def first_own_block(self) -> int:
+        return self.prefix.file.token_count // BLOCK_SIZE if self.prefix else 0
+
+    def split_blocks(self, indices: range) -> list[range]:
+        """Return the part of `indices` in each of the two files that has any."""
+        count = max(self.first_own_block - indices.start, 0)
+        return list(filter(None, (indices[:count], indices[count:])))
+
+
+@dataclass(eq=False, slots=True)
+class PrefixFile:
+    """The whole blocks of a shared prefix. It is deleted with the last file that refers to it."""
+
+    file: SpillFile
+    block_hash: bytes = b""
+    """That of the last block. It is unknown after a restart."""
+    reference_count: int = 0
 
 
 class HistoryTail(NamedTuple):

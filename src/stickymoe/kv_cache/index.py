@@ -16,6 +16,7 @@ from stickymoe.kv_cache.block_allocator import BlockAllocator
 from stickymoe.kv_cache.entry import (
     CacheEntry,
     CacheLease,
+    PrefixFile,
     SpillFile,
     count_blocks,
     round_down_to_block,
@@ -40,6 +41,12 @@ class SpillWrite:
     block_ids: list[int]
     intact_count: NDArray[np.int64]
     """Holds `token_count`, for the thread that writes."""
+    prefix_block_ids: list[int]
+    """To be written to `file.prefix` first, if that is new."""
+
+    @property
+    def is_empty(self) -> bool:
+        return self.token_count <= self.file.first_own_block * BLOCK_SIZE
 
     @property
     def token_count(self) -> int:
@@ -64,6 +71,8 @@ class CacheIndex:
         self.clean_entries: dict[str, CacheEntry] = {}
         self.dirty_entries: dict[str, CacheEntry] = {}
         self.allocator = BlockAllocator(block_count)
+        # The files that further caches may refer to, by `block_hash`.
+        self.prefix_files: dict[bytes, PrefixFile] = {}
         self.write: SpillWrite | None = None
         self.disk_used_bytes = 0
         self.discarded_token_count = 0
@@ -107,6 +116,8 @@ class CacheIndex:
     def add_recovered_entry(self, entry: CacheEntry) -> None:
         """Add an entry that is only on disk, replacing any other of the same key."""
         assert entry.file is not None
+        if entry.file.prefix:
+            self.add_prefix_reference(entry.file.prefix)
         self.drop(entry.key)
         self.add_entry(entry)
         self.disk_used_bytes += entry.file.size_bytes
@@ -149,10 +160,27 @@ class CacheIndex:
             self.write.token_count = min(self.write.token_count, intact_count)
 
     def remove_file(self, entry: CacheEntry) -> None:
-        if entry.file:
-            self.disk_used_bytes -= entry.file.size_bytes
-            self._delete_file(entry.file)
-            entry.file = None
+        if (file := entry.file) is None:
+            return
+        entry.file, unused_files = None, [file]
+        if prefix := file.prefix:
+            prefix.reference_count -= 1
+            if not prefix.reference_count:
+                self.retire_prefix_file(prefix)
+                unused_files.append(prefix.file)
+        for file in unused_files:
+            self.disk_used_bytes -= file.size_bytes
+            self._delete_file(file)
+
+    def add_prefix_reference(self, prefix: PrefixFile) -> None:
+        if not prefix.reference_count:
+            self.disk_used_bytes += prefix.file.size_bytes
+        prefix.reference_count += 1
+
+    def retire_prefix_file(self, prefix: PrefixFile) -> None:
+        """Let no further cache refer to `prefix`."""
+        if self.prefix_files.get(prefix.block_hash) is prefix:
+            del self.prefix_files[prefix.block_hash]
 
     def dequeue_entry(self, entry: CacheEntry) -> None:
         self.clean_entries.pop(entry.key, None)

@@ -85,6 +85,8 @@ class LeaseManager:
         if not is_intact:
             lease.num_cached_tokens = len(entry.block_ids) * BLOCK_SIZE
             entry.truncate_tokens(lease.num_cached_tokens)
+            if entry.file and entry.file.prefix:  # The damage may be there.
+                self._index.retire_prefix_file(entry.file.prefix)
             self._index.remove_file(entry)
         entry.block_ids = lease.block_table[: count_blocks(lease.num_cached_tokens)].tolist()
 

@@ -63,6 +63,10 @@ class PrefixIndex:
             found_ids.append(next(iter(self._block_ids[block_hash])))
         return found_ids
 
+    def get_whole_block_hash(self, block_id: int) -> bytes | None:
+        block_hash, position_count = self._contents.get(block_id, (None, 0))
+        return block_hash if position_count == BLOCK_SIZE else None
+
     def add_blocks(self, prefix: SharedPrefix, block_ids: Iterable[int], token_count: int) -> None:
         """`block_ids` hold the complete KV of the first `token_count` tokens."""
         hashes = prefix.hashes[: prefix.count_complete_blocks(token_count)]

@@ -96,9 +96,13 @@ class SpillReader:
                     raise OSError("the cache is neither in memory nor on disk")
                 if self._is_disk_stalled():
                     raise OSError("the disk is stalled")
-                run = describe_blocks(target, missing, layers.start)
-                read = self._store.plan_read(entry.file, indices[missing.start], run)
-                await queue.submit_job(read, target.size)
+                reads = []
+                for run in entry.file.split_blocks(indices[missing.start :]):
+                    target_ids = range(run.start - indices.start, run.stop - indices.start)
+                    blocks = describe_blocks(target, target_ids, layers.start)
+                    reads.append(self._store.plan_read(entry.file, run.start, blocks))
+                for read in reads:
+                    await queue.submit_job(read, target.size)
             if resident_ids or token_count < len(indices) * BLOCK_SIZE:
                 copy = BlockCopy(
                     kind=COPY_BLOCKS,
@@ -126,12 +130,14 @@ class SpillReader:
         queue, step = self.queue, len(indices)
         if byte_count >= _MIN_LARGE_LOAD_BYTES:
             queue, step = self._large_load_queue, math.ceil(step / _LARGE_LOAD_THREAD_COUNT)
-        pending_counts = np.full(len(self._pool), len(indices[::step]), np.int64)
+        parts = file.split_blocks(indices)
+        runs = [range(start, part.stop)[:step] for part in parts for start in part[::step]]
+        pending_counts = np.full(len(self._pool), len(runs), np.int64)
         reads = []
-        for start in indices[::step]:
-            target = describe_blocks(self._pool, lease.block_table[start : indices.stop][:step])
+        for run in runs:
+            target = describe_blocks(self._pool, lease.block_table[run.start : run.stop])
             arguments = progress, lease.num_cached_tokens, pending_counts
-            reads.append(self._store.plan_read(file, start, target, *arguments))
+            reads.append(self._store.plan_read(file, run.start, target, *arguments))
         finished_counts = itertools.count(1)
 
         def finish_read() -> None:

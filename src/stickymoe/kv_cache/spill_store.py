@@ -9,6 +9,9 @@ its first layers hide the time to read the other.
 
 A growing cache overwrites its last, partial block and its trailer. Nothing is synced: the
 trailer states which checksums the KV of its tokens has, so any torn state is detected.
+
+A cache with a shared prefix has a hole for those blocks. Its manifest names another pair of files
+that has them, and no trailer.
 """
 
 import logging
@@ -45,10 +48,12 @@ from stickymoe.kv_cache.disk_jobs import (
     FileDeletion,
 )
 from stickymoe.kv_cache.entry import (
+    PREFIX_FILE_TAG,
     CacheEntry,
     Checksums,
     LoadProgress,
     Pool,
+    PrefixFile,
     SpillFile,
     TokenIds,
     count_blocks,
@@ -76,6 +81,8 @@ class _Manifest(msgspec.Struct):
     token_ids: bytes
     epoch: str
     fingerprint: str
+    prefix_name: str = ""
+    prefix_block_count: int = 0
 
 
 def describe_blocks(
@@ -135,6 +142,9 @@ class SpillStore:
         block_count = count_blocks(len(token_ids))
         first_block = block_count - source.block_count
         manifest = _Manifest(key, token_ids.tobytes(), epoch, self._fingerprint)
+        if prefix := file.prefix:
+            manifest.prefix_name = prefix.file.name
+            manifest.prefix_block_count = file.first_own_block
         encoded = msgspec.msgpack.encode(manifest)
         offset = 8 * block_count * len(self._layers)
         page_count = math.ceil((offset + 4 + len(encoded) + _FOOTER.size) / ALIGNMENT_BYTES)
@@ -169,9 +179,11 @@ class SpillStore:
         token_count: int = 0,
         pending_counts: NDArray[np.int64] | None = None,
     ) -> BlockRead:
-        """`progress` gets `token_count` for each verified layer."""
+        """`progress` gets `token_count` for each verified layer. See `file.split_blocks`."""
         checksums = file.checksums[first_block : first_block + target.block_count]
         assert len(checksums) == target.block_count
+        if file.prefix and first_block < file.first_own_block:
+            file = file.prefix.file
         progress = progress or LoadProgress(np.zeros(len(self._layers), np.int64), -1)
         if pending_counts is None:
             pending_counts = np.ones(len(self._layers), np.int64)
@@ -208,13 +220,17 @@ class SpillStore:
 
     def recover_entries(self, epoch: str) -> list[CacheEntry]:
         """Return the caches that an earlier process left, oldest first. Delete unusable files."""
-        entries = []
-        for name in {path.stem for path in self._directory.glob("*.kv*")}:
+        entries, prefixes = [], dict[str, PrefixFile]()
+        names = {path.stem for path in self._directory.glob("*.kv*")}
+        prefix_names = {name for name in names if name.startswith(PREFIX_FILE_TAG)}
+        for name in names - prefix_names:
             try:
-                entries.append(self._recover_entry(name, epoch))
+                entries.append(self._recover_entry(name, epoch, prefixes))
             except (OSError, ValueError) as error:
                 logger.info("spill file discarded", extra={"error": str(error)})
                 self.delete_files(name)
+        for name in prefix_names - prefixes.keys():
+            self.delete_files(name)
         return sorted(entries, key=lambda entry: entry.last_used_s)
 
     def _describe_files(self, file: SpillFile) -> CacheFiles:
@@ -229,7 +245,7 @@ class SpillStore:
             layer_count=len(self._layers),
         )
 
-    def _recover_entry(self, name: str, epoch: str) -> CacheEntry:
+    def _recover_entry(self, name: str, epoch: str, prefixes: dict[str, PrefixFile]) -> CacheEntry:
         head_path, path = (self._directory / (name + suffix) for suffix in _SUFFIXES)
         status = path.stat()
         trailer, block_count = _read_trailer(path, status.st_size)
@@ -244,6 +260,13 @@ class SpillStore:
         shape = count_blocks(len(token_ids)), len(self._layers)
         checksums = np.frombuffer(trailer[:offset], np.uint64).reshape(shape)
         file = SpillFile(name, head_path.stat().st_size + status.st_size, len(token_ids), checksums)
+        if prefix_name := manifest.prefix_name:
+            prefix_count = manifest.prefix_block_count
+            sizes = self.get_file_bytes(prefix_count), prefix_count * BLOCK_SIZE
+            file.prefix = prefixes.setdefault(
+                prefix_name, PrefixFile(SpillFile(prefix_name, *sizes))
+            )
+            file.size_bytes = self.get_file_bytes(max(block_count - prefix_count, 0))
         last_used_s = time.monotonic() - max(0.0, time.time() - status.st_mtime)
         return CacheEntry(manifest.key, token_ids, file=file, last_used_s=last_used_s)
 

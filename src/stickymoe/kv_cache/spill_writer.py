@@ -180,25 +180,47 @@ class SpillWriter:
             self._write_task = None
 
     async def _write_cache(self, write: SpillWrite) -> None:
-        entry, file, key = write.entry, write.file, write.entry.key
-        if entry.file is not file or not write.token_count:  # It was dropped, or cut to nothing.
-            self._planner.finish_write(write)
-            return
-        token_ids = entry.token_ids[: write.token_count]
-        block_ids = write.block_ids[: max(count_blocks(len(token_ids)) - write.first_block, 0)]
+        entry, file = write.entry, write.file
         try:
-            source = describe_blocks(self._pool, block_ids)
-            result, checksums = self._submit_write(file, source, key, token_ids, write.intact_count)
-            await result
-            file.checksums = checksums.copy()
+            await self._write_prefix(write)
+            if entry.file is not file or write.is_empty:  # It was dropped, or cut to nothing.
+                return
+            key, token_ids = entry.key, entry.token_ids[: write.token_count]
+            block_ids = write.block_ids[: max(count_blocks(len(token_ids)) - write.first_block, 0)]
+            await self._write_blocks(file, block_ids, key, token_ids, write)
         except BaseException:
             write.token_count = 0
             raise
         finally:
             self._planner.finish_write(write)
-        self._counters["written_bytes"] += len(block_ids) * self._pool[:, :1].size
         if entry.file is file and (entry.key, file.token_count) != (key, len(token_ids)):
             await self._submit_manifest(entry)  # The cache was cut or renamed during the write.
+
+    async def _write_prefix(self, write: SpillWrite) -> None:
+        """If the cache is cut into its prefix meanwhile, both files are deleted."""
+        entry, file = write.entry, write.file
+        if file.prefix is None or entry.file is not file or write.is_empty:
+            return
+        prefix_file = file.prefix.file
+        if write.prefix_block_ids:
+            token_ids = entry.token_ids[: prefix_file.token_count]
+            await self._write_blocks(prefix_file, write.prefix_block_ids, "", token_ids, write)
+        if not len(file.checksums):
+            file.checksums = prefix_file.checksums
+
+    async def _write_blocks(
+        self,
+        file: SpillFile,
+        block_ids: list[int],
+        key: str,
+        token_ids: TokenIds,
+        write: SpillWrite,
+    ) -> None:
+        source = describe_blocks(self._pool, block_ids)
+        result, checksums = self._submit_write(file, source, key, token_ids, write.intact_count)
+        await result
+        file.checksums = checksums.copy()
+        self._counters["written_bytes"] += len(block_ids) * self._pool[:, :1].size
 
     async def _drop_unless_written(self, entry: CacheEntry, write: asyncio.Future[None]) -> None:
         """No deletion would reach a file that has a former key, or tokens that were cut."""
