@@ -6,9 +6,9 @@ remote experts, and a time for each running stream. See journal/home-selection.m
 
 from typing import NamedTuple
 
-# A live dialogue of the standard and of the support workload gets about 3 tokens per second.
+# A live dialogue of the standard and of the support workload gets 2 to 3 tokens per second.
 # About a third of the dialogues that count as active have ended.
-_TOKENS_PER_DIALOGUE_S = 2.0
+_TOKENS_PER_DIALOGUE_S = 1.5
 _MAX_STABLE_LOAD = 0.9
 """Beyond it the forecast stays finite, and only orders the nodes."""
 

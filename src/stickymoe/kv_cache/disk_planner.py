@@ -98,7 +98,9 @@ class DiskPlanner:
             if entry.file and entry.saved_token_count // BLOCK_SIZE < entry.file.first_own_block:
                 index.remove_file(entry)
             # What is written to a prefix file instead takes no more space, but for its overhead.
-            extra_bytes = 0 if entry.file or not entry.shared_block_count else self._get_file_bytes(0)
+            extra_bytes = (
+                0 if entry.file or not entry.shared_block_count else self._get_file_bytes(0)
+            )
             if self._get_file_bytes(len(entry.block_ids)) + extra_bytes <= self.disk_limit_bytes:
                 break
         else:

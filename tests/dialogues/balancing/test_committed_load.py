@@ -1,4 +1,5 @@
 from stickymoe.dialogues.balancing.committed_load import ACTIVE_WINDOW_S, CommittedLoad
+from stickymoe.kv_cache.shared_prefix import SharedPrefix
 
 
 def test_committed_load_counts_each_active_dialogue_once():
@@ -22,3 +23,12 @@ def test_committed_load_expires_a_dialogue_that_was_recorded_as_idle():
     now += 2
     load.remove_expired()
     assert load.context_tokens == 100
+
+
+def test_a_shared_prefix_is_stored_once():
+    load, prefix = CommittedLoad(), SharedPrefix(200, (b"hash",))
+    for key in "abc":
+        load.record(key, 300, prefix=prefix)
+    load.record("a", 350)
+    load.remove("b")
+    assert (load.context_tokens, load.stored_tokens) == (650, 450)

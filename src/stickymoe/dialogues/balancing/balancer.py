@@ -241,7 +241,7 @@ class HomeBalancer:
     def _create_report(self) -> LoadReport:
         site = self._config.site
         forecast, load = self._get_forecast(), self._engine.get_load()
-        kv_mib = self.committed_load.context_tokens * self._kv_mib_per_token
+        kv_mib = self.committed_load.stored_tokens * self._kv_mib_per_token
         committed_tokens = self.committed_load.committed_tokens
         cache_fraction, stream_gap_s = kv_mib / (site.kv_memory_mib + site.kv_disk_mib), 0.0
         if load.stream_model:

@@ -299,7 +299,9 @@ class Home(HomeState):
             return outcome
         view.check_history(history)
         turn.report_start()
-        self._balancer.committed_load.record(call.key, len(turn.request.prompt_token_ids))
+        self._balancer.committed_load.record(
+            call.key, len(turn.request.prompt_token_ids), prefix=turn.request.shared_prefix
+        )
         await self.saver.stream_and_save(turn, view, history)
         if not view.is_deleted:
             self._retain_view(call.key, view)
