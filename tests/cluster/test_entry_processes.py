@@ -66,6 +66,7 @@ async def test_processes_share_the_status_the_keys_and_the_limits(cluster):
     assert status["cpu_seconds"] > entry_s + status["event_loop_cpu_seconds"]
     _, metrics = await get_page(node, "/metrics")
     assert f"stickymoe_commit_seconds_count {CONNECTION_COUNT}.0" in metrics
+    assert 'stickymoe_entry_cpu_seconds_total{process="1"}' in metrics
     for pid in entry_pids:
         assert os.sched_getaffinity(pid) == os.sched_getaffinity(node.pid)
         assert "/models/" not in Path(f"/proc/{pid}/maps").read_text()
@@ -89,11 +90,14 @@ async def test_processes_share_the_status_the_keys_and_the_limits(cluster):
 
 async def test_processes_stop_and_die_together(cluster):
     first, second, third = cluster.nodes
-    os.kill(first.pid, signal.SIGSTOP)
-    status, body = await get_page(first, "/health")
-    assert (status, "main process did not answer" in body) == (503, True)
-    os.kill(first.pid, signal.SIGCONT)
-    await asyncio.to_thread(cluster.local.wait_until_ready, [first.name])
+    for pid in list_node_pids(first.pid)[:2]:
+        os.kill(pid, signal.SIGSTOP)
+        probes = [asyncio.create_task(get_page(first, "/health")) for _ in range(CONNECTION_COUNT)]
+        answered, _ = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
+        status, body = answered.pop().result()
+        assert (status, "a process of this node did not answer" in body) == (503, True)
+        os.kill(pid, signal.SIGCONT)
+        await asyncio.gather(*probes)
 
     # A service manager signals every process.
     events, pids = [], list_node_pids(first.pid)

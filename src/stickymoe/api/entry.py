@@ -33,6 +33,7 @@ GET_ENTRY_REPORT = Method("entry.get_report", bool, EntryReport)
 SET_BLOCKED_SITES: Method[list[str], None] = Method(
     "entry.set_blocked_sites", list[str], type(None)
 )
+PING: Method[None, None] = Method("entry.ping", type(None), type(None))
 RELOAD_KEYS: Method[None, None] = Method("entry.reload_keys", type(None), type(None))
 SET_CONDITION: Method[NodeCondition, None] = Method(
     "entry.set_condition", NodeCondition, type(None)
@@ -62,6 +63,7 @@ class Entry:
         self.server = HttpServer(transport.config, self.key_store, dialogues, routes)
         handlers.register(START_LISTENING, self.server.start)
         handlers.register(STOP_LISTENING, lambda _: self.server.close())
+        handlers.register(PING, lambda _: asyncio.sleep(0))
         handlers.register(GET_ENTRY_REPORT, self._create_report)
         handlers.register(LIST_ROUTED_CALLS, dialogues.routed_turns.list_calls)
         handlers.register(SET_BLOCKED_SITES, self._set_blocked_sites)

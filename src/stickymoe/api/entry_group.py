@@ -157,3 +157,4 @@ class EntryGroup:
             name = self._transport.config.name
             raise UnavailableError(f"node {name} has not yet reached every expert")
         self._dialogues.raise_if_unable_to_serve()
+        await self._call_entries(entry.PING, None)  # A client's connection may reach any of them.

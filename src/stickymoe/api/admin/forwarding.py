@@ -50,12 +50,12 @@ class ForwardingRoutes:
         ]
 
     async def _get_health(self, _request: web.Request) -> web.Response:
-        """Only the node's own answer passes, so a stopped node process fails the check."""
+        """The node answers only if all of its processes do, so a stopped one fails the check."""
         try:
             async with asyncio.timeout(HEALTH_TIMEOUT_S):
                 await self._node.call(CHECK_HEALTH, None)
         except TimeoutError:
-            message = f"the node's main process did not answer within {HEALTH_TIMEOUT_S:g} s"
+            message = f"a process of this node did not answer within {HEALTH_TIMEOUT_S:g} s"
             raise UnavailableError(message) from None
         return create_json_response({"status": "ok"})
 
