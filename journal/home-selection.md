@@ -73,3 +73,23 @@ One functional run on real processes (`one-metro.toml`, 200 dialogues, a shorten
 workload, 6 contended CPUs) homed 25-41 dialogues on each of the six sites that meet the SLO, and
 none on `cloud-e`. The killed site's dialogues went to the five others as 8, 6, 6, 4 and 4, with no
 violation. Only 21% of its turns were good, so it says nothing about the SLO during a site loss.
+
+## Locality on 43 sites
+
+The figure of 39% of homes in the entry site predates saturation. In the [second set of runs](43-sites.md#second-set), 61-70% of the turns had their home there, and the sites' skew
+allows about 72%. But only 5% more stayed in the zone, and each site was the home for 27 of 40 entry sites. A pair with one stream costs nearly the frames of a pair with four.
+
+`benchmarks.site_simulation` gives the same shares. Two nodes per site, a median steal of 9% at 145 per core, and of 15% at 110; one seed:
+
+| Overflow | Good, % | In the site | In the zone | Entry nodes per home |
+| --- | --- | --- | --- | --- |
+| Weights fall by *e* per 10 ms, as before | 92.2, 87.8 | 69, 66 | 74, 73 | 18.8, 20.3 |
+| **Per 3 ms** | 91.8, 87.9 | 68, 65 | 79, 81 | 16.2, 16.2 |
+| The zone first, up to the mean load | 91.8, 87.7 | 64, 61 | 83, 86 | 16.2, 14.6 |
+| The site up to 1.15 of it, the zone up to 1.05 | 91.1, 87.3 | 69, 66 | 85, 89 | 11.6, 11.4 |
+| One cost: load, plus 0.15 for leaving the site, plus 0.015 per ms | 92.3, 88.1 | 68, 64 | 79, 79 | 12.6, 14.5 |
+
+Filling the zone first pushes its own clients out, and lost good turns. The last row is the best here, but lets a hot site hold 30% more than the mean until its saturation
+shows, which a history load never does; the model has no such cliff. On the machines, turns in the zone also had later first tokens than far ones (247 against 231 ms), probably because they
+enter at the hot sites. So the limits stay, and only the scale changed. Over two seeds, with moves that now aim at the entry site, it is 0.2-0.5 points better than the first row.
+Aiming the moves made no visible difference by itself: under 2% of turns follow one.

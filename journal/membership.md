@@ -70,3 +70,8 @@ The control did not collapse as 8a7cc97 had. It ran on another machine, and alre
 - A handshake keeps its slot for only 20 ms plus the allowance. With slots that last for the handshake, four connections to a silent site would block all others.
 - Only a link's announcement is damped, and its two ends use it at once. A small cluster, whose nodes are all neighbors, is thus unaffected.
 - A start still contacts every node with which it shares a log shard, which at 1,024 shards and five replicas is about half of them.
+
+## 7,500 liveness changes that were none
+
+Each run on 86 nodes logged 7,560-7,600. Of those, 7,310 were each node's first sight of its 85 peers, and half of the nodes logged nothing else. The other 250-290 are
+about 1.5 false alarms per node in six minutes, mostly on a few nodes: the worst had 85 more. Their logs were not kept, so those are not traced. The first sight is no longer logged.

@@ -123,3 +123,24 @@ observed. Eight copies of that test beside 22 busy loops all passed, but each fi
 levelled off at about 0.78 (limit 0.75), its usage was 0.12-0.34 (0.25), and its idle neighbors' late timers reached 0.41 (0.4). A lateness of 1 ms is
 ordinary on a busy machine. The test is unchanged, and now runs after the others. The detector is not fixed: comparing the mean lateness with the
 neighbors', instead of counting late timers, would have a wider margin.
+
+## Wakeup delay, relative to the neighbors'
+
+A thread that only sleeps replaces the event loop's timers. It runs without the GIL and preempts the workers, so the node's own load needs no correction by
+usage: 7 constants replace 14, and the event loop loses up to 17 wakeups a second. Stand-in processes on two CPUs, 6 s each:
+
+| Busy loops per CPU | Stopped 90%: mean, ms; share over 1 ms | Stopped 50%, for 15 ms | Not stopped |
+| --- | --- | --- | --- |
+| 0 | 5.2; 0.79 | 5.6; 0.65 | 0.14; 0 |
+| 1 | 14.2; 0.83 | 5.8; 0.62 | 0.31; 0.08 |
+| 2 | 24.8; 0.80 | 6.5; 0.70 | 0.50; 0.11 |
+| 4 | 25.7; 0.72 | 6.2; 0.63 | 0.76; 0.18 |
+
+The share was always within 0.08 of its limit, and the mean is 34-50 times the neighbors'. Real nodes beside six test workers on two CPUs had ratios of 20-130 in each second.
+
+- **The mean cannot tell half from a tenth,** since longer stalls make up for fewer. So the two levels are ratios. The bare round trips of 86 virtual machines
+  put the worst at about 8 times the median, which is an estimate: the thread has not run there. From 4 a node only fails `/health`, and from 15 it sheds its work.
+- A moving average was rejected on paper: when all nodes slow down at once, each would pass its limit before its neighbors' reports arrive, and a pause would need clipping.
+  The median of nine seconds' ratios has neither problem.
+- Subtracting the run queue's delay leaves 0.1 ms on an unthrottled node at any load, but would hide starvation by other processes. It is not used.
+- The cluster test first failed twice for other reasons: a saturated node's refusal did not say "slow", and `/health` failed one second before the node was slow.
