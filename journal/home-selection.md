@@ -77,7 +77,7 @@ violation. Only 21% of its turns were good, so it says nothing about the SLO dur
 ## Locality on 43 sites
 
 The figure of 39% of homes in the entry site predates saturation. In the [second set of runs](43-sites.md#second-set), 61-70% of the turns had their home there, and the sites' skew
-allows about 72%. But only 5% more stayed in the zone, and each site was the home for 27 of 40 entry sites. A pair with one stream costs nearly the frames of a pair with four.
+allows 71%. But only 5% more stayed in the zone, and each site was the home for 27 of 40 entry sites. A pair with one stream costs nearly the frames of a pair with four.
 
 `benchmarks.site_simulation` gives the same shares. Two nodes per site, a median steal of 9% at 145 per core, and of 15% at 110; one seed:
 

@@ -47,14 +47,13 @@ class SheddingRound(ProbeRound):
         attempt = asyncio.create_task(probe.send_request(request))
         async with throttle_sites(self.injector, slowdown):
             slowdown.observed_phase = "load" if attempt.done() else slowdown.phase
-            has_failed = partial(self._has_health_status, site, HTTPStatus.SERVICE_UNAVAILABLE)
-            is_slow = await wait_until(has_failed, DETECTION_TIMEOUT_S)
+            is_slow = await wait_until(partial(self._is_slow, site), DETECTION_TIMEOUT_S)
             self.coverage[f"starved homes that {'became' if is_slow else 'were not'} slow"] += 1
             if is_slow:
                 await self._check_slow_entry(probe, site)
                 self._check_relayed_stream(await attempt, site)
             else:
-                detail = f"/health is not 503 after {DETECTION_TIMEOUT_S:g} s of starvation"
+                detail = f"not slow, with /health 503, after {DETECTION_TIMEOUT_S:g} s of starvation"
                 self.add_finding("not_shed", site, detail)
             await attempt
             await probe.run_turn(request)
@@ -101,6 +100,12 @@ class SheddingRound(ProbeRound):
         else:
             detail = f"/health is not 200 {RECOVERY_TIMEOUT_S:g} s after the slowdown ended"
             self.add_finding("stalled", site, detail)
+
+    async def _is_slow(self, site: str) -> bool:
+        """/health alone also fails on a degraded node, which sheds nothing."""
+        if not await self._has_health_status(site, HTTPStatus.SERVICE_UNAVAILABLE):
+            return False
+        return bool((await self.injector.cluster.get_status(site))["state"] == "slow")
 
     async def _has_health_status(self, site: str, expected: HTTPStatus) -> bool:
         urls = [node.url for node in self.injector.cluster.nodes if node.site == site]
