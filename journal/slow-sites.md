@@ -139,8 +139,16 @@ usage: 7 constants replace 14, and the event loop loses up to 17 wakeups a secon
 The share was always within 0.08 of its limit, and the mean is 34-50 times the neighbors'. Real nodes beside six test workers on two CPUs had ratios of 20-130 in each second.
 
 - **The mean cannot tell half from a tenth,** since longer stalls make up for fewer. So the two levels are ratios. The bare round trips of 86 virtual machines
-  put the worst at about 8 times the median, which is an estimate: the thread has not run there. From 4 a node only fails `/health`, and from 15 it sheds its work.
+  put the worst at about 8 times the median, which is an estimate: the thread has not run there. At first, a node failed `/health` from 4, and shed its work from 10.
 - A moving average was rejected on paper: when all nodes slow down at once, each would pass its limit before its neighbors' reports arrive, and a pause would need clipping.
   The median of nine seconds' ratios has neither problem.
 - Subtracting the run queue's delay leaves 0.1 ms on an unthrottled node at any load, but would hide starvation by other processes. It is not used.
 - The cluster test first failed twice for other reasons: a saturated node's refusal did not say "slow", and `/health` failed one second before the node was slow.
+
+### On virtual machines, the ratio must not shed
+
+**My estimate was wrong.** On 86 machines, 11 nodes with 30-43% steal beside quiet neighbors passed a ratio of 10, and became slow. They refused or aborted 5.5% of all turns, the run's
+largest loss, although their replies were mostly in time. I had derived the ratio from round trips, of a set whose median machine was noisy too.
+
+A ratio now only fails `/health`. A node sheds when its event loop is also 0.25 s late in most seconds. An idle node that is stopped for 9 ms of every 10 is thus only degraded,
+so the cluster test and the audit shed with stops of 450 ms in 500.

@@ -53,7 +53,7 @@ class SheddingRound(ProbeRound):
                 await self._check_slow_entry(probe, site)
                 self._check_relayed_stream(await attempt, site)
             else:
-                detail = f"not slow, with /health 503, after {DETECTION_TIMEOUT_S:g} s of starvation"
+                detail = f"the node is not slow after {DETECTION_TIMEOUT_S:g} s of starvation"
                 self.add_finding("not_shed", site, detail)
             await attempt
             await probe.run_turn(request)

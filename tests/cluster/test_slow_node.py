@@ -16,6 +16,8 @@ REQUEST = TurnRequest(message="Tell me about tides.", max_tokens=20, ignore_eos=
 SITE_FIELDS = {"expert_slots": 512, "max_experts_per_layer": 32}
 """Any three such sites hold the model, and no two do."""
 SLOW_MESSAGE = "node is slow"
+BACKLOG_DUTY_CYCLE_S = 0.05, 0.45
+"""A tenth of the time, like the default, but with stalls that no turn can tolerate."""
 
 
 @pytest.fixture
@@ -30,9 +32,9 @@ async def wait_for_slow_state(cluster, site):
             await asyncio.sleep(0.2)
 
 
-async def wait_until_healthy(node):
+async def wait_for_health(node, expected):
     async with asyncio.timeout(120):
-        while not await node.is_ready():
+        while await node.is_ready() != expected:
             await asyncio.sleep(0.2)
 
 
@@ -45,14 +47,17 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
     ):
         node = NodeClient(session, cluster.get_node(slow_site).url, cluster.api_key)
         assert (await slow_client.put_turn("d", 0, REQUEST)).home == slow_site
-        with throttle_processes([cluster.get_node(slow_site).pid]):
-            await wait_for_slow_state(cluster, slow_site)  # /health may fail earlier, as degraded.
+        pids = [cluster.get_node(slow_site).pid]
+        with throttle_processes(pids):
+            await wait_for_health(node, expected=False)
+        with throttle_processes(pids, *BACKLOG_DUTY_CYCLE_S):
+            await wait_for_slow_state(cluster, slow_site)
             assert not await node.is_ready()
             with pytest.raises(UnavailableError, match="is slow"):
                 await node.put_turn("d", 1, REQUEST)
             new_home = (await client.put_turn("d", 1, REQUEST)).home
             assert new_home != slow_site
-        await wait_until_healthy(node)
+        await wait_for_health(node, expected=True)
         assert (await slow_client.put_turn("d", 2, REQUEST)).home == new_home
         assert_equal_to_reference([await client.get_dialogue("d")])
     assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in other_sites)

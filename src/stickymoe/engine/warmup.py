@@ -32,7 +32,7 @@ from stickymoe.kv_cache.disk_jobs import BlockRun
 from stickymoe.model.registry import Model
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.poller import Poller, register_reader
-from stickymoe.transport.membership.starvation import sum_wakeup_delays_ns
+from stickymoe.transport.membership.starvation import measure_wakeup_delays_ns
 from stickymoe.transport.sessions.bulk_io import serve_bulk_exchanges
 
 MAX_LAYERS = 256
@@ -64,7 +64,7 @@ def prepare_engine(model: Model) -> PackedModel:
         attach_channel: (Exchange(), Channel()),
         detach_channel: (Exchange(), Channel()),
         register_reader: (Poller(), 0, 0),
-        sum_wakeup_delays_ns: (integers, 0),
+        measure_wakeup_delays_ns: (integers,),
     }
     for entry_point, arguments in entry_points.items():
         entry_point.compile(tuple(map(numba.typeof, arguments)))

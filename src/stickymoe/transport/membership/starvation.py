@@ -23,43 +23,51 @@ from stickymoe.transport.membership.service import Membership
 
 logger = logging.getLogger(__name__)
 
-DEGRADED_RATIO, SLOW_RATIO = 4.0, 15.0
-"""Of the node's mean wakeup delay to its median neighbor's."""
+DEGRADED_RATIO = 10.0
+"""Of the node's mean wakeup delay to its median neighbor's. By itself it refuses nothing."""
 MIN_WAKEUP_DELAY_S = 0.0025
 """A shorter mean delay is harmless, whatever the ratio."""
+MIN_BACKLOG_S = 0.25
+"""No turn meets the SLO on an event loop that is this late."""
 WINDOW_COUNT = 9
 
-_SLEEPS_PER_WINDOW, _MEAN_SLEEP_US = 20, 50_000
-_MIN_BACKLOG_S = 0.25
+_WINDOW_NS, _MEAN_SLEEP_US, _SLEEP_COUNT = 1_000_000_000, 50_000, 64
 
 
 class StarvationDetector:
-    """Judges the last `WINDOW_COUNT` windows, of which a pause spoils one. It has no I/O."""
+    """Judges by the majority of the last `WINDOW_COUNT` windows, of which a pause spoils one."""
 
     def __init__(self) -> None:
         self.is_degraded = self.is_slow = False
-        self._ratios = deque([0.0] * WINDOW_COUNT, WINDOW_COUNT)
+        self._starved_windows = deque[bool](maxlen=WINDOW_COUNT)
+        self._backlog_windows = deque[bool](maxlen=WINDOW_COUNT)
 
-    def record_window(self, delay_s: float, neighbor_delays_s: Collection[float]) -> None:
-        is_comparable = delay_s > MIN_WAKEUP_DELAY_S and len(neighbor_delays_s) > 1
-        self._ratios.append(
-            delay_s / max(statistics.median(neighbor_delays_s), 1e-6) if is_comparable else 0.0
+    def record_window(
+        self, delay_s: float, loop_delay_s: float, neighbor_delays_s: Collection[float]
+    ) -> None:
+        """`delay_s` is the mean wakeup delay. `loop_delay_s` includes the longest one."""
+        is_starved = len(neighbor_delays_s) > 1 and delay_s > max(
+            MIN_WAKEUP_DELAY_S, DEGRADED_RATIO * statistics.median(neighbor_delays_s)
         )
-        ratio = statistics.median(self._ratios)
-        self.is_degraded = ratio > DEGRADED_RATIO
-        self.is_slow = (max(self._ratios) if self.is_slow else ratio) > SLOW_RATIO
+        self._starved_windows.append(is_starved)
+        self._backlog_windows.append(is_starved and loop_delay_s > MIN_BACKLOG_S)
+        self.is_degraded = sum(self._starved_windows) > WINDOW_COUNT / 2
+        # Shedding ends the backlog, so only the end of the starvation shows a recovery.
+        has_backlog = sum(self._backlog_windows) > WINDOW_COUNT / 2
+        self.is_slow = self.is_degraded and (self.is_slow or has_backlog)
 
 
 @kernel
-def sum_wakeup_delays_ns(sleeps_us: Pointer[np.int64], count: int) -> int:
-    """Sleep `count` times. Another thread ends the call early by setting `sleeps_us` to zero."""
-    total_ns = 0
-    for index in range(count):
-        sleep_us = sleeps_us[index]
+def measure_wakeup_delays_ns(sleeps_us: Pointer[np.int64]) -> tuple[int, int]:
+    """Return one window's mean and maximum. Setting `sleeps_us` to zero ends it early."""
+    total_ns, max_ns, count, end_ns = 0, 0, 0, get_monotonic_ns() + _WINDOW_NS
+    while count == 0 or (count < _SLEEP_COUNT and get_monotonic_ns() < end_ns):
+        sleep_us = sleeps_us[count]
         due_ns = get_monotonic_ns() + 1000 * sleep_us
         usleep(sleep_us)
-        total_ns += max(get_monotonic_ns() - due_ns, 0)
-    return total_ns
+        delay_ns = max(get_monotonic_ns() - due_ns, 0)
+        total_ns, max_ns, count = total_ns + delay_ns, max(max_ns, delay_ns), count + 1
+    return total_ns // count, max_ns
 
 
 class StarvationMonitor:
@@ -68,9 +76,8 @@ class StarvationMonitor:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
         self._detector = StarvationDetector()
-        self._sleeps_us = np.random.default_rng().integers(
-            1, 2 * _MEAN_SLEEP_US, _SLEEPS_PER_WINDOW
-        )
+        self._rng = np.random.default_rng()
+        self._sleeps_us = self._rng.integers(1, 2 * _MEAN_SLEEP_US, _SLEEP_COUNT)
         self._is_closed = False
 
     async def start(self) -> None:
@@ -88,21 +95,31 @@ class StarvationMonitor:
         with contextlib.suppress(OSError):  # An inherited SCHED_BATCH would wait for the workers.
             os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
         while not self._is_closed:
-            total_ns = sum_wakeup_delays_ns(get_pointer(self._sleeps_us), _SLEEPS_PER_WINDOW)
-            delay_s = total_ns / 1e9 / _SLEEPS_PER_WINDOW
-            loop.call_soon_threadsafe(self._record_window, delay_s, time.monotonic())
+            self._rng.shuffle(self._sleeps_us)
+            mean_ns, max_ns = measure_wakeup_delays_ns(get_pointer(self._sleeps_us))
+            loop.call_soon_threadsafe(
+                self._record_window, mean_ns / 1e9, max_ns / 1e9, time.monotonic()
+            )
 
-    def _record_window(self, delay_s: float, end_s: float) -> None:
+    def _record_window(self, delay_s: float, max_delay_s: float, end_s: float) -> None:
         detector, membership = self._detector, self._membership
-        was_slow = detector.is_slow
-        detector.record_window(delay_s, membership.list_wakeup_delays_s())
+        was_slow, loop_delay_s = detector.is_slow, time.monotonic() - end_s
+        detector.record_window(
+            delay_s, max_delay_s + loop_delay_s, membership.list_wakeup_delays_s()
+        )
         membership.wakeup_delay_s = delay_s
         membership.is_degraded = detector.is_degraded
-        membership.timer_error_s = time.monotonic() - end_s
-        membership.is_saturated = detector.is_slow and membership.timer_error_s > _MIN_BACKLOG_S
+        membership.timer_error_s = loop_delay_s
+        membership.is_saturated = detector.is_slow and loop_delay_s > MIN_BACKLOG_S
         if detector.is_slow != was_slow:
             membership.set_slow(detector.is_slow)
             if was_slow:
                 logger.info("node is no longer slow")
             else:
-                logger.warning("node is slow", extra={"wakeup_delay_s": round(delay_s, 4)})
+                logger.warning(
+                    "node is slow",
+                    extra={
+                        "wakeup_delay_s": round(delay_s, 4),
+                        "loop_delay_s": round(loop_delay_s, 4),
+                    },
+                )
