@@ -15,11 +15,13 @@ import numpy as np
 
 from stickymoe.client import NodeClient, create_session
 from stickymoe.errors import BusyError
+from stickymoe.model.registry import load_model
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import RunningCluster, run_cluster
 from tests.support.configs import create_nearest_home_topology
 
-CONTEXT_TOKENS, CACHE_BYTES = 31_000, 1e9
+CONTEXT_TOKENS = 31_000
+CACHE_BYTES = CONTEXT_TOKENS * load_model("synthetic-large").config.kv_bytes_per_token
 
 
 async def run_timed_turn(client, dialogue_id, index, message, max_tokens):
