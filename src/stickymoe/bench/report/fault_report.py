@@ -28,6 +28,7 @@ class FaultReport(Struct):
     not_displaced_same_zone: TurnGroup
     unaffected: TurnGroup
     """The part of `not_displaced` that did not enter at the site either."""
+    unaffected_same_zone: TurnGroup
     after_return: TurnGroup
     """All turns that were due in the 60 s after the fault."""
     rebuilds_after_return: int
@@ -94,6 +95,9 @@ def build_fault_report(
         not_displaced=summarize_outage(others),
         not_displaced_same_zone=summarize_outage(same_zone),
         unaffected=summarize_outage([turn for turn in others if turn.entry_site != fault.site]),
+        unaffected_same_zone=summarize_outage(
+            [turn for turn in same_zone if turn.entry_site != fault.site]
+        ),
         after_return=summarize_turns(later_turns),
         rebuilds_after_return=sum(turn.is_rebuilt for turn in later_turns),
         other_failed_nodes=[

@@ -180,6 +180,7 @@ def _render_fault(fault: FaultReport) -> str:
         "Other dialogues": fault.not_displaced,
         "Other dialogues in the site's zone": fault.not_displaced_same_zone,
         "Other dialogues that entered elsewhere": fault.unaffected,
+        "Those of them in the site's zone": fault.unaffected_same_zone,
     }
     recovery = {
         "Next first token, p50/p95/p99 (ms)": format_percentiles(fault.recovery_ms),

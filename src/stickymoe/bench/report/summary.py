@@ -86,6 +86,7 @@ def format_fault(fault: FaultReport) -> str:
         "others": fault.not_displaced,
         "others in the zone": fault.not_displaced_same_zone,
         "others that entered elsewhere": fault.unaffected,
+        "those in the zone": fault.unaffected_same_zone,
     }
     fields = [
         f"{fault.action} {fault.site}: {fault.displaced_dialogues} dialogues displaced",

@@ -1,7 +1,5 @@
 """The node's end of `RUN_TURN`, for its own entries and for those of its peers."""
 
-from functools import partial
-
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
 from stickymoe.dialogues.entry.shedding import TurnShedder
@@ -11,6 +9,7 @@ from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
 from stickymoe.dialogues.relay.reply_backups import ReplyBackups
 from stickymoe.dialogues.relay.rpc import REJOIN_TIMEOUT_S, RUN_TURN
+from stickymoe.errors import UnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
 
@@ -32,12 +31,12 @@ class TurnServer:
         self._shedder = shedder
         self._finder = finder
         self._turn_log = turn_log
-        get_mirror = partial(balancer.get_mirror, home=transport.config.name)
-        self._backups = ReplyBackups(transport, get_mirror)
+        self._site = transport.config.address.site
+        self._backups = ReplyBackups(transport, balancer.is_available)
         transport.register_stream(RUN_TURN, self._serve_relayed_turn, REJOIN_TIMEOUT_S)
 
     async def serve_local_turn(self, call: TurnCall, sink: EventSink) -> TurnOutcome:
-        """Serve a turn that entered at this node, so that no other node has its tokens yet."""
+        """Serve a turn that entered at this site, so that no other site has its tokens yet."""
         token_ids = list(call.sent_token_ids)
 
         def record_event(event: TurnEvent) -> None:
@@ -49,7 +48,8 @@ class TurnServer:
             return await self._serve_turn(call, record_event)
 
     async def _serve_relayed_turn(self, _peer: str, call: TurnCall, sink: EventSink) -> TurnOutcome:
-        return await self._serve_turn(call, sink)
+        serve_turn = self.serve_local_turn if call.entry_site == self._site else self._serve_turn
+        return await serve_turn(call, sink)
 
     async def _serve_turn(self, call: TurnCall, sink: EventSink) -> TurnOutcome:
         def send_event(event: TurnEvent) -> None:
@@ -57,7 +57,6 @@ class TurnServer:
             if isinstance(event, Tokens) or self._balancer.report.has_expert_coverage:
                 sink(event)
 
-        call = self._backups.restore_tokens(call)
         if self._turn_log.is_fenced:  # It cannot gossip that: its successor has the same name.
             return Redirect(None)
         self._home_hints.record_entry_site(call.key, call.entry_site)
@@ -67,4 +66,10 @@ class TurnServer:
         async with self._shedder.guard_turn():
             if call.kept_token_count == 0 and call.excluded_nodes:  # They may have sent more.
                 call = await self._finder.add_sent_tokens(call)
-            return await self._mirror_switch.run_turn(call, sink)
+            restored_call = await self._backups.restore_tokens(call)
+            try:
+                return await self._mirror_switch.run_turn(restored_call, sink)
+            except UnavailableError:
+                if restored_call.sent_token_ids != call.sent_token_ids:
+                    self._backups.discard_tokens(call)
+                raise
