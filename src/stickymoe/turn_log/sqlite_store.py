@@ -158,14 +158,13 @@ class SqliteStore(MetadataTables):
         return msgspec.json.decode(encoded_keys, type=list[str]), first_id
 
     def _find_head(self, key: str) -> tuple[int | None, Head]:
-        if not self.key_hashes.may_contain(bucket := get_bucket(key), key):
-            return None, EMPTY_HEAD
+        bucket = get_bucket(key)
         row = self.connection.execute(
             "SELECT id, head, checksum FROM heads WHERE bucket = ? AND key = ?", (bucket, key)
         ).fetchone()
         if row:
             return row[0], decode_head(key, *row[1:])[1]
-        if key in self.read_bucket(bucket):
+        if self.key_hashes.may_contain(bucket, key) and key in self.read_bucket(bucket):
             raise CorruptLogError(f"the index of bucket={bucket} hides a key")
         return None, EMPTY_HEAD
 
