@@ -156,7 +156,7 @@ async def revert_members_between_copy_and_verification(cluster):
 @register_race("ignore_unfinished_commit", violation="needless refusal", replica_counts=BOTH)
 async def interrupt_commit_after_one_node(cluster):
     await cluster.save_turn_on(split_members(cluster)[1])
-    with cluster.hold_messages(messages.Commit, "b"):
+    with cluster.hold_messages(messages.Commit, cluster.nodes[1:]):
         await start_recovery(cluster).ended
     await recover_without_flags(cluster)
 
