@@ -9,12 +9,14 @@ import pytest
 from playwright.async_api import Error as PlaywrightError
 from playwright.async_api import async_playwright, expect
 
+from stickymoe.client import create_session
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.waiting import wait_until
 
 CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
 TIMEOUT_MS = 120_000
+PAGE_USER = "stickymoe-page"
 MARKUP = "<img src=x> <b>é歪🙂</b>"
 
 pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
@@ -57,6 +59,7 @@ async def page(cluster, ignored_arguments):
 async def sign_in(page, label, key):
     await page.get_by_label(label).fill(key)
     await click_button(page, "Sign in")
+    await page.wait_for_selector("#key-form[hidden], #key-error:not(:empty)", state="attached")
 
 
 async def send_message(page, message, max_tokens=16):
@@ -115,7 +118,7 @@ async def test_chat_shows_text_as_text_with_the_sites_that_served_it(cluster, pa
     dialogue_id = await page.locator("#dialogue-id").text_content()
     async with cluster.connect() as client:
         (turn,) = (await client.get_dialogue(dialogue_id)).turns
-        request = TurnRequest(message=MARKUP, max_tokens=16, seed=turn.seed)
+        request = TurnRequest(message=MARKUP, max_tokens=16, seed=turn.seed, user=PAGE_USER)
         event = await client.put_turn(dialogue_id, 0, request)
     assert len(event.expert_sites) >= 2  # No site holds a whole layer.
     for selector, expected in {
@@ -209,11 +212,12 @@ async def test_chat_keeps_the_message_after_a_refusal_or_a_conflict(cluster, pag
     await expect(page.locator(".message")).to_have_text(["other", "mine"])
 
 
-async def test_chat_retries_until_it_is_stopped_or_its_node_is_back(cluster, page):
+async def test_chat_retries_until_it_is_stopped_or_a_node_is_back(cluster, page):
     await sign_in(page, "API key", cluster.api_key)
+    await page.route("**/health", lambda route: route.abort())
     cluster.kill("edge-1")
     await send_message(page, "hello")
-    await expect(page.locator(".details")).to_contain_text("Retrying")
+    await expect(page.locator(".details")).to_have_text("Retrying: No node can be reached.")
     await click_button(page, "Stop")
     await expect(page.locator(".turn")).to_have_count(0)
     await click_button(page, "Send")
@@ -598,3 +602,100 @@ async def test_cluster_view_needs_the_admin_key_and_follows_a_site_loss(cluster,
     await expect(page.locator("#nodes .badge").last).to_have_text("unreachable")
     await cluster.restart("edge-3")
     await expect(page.locator("#nodes .badge")).to_have_text(["ready"] * 3)
+
+
+async def test_both_views_continue_at_another_node_when_theirs_is_killed(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await start_long_reply(page, "hello")
+    cluster.kill("edge-1")
+    try:
+        await expect(page.locator("#node-notice")).to_be_visible()
+        text = await page.locator(".reply").text_content()
+        await expect(page.locator(".reply")).to_have_text(re.compile(f"^{re.escape(text)}."))
+        await interrupt_turn(page, "Stop")
+        await page.unroute("**/turns/*")
+        await send_message(page, "again")
+        await expect(page.locator(".saved-on .badge")).to_have_count(2)
+        other_url = await page.locator("#node-link").get_attribute("href")
+        assert other_url in [f"{node.url}/" for node in cluster.nodes[1:]]
+        assert (await page.locator("#dialogue-link").get_attribute("href")).startswith(other_url)
+        await page.get_by_role("link", name="Cluster").click()
+        await sign_in(page, "Admin key", cluster.admin_key)
+        await expect(page.locator("#nodes .badge").first).to_have_text("unreachable")
+    finally:
+        await cluster.restart("edge-1")
+
+
+@pytest.mark.parametrize("headers", [{"Host": "chat.example"}, {"X-Forwarded-For": "192.0.2.1"}])
+async def test_a_proxied_page_names_no_node(cluster, headers):
+    url, other_url = cluster.nodes[0].url, cluster.nodes[1].url
+    async with create_session() as session:
+        for request_headers, is_named in ({}, True), (headers, False):
+            response = await session.get(f"{url}/page/fallback_origins.js", headers=request_headers)
+            assert (other_url in await response.text()) == is_named
+            assert (other_url in response.headers["Content-Security-Policy"]) == is_named
+        for origin, is_allowed in (other_url, True), ("http://127.0.0.1:1", False):
+            response = await session.get(f"{url}/health", headers={"Origin": origin})
+            assert ("Access-Control-Allow-Origin" in response.headers) == is_allowed
+
+
+async def test_a_dialogue_is_listed_reopened_linked_and_deleted(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, f"listed {MARKUP}")
+    await expect(page.locator(".usage")).to_be_visible()
+    dialogue_id = await page.locator("#dialogue-id").text_content()
+    await click_button(page, "New dialogue")
+    await expect(page.get_by_role("button", name="Delete")).to_be_hidden()
+    await page.get_by_text("Saved dialogues").click()
+    await page.get_by_role("link", name=f"listed {MARKUP}").click()
+    await expect(page.locator(".message")).to_have_text([f"listed {MARKUP}"])
+    await send_message(page, "second")
+    await expect(page.locator(".usage")).to_be_visible()
+
+    fragment = (await page.locator("#dialogue-link").get_attribute("href")).partition("#")[2]
+    await page.goto(f"{cluster.nodes[1].url}/#{fragment}")
+    await sign_in(page, "API key", cluster.api_key)
+    await expect(page.locator(".message")).to_have_text([f"listed {MARKUP}", "second"])
+    page.once("dialog", lambda dialog: dialog.dismiss())
+    await click_button(page, "Delete")
+    assert len(await list_saved_messages(cluster, page)) == 2
+    page.once("dialog", lambda dialog: dialog.accept())
+    await click_button(page, "Delete")
+    await expect(page.locator("#chat-notice")).to_have_text("The dialogue was deleted.")
+    await expect(page.locator(".message")).to_have_count(0)
+    await page.get_by_text("Saved dialogues").click()
+    await expect(page.locator("#dialogue-list-status")).not_to_have_text("Loading…")
+    await expect(page.locator(f'[href$="{dialogue_id}"]')).to_have_count(0)
+    await page.goto(f"{cluster.nodes[1].url}/#{fragment}")
+    await expect(page.locator("#chat-error")).to_contain_text("was deleted")
+
+
+async def test_no_key_signs_in_while_it_cannot_be_checked(page):
+    await page.route("**/v1/models", lambda route: route.abort())
+    await sign_in(page, "API key", "wrong")
+    await expect(page.locator("#key-error")).to_have_text("No node can be reached.")
+    await expect(page.get_by_label("Message")).to_be_hidden()
+
+
+async def test_a_message_that_is_sent_while_scrolled_up_is_shown(cluster, page):
+    await sign_in(page, "API key", cluster.api_key)
+    await send_message(page, "line\n" * 100, max_tokens=1)
+    await expect(page.locator(".usage")).to_be_visible()
+    await page.evaluate("scrollTo(0, 0)")
+    await send_message(page, "next", max_tokens=1)
+    await expect(page.locator(".usage").nth(1)).to_be_in_viewport()
+
+
+async def test_the_heat_map_is_read_by_keyboard_and_touch(cluster, page):
+    await page.get_by_role("link", name="Cluster").click()
+    await sign_in(page, "Admin key", cluster.admin_key)
+    await expect(page.locator("#nodes .badge")).to_have_count(3)
+    heat_map, detail = page.locator("#heat-map"), page.locator("#heat-detail")
+    for key in "ArrowDown", "ArrowDown", "ArrowRight", "ArrowLeft", "ArrowLeft":
+        await heat_map.press(key)
+    await expect(detail).to_contain_text("Layer 1, expert 0")
+    await expect(page.locator("#heat-marker")).to_be_visible()
+    box = await heat_map.bounding_box()
+    position = {"clientX": box["x"] + box["width"] - 2, "clientY": box["y"] + 2}
+    await heat_map.dispatch_event("pointerdown", position | {"pointerType": "touch"})
+    await expect(detail).to_contain_text("Layer 0, expert 63")

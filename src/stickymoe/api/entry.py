@@ -59,7 +59,7 @@ class Entry:
         self._key_reload_error: str | None = None
         self._key_reload_timer: asyncio.TimerHandle | None = None
         forwarding = ForwardingRoutes(dialogues.node, self.key_store, admin_routes)
-        routes = [*forwarding.list_routes(), *list_page_routes()]
+        routes = [*forwarding.list_routes(), *list_page_routes(transport.config)]
         self.server = HttpServer(transport.config, self.key_store, dialogues, routes)
         handlers.register(START_LISTENING, self.server.start)
         handlers.register(STOP_LISTENING, lambda _: self.server.close())

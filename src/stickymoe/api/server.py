@@ -52,7 +52,7 @@ class HttpServer:
         ]
         self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
         self._limiter = SlowNodeLimiter(dialogues.shedder.get_condition, key_store)
-        headers = ResponseHeaders(key_store)
+        headers = ResponseHeaders(config, key_store)
         middlewares: list[Middleware] = [
             convert_errors,
             headers.answer_preflight,

@@ -5,7 +5,9 @@ import re
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from stickymoe.api.http.node_origins import list_origins
 from stickymoe.config.api_keys import KeyStore
+from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.messages import TraceIds
 
 IS_REPLAY_KEY = web.RequestKey("is_replay", bool)
@@ -35,7 +37,8 @@ def _get_valid_header(request: web.Request, name: str) -> str | None:
 class ResponseHeaders:
     """CORS is not aiohttp-cors's, whose origins cannot change with the reloaded keys."""
 
-    def __init__(self, key_store: KeyStore) -> None:
+    def __init__(self, config: NodeConfig, key_store: KeyStore) -> None:
+        self._node_origins = {item for node in config.nodes for item in list_origins(config, node)}
         self._key_store = key_store
 
     @web.middleware
@@ -64,5 +67,7 @@ class ResponseHeaders:
 
     def _allows_origin(self, request: web.Request) -> bool:
         origins, origin = self._key_store.allowed_origins, request.headers.get("Origin")
+        if origin in self._node_origins:  # Another node's built-in page continues here.
+            return request.path.startswith(("/v1/", "/health", "/admin/cluster"))
         is_allowed = origin is not None and (origin in origins or "*" in origins)
         return is_allowed and request.path.startswith(("/v1/", "/health"))

@@ -1,6 +1,16 @@
-// Requests to the node that served the page.
+// Requests to the cluster, and their errors.
+
+import { replaceFailedNode, resolveUrl } from "./nodes.js";
 
 const SILENCE_TIMEOUT_S = 30;
+const ERROR_SUMMARIES = {
+  busy: "The cluster is busy.",
+  context_length_exceeded: "The dialogue is too long. Lower Max tokens, or start a new one.",
+  not_found: "This dialogue was deleted or has expired.",
+  request_too_large: "The message is too large.",
+  unauthorized: "The key was not accepted.",
+  unavailable: "The cluster cannot answer at the moment.",
+};
 
 export class ApiError extends Error {
   constructor({ code, message }, retryAfterS) {
@@ -8,6 +18,13 @@ export class ApiError extends Error {
     this.code = code;
     this.retryAfterS = Number(retryAfterS) || 1;
   }
+}
+
+/** Say what happened and what to do, before the server's technical cause. */
+export function describeError(error) {
+  if (error instanceof TypeError) return "No node can be reached."; // From `fetch` or its body.
+  const summary = ERROR_SUMMARIES[error.code];
+  return summary ? `${summary} Cause: ${error.message}` : error.message;
 }
 
 /** A failed connection is retryable too, because every request of the API is idempotent. */
@@ -25,7 +42,17 @@ export async function sendRequest(method, path, key, signal, body, extraHeaders 
   };
   // A history navigation would accept a stale response that an earlier release left in the cache.
   const options = { method, headers, signal, body: JSON.stringify(body), cache: "no-store" };
-  const response = await fetch(path, options).then(stopIfEmptied);
+  try {
+    return await fetchResponse(path, options);
+  } catch (error) {
+    const hasNodeFailed = error.name === "TypeError" || error.code === "unavailable";
+    if (!(hasNodeFailed && (await replaceFailedNode().then(stopIfEmptied)))) throw error;
+    return fetchResponse(path, options);
+  }
+}
+
+async function fetchResponse(path, options) {
+  const response = await fetch(resolveUrl(path), options).then(stopIfEmptied);
   if (response.ok) return response;
   const detail = await readErrorDetail(response).then(stopIfEmptied);
   throw new ApiError(detail, response.headers.get("Retry-After"));
@@ -44,7 +71,9 @@ export async function runWithSilenceTimeout(signal, operation) {
   try {
     return await operation(AbortSignal.any([signal, controller.signal]), restartTimer);
   } catch (cause) {
-    throw controller.signal.aborted ? error : cause;
+    if (!controller.signal.aborted) throw cause;
+    await replaceFailedNode();
+    throw error;
   } finally {
     clearTimeout(timerId);
   }

@@ -5,15 +5,18 @@
 // from the input if it was saved. Until then, sending it again conflicts instead of repeating it.
 
 import {
-  isRetryable, readJson, readTurnEvents, runWithSilenceTimeout, sendRequest, waitSeconds,
+  describeError, isRetryable, readJson, readTurnEvents, runWithSilenceTimeout, sendRequest,
+  waitSeconds,
 } from "./api.js";
+import { getDialogueLink, getEndUser, resetDialogueList } from "./dialogue_list.js";
 import { getElement } from "./dom.js";
 import {
   confirmMessage, discardWithheldDraft, releaseDraft, removeSavedMessage, restoreMessage,
   takeMessage, withholdDraft,
 } from "./draft.js";
+import { resolveUrl } from "./nodes.js";
 import {
-  appendTurn, createDetails, showFinishReason, showSavedTurns, updateAndScroll,
+  appendTurn, createDetails, scrollToEnd, showFinishReason, showSavedTurns, updateAndScroll,
 } from "./transcript.js";
 
 const UNSAVED_STATUS = "Not saved yet";
@@ -23,15 +26,28 @@ let dialogue = JSON.parse(sessionStorage.getItem("dialogue"));
 let isHistoryLoaded = false;
 let requestController = new AbortController();
 
-const getDialoguePath = () => `v1/dialogues/${dialogue.id}`;
+const getDialoguePath = () => `v1/dialogues/${encodeURIComponent(dialogue.id)}`;
 const focusInput = () => getElement("message").focus({ preventScroll: true });
 
-export function openChat(newSession) {
+export function openChat(newSession, linkedId) {
   const hasSameKey = session?.key === newSession.key;
   session = newSession;
+  resetDialogueList(session.key);
+  if (linkedId && linkedId !== dialogue?.id) {
+    return replaceDialogue((signal) => openSavedDialogue(linkedId, signal));
+  }
   if (hasSameKey && isHistoryLoaded) return; // A turn continues while the other view is shown.
-  if (!dialogue) checkKey(); // A new dialogue sends no other request until its first turn.
-  runExclusively(dialogue ? loadHistory : startDialogue);
+  if (dialogue) runExclusively(loadHistory);
+  else replaceDialogue(startDialogue);
+}
+
+function replaceDialogue(operation) {
+  if (!dialogue || dialogue.wasKeyRejected) {
+    updateDialogue({ tenantDigest: null }); // It is unknown, or still the rejected key's.
+    checkKey();
+  }
+  resetDialogueList();
+  runExclusively(operation);
 }
 
 async function checkKey() {
@@ -44,7 +60,7 @@ async function checkKey() {
   }
 }
 
-async function fetchTenantDigest(key, signal) {
+export async function fetchTenantDigest(key, signal) {
   return (await sendRequest("GET", "v1/models", key, signal)).headers.get("X-Tenant-Digest");
 }
 
@@ -52,6 +68,7 @@ async function fetchTenantDigest(key, signal) {
 function rejectKey(error) {
   isHistoryLoaded = false;
   showSavedTurns([]);
+  resetDialogueList(null);
   withholdDraft();
   updateDialogue({ wasKeyRejected: true });
   session.rejectKey(error);
@@ -67,13 +84,20 @@ async function runExclusively(operation) {
     await operation(controller.signal);
   } catch (error) {
     if (error.code === "unauthorized") rejectKey(error);
-    else if (!controller.signal.aborted) getElement("chat-error").textContent = error.message;
+    else if (!controller.signal.aborted) showError(error);
   }
   if (controller === requestController) showState({ isBusy: false });
 }
 
+function showError(error) {
+  getElement("chat-error").textContent = describeError(error);
+}
+
 function showState({ isBusy }) {
+  const isSaved = isHistoryLoaded && dialogue.turnCount > 0;
   getElement("dialogue-id").textContent = dialogue.id;
+  getElement("dialogue-link").href = resolveUrl(getDialogueLink(dialogue.id));
+  getElement("dialogue-link").hidden = getElement("delete-dialogue").hidden = !isSaved;
   getElement("chat-placeholder").hidden = !isHistoryLoaded;
   getElement("history-loading").hidden = isHistoryLoaded || !isBusy;
   getElement("history-failure").hidden = isHistoryLoaded || isBusy;
@@ -94,6 +118,23 @@ function startDialogue() {
   discardWithheldDraft();
   isHistoryLoaded = true;
   showSavedTurns([]);
+}
+
+function openSavedDialogue(id, signal) {
+  updateDialogue({ id, turnCount: 1, unconfirmedSeeds: [], wasKeyRejected: false });
+  discardWithheldDraft();
+  showSavedTurns([]);
+  return loadHistory(signal);
+}
+
+async function deleteDialogue(signal) {
+  showState({ isBusy: true });
+  await runWithSilenceTimeout(signal, (requestSignal) =>
+    sendRequest("DELETE", getDialoguePath(), session.key, requestSignal),
+  );
+  signal.throwIfAborted();
+  startDialogue();
+  getElement("chat-notice").textContent = "The dialogue was deleted.";
 }
 
 async function loadHistory(signal) {
@@ -139,10 +180,13 @@ async function sendMessage(signal) {
     max_tokens: getElement("max-tokens").valueAsNumber || undefined,
     seed: crypto.getRandomValues(new Uint32Array(1))[0],
     resumable: true,
+    user: dialogue.turnCount ? undefined : getEndUser(session.key), // A linked one keeps its owner.
   };
   updateDialogue({ unconfirmedSeeds: [...(dialogue.unconfirmedSeeds ?? []), request.seed] });
   const turn = appendTurn(request.message, "", UNSAVED_STATUS);
   turn.root.ariaBusy = "true";
+  resetDialogueList();
+  scrollToEnd();
   try {
     await runTurnWithRetries(request, turn, signal);
     turn.root.ariaBusy = "false";
@@ -186,7 +230,7 @@ async function runTurnWithRetries(request, turn, signal) {
       return updateAndScroll(() => turn.details.replaceChildren(...createDetails(event, ttftS)));
     } catch (error) {
       if (signal.aborted || !isRetryable(error)) throw error;
-      turn.details.textContent = `Retrying: ${error.message}`;
+      turn.details.textContent = `Retrying: ${describeError(error)}`;
       await waitSeconds(error.retryAfterS ?? 1, signal);
     }
   }
@@ -205,11 +249,8 @@ getElement("stop").addEventListener("click", (event) => {
   requestController.abort();
   if (event.detail) focusInput(); // After a keyboard click, a second Enter would send the draft.
 });
-getElement("new-dialogue").addEventListener("click", () => {
-  if (dialogue.wasKeyRejected) {
-    updateDialogue({ tenantDigest: null }); // It is still the rejected key's.
-    checkKey();
-  }
-  runExclusively(startDialogue);
+getElement("new-dialogue").addEventListener("click", () => replaceDialogue(startDialogue));
+getElement("delete-dialogue").addEventListener("click", () => {
+  if (confirm("Delete this dialogue from every site?")) replaceDialogue(deleteDialogue);
 });
 getElement("load-history").addEventListener("click", () => runExclusively(loadHistory));

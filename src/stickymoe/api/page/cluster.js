@@ -1,10 +1,11 @@
 // The cluster view. It polls `/admin/cluster`, and derives rates from successive responses.
 
-import { sendRequest, waitSeconds } from "./api.js";
+import { describeError, sendRequest, waitSeconds } from "./api.js";
 import {
   createElement, formatCount, formatDuration, formatPercent, getElement, sumValues,
 } from "./dom.js";
 import { showHeatMap } from "./heat_map.js";
+import { replaceFailedNode } from "./nodes.js";
 
 const POLL_INTERVAL_S = 2;
 const POLL_TIMEOUT_MS = 10_000;
@@ -25,7 +26,8 @@ export async function openCluster({ key, rejectKey, signal }) {
     } catch (error) {
       if (signal.aborted) return;
       if (error.code === "unauthorized") return rejectKey(error);
-      showStaleness(error.message);
+      showStaleness(describeError(error));
+      if (error.name === "TimeoutError") await replaceFailedNode();
     } finally {
       clearTimeout(timerId);
     }

@@ -2,9 +2,11 @@
 
 import { formatCount, formatPercent, getElement, sumValues } from "./dom.js";
 
+const ARROW_STEPS = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] };
+
 const canvas = getElement("heat-map");
 let values = null;
-let pointerPosition = null;
+let selectedCell = null;
 
 /** The square root keeps rarely called experts distinguishable beside the hottest ones. */
 function getColor(fraction) {
@@ -24,7 +26,7 @@ export function showHeatMap(earlier, latest) {
   getElement("heat-caption").textContent = `${formatCount(sumValues(calls.flat()))} calls ${period}`;
   values = { calls, replicas: latest.replica_counts };
   drawHeatMap();
-  if (pointerPosition) describeCell(pointerPosition);
+  if (selectedCell) selectCell(...selectedCell);
 }
 
 function drawHeatMap() {
@@ -42,12 +44,27 @@ function drawHeatMap() {
   getElement("heat-max").textContent = formatCount(maxValue);
 }
 
-function describeCell({ offsetX, offsetY }) {
-  pointerPosition = { offsetX, offsetY };
+function selectPointedCell({ offsetX, offsetY }) {
   const layer = Math.floor((offsetY / canvas.clientHeight) * canvas.height);
-  const expert = Math.floor((offsetX / canvas.clientWidth) * canvas.width);
+  selectCell(layer, Math.floor((offsetX / canvas.clientWidth) * canvas.width));
+}
+
+function selectAdjacentCell(event) {
+  const steps = ARROW_STEPS[event.key];
+  if (!steps) return;
+  event.preventDefault();
+  selectCell(...(selectedCell?.map((index, axis) => index + steps[axis]) ?? [0, 0]));
+}
+
+function selectCell(layer, expert) {
   const callCount = values?.calls[layer]?.[expert];
   if (callCount === undefined) return;
+  selectedCell = [layer, expert];
+  const [width, height] = [100 / canvas.width, 100 / canvas.height];
+  getElement("heat-marker").hidden = false;
+  Object.assign(getElement("heat-marker").style, {
+    left: `${expert * width}%`, top: `${layer * height}%`, width: `${width}%`, height: `${height}%`,
+  });
   const share = formatPercent(callCount / sumValues(values.calls[layer]));
   getElement("heat-detail").textContent =
     `Layer ${layer}, expert ${expert}: ${formatCount(callCount)} calls (${share} of the layer), ` +
@@ -57,4 +74,9 @@ function describeCell({ offsetX, offsetY }) {
 const legendColors = Array.from({ length: 21 }, (_, step) => getColor(step / 20));
 document.querySelector(".gradient").style.background = `linear-gradient(90deg, ${legendColors})`;
 getElement("heat-mode").addEventListener("change", drawHeatMap);
-canvas.addEventListener("pointermove", describeCell);
+canvas.addEventListener("pointermove", selectPointedCell);
+canvas.addEventListener("pointerdown", selectPointedCell);
+canvas.addEventListener("keydown", selectAdjacentCell);
+// The counts change every few seconds, which only a user of the map wants to hear.
+canvas.addEventListener("focus", () => (getElement("heat-detail").ariaLive = "polite"));
+canvas.addEventListener("blur", () => (getElement("heat-detail").ariaLive = "off"));

@@ -1,18 +1,26 @@
 // Switches between the views, and asks for the key that the selected view needs.
 
-import { openChat } from "./chat.js";
+import { describeError } from "./api.js";
+import { fetchTenantDigest, openChat } from "./chat.js";
 import { openCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
 import { clearDraft, hasUnsavedText } from "./draft.js";
 
 const VIEWS = [
-  { name: "chat", keyField: "api_key", keyLabel: "API key", open: openChat },
+  {
+    name: "chat", keyField: "api_key", keyLabel: "API key", open: openChat,
+    checkKey: fetchTenantDigest, // Text must not be typed under a key that may prove to be wrong.
+  },
   { name: "cluster", keyField: "admin_key", keyLabel: "Admin key", open: openCluster },
 ];
 
 let viewController = new AbortController();
 
-const getSelectedView = () => VIEWS.find((view) => location.hash === `#${view.name}`) ?? VIEWS[0];
+const KEY_CHECK_TIMEOUT_MS = 10_000;
+
+/** The fragment is `#VIEW`, or `#chat/DIALOGUE_ID` in a link to a dialogue. */
+const parseFragment = () => location.hash.slice(1).split("/");
+const getSelectedView = () => VIEWS.find((view) => view.name === parseFragment()[0]) ?? VIEWS[0];
 
 function showView(keyError = "") {
   viewController.abort();
@@ -31,14 +39,24 @@ function showView(keyError = "") {
   if (!key) return getElement("key-input").focus();
   const rejectKey = (error) => {
     sessionStorage.removeItem(selected.keyField);
-    showView(error.message);
+    showView(describeError(error));
   };
-  selected.open({ key, rejectKey, signal: viewController.signal });
+  const [, linkedId] = parseFragment();
+  if (linkedId) history.replaceState(null, "", `#${selected.name}`); // A reload must not follow it.
+  selected.open({ key, rejectKey, signal: viewController.signal }, linkedId);
 }
 
-getElement("key-form").addEventListener("submit", (event) => {
+getElement("key-form").addEventListener("submit", async (event) => {
   event.preventDefault();
-  sessionStorage.setItem(getSelectedView().keyField, getElement("key-input").value.trim());
+  const [view, key] = [getSelectedView(), getElement("key-input").value.trim()];
+  getElement("key-error").textContent = "";
+  try {
+    await view.checkKey?.(key, AbortSignal.timeout(KEY_CHECK_TIMEOUT_MS));
+  } catch (error) {
+    getElement("key-error").textContent = describeError(error);
+    return;
+  }
+  sessionStorage.setItem(view.keyField, key);
   event.target.reset();
   showView();
 });

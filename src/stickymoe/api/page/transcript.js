@@ -30,7 +30,11 @@ export function updateAndScroll(update) {
   const page = document.documentElement;
   const isAtEnd = page.scrollHeight - page.scrollTop - page.clientHeight < 80;
   update();
-  if (isAtEnd) page.scrollTop = page.scrollHeight;
+  if (isAtEnd) scrollToEnd();
+}
+
+export function scrollToEnd() {
+  document.documentElement.scrollTop = document.documentElement.scrollHeight;
 }
 
 export function createDetails(event, ttftS) {
