@@ -118,3 +118,10 @@ Repeating the first run showed that it was the machines. One window per variant 
 5. **7,500 liveness changes per run** were logged by the 86 nodes together, starts included. Not traced.
 
 `patches/control-rig.patch` turns 1cf85eb into the control of these runs.
+
+## Third set: the question
+
+Clients are now served by entry processes, copies and spill writes run without the GIL, and the log and the transport send fewer frames. Does the control
+loop still saturate at 145 per core among 85 peers, and what is the highest load that is 95% good? One machine has neither the peers nor the real path.
+The cluster is again 43 sites of two nodes, with 7a02cf0 as the control. Generators that lose much of their time understate every build, so the quietest
+are used; the servers are unselected.
