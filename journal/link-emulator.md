@@ -56,7 +56,28 @@ for two round trips; bulk methods therefore have their own connection. These are
 
 The tail was page faults on the event loop, not queueing on the link; see `kv-spill.md`.
 
-## Limit
+## One queue for a site's nodes
 
-The nodes of a site split a link's bandwidth statically. Lending an idle node's share would need state
-shared between machines. The total is never exceeded, but a lone sender gets less than a real link.
+The contract's link is one queue for a site's nodes. At first each node had a fixed share: a frame was serialized at the full rate, but then occupied the
+share for `node_count` times as long. That multiplies the wait in the queue by `node_count`. On [43 sites](43-sites.md), at 145 per core, the link's queue,
+serialization, jitter and loss were 29 ms of a pass, with only two nodes per site.
+
+A true shared queue needs state shared between machines, at a round trip per frame. Instead each node fills its own copy of the queue with imaginary frames:
+each of its frames causes as much work from every sibling, which arrives at random over about 50 ms. **This is a more faithful model, and no gain of the product.**
+Mean / p99 delay in ms at 1 Gbit/s, for 200,000 Poisson arrivals of log-normal sizes with a median of 15 KB:
+
+| Nodes | Utilization | One shared queue | Fixed shares | **Imaginary frames** |
+| --- | --- | --- | --- | --- |
+| 2 | 0.3 | 0.23 / 1.1 | 0.30 / 1.9 | 0.23 / 1.1 |
+| 2 | 0.6 | 0.40 / 2.0 | 0.64 / 3.8 | 0.41 / 1.9 |
+| 2 | 0.8 | 0.80 / 3.9 | 1.45 / 7.7 | 0.85 / 4.4 |
+| 4 | 0.3 | 0.23 / 1.1 | 0.43 / 3.5 | 0.23 / 1.1 |
+| 4 | 0.6 | 0.40 / 2.0 | 1.11 / 7.3 | 0.42 / 2.2 |
+| 4 | 0.8 | 0.80 / 3.9 | 2.66 / 15.0 | 1.01 / 7.3 |
+
+I expected it within 35% everywhere. Near saturation its tail is nearly twice as long, probably because the imaginary frames follow the node's own bursts.
+
+## Limits
+
+Over more than about 0.1 s a node gets only its share, so a lone sender gets less than on a real link. A quiet node does not see a busy sibling's frames.
+Nodes that all start a burst at the same moment each see a free link for that time, and together exceed its bandwidth.

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from stickymoe.transport.emulation.link_emulator import schedule_frame
+from stickymoe.transport.emulation.link_emulator import SIBLING_DELAY_NS, schedule_frame
 from stickymoe.transport.emulation.site_link import create_link_state
 from stickymoe.transport.emulation.timer import PreciseTimer
 from stickymoe.transport.rpc.clock import ClockOffset
@@ -55,12 +55,36 @@ def test_delayed_frame_holds_back_only_its_own_connection():
     assert schedule_frame(link, 0, 0, 0) == 2 * MS
 
 
-@pytest.mark.parametrize("node_count", [1, 4])
-def test_threads_and_nodes_share_the_bandwidth(node_count):
-    link = create_link(node_count=node_count, rtt_ms=0, bandwidth_mbps=100)
+def test_threads_share_the_bandwidth():
+    link = create_link(rtt_ms=0, bandwidth_mbps=100)
     with ThreadPoolExecutor(4) as executor:
         deliveries = sorted(executor.map(lambda _: schedule_frame(link, 0, 1250, 0), range(5000)))
-    assert deliveries == [100_000 * (1 + index * node_count) for index in range(5000)]
+    assert deliveries == [100_000 * (1 + index) for index in range(5000)]
+
+
+def test_a_long_burst_gets_only_the_nodes_share():
+    link = create_link(node_count=4, rtt_ms=0, bandwidth_mbps=100)
+    deliveries = [schedule_frame(link, 0, 1250, 0) for _ in range(20_000)]
+    assert deliveries[0] == 100_000
+    assert deliveries[-1] - deliveries[9999] == pytest.approx(10_000 * 100_000 * 4, rel=0.01)
+    assert deliveries[-1] > 20_000 * 100_000 * 4 - 8 * SIBLING_DELAY_NS
+
+
+@pytest.mark.parametrize("node_count", [2, 4])
+@pytest.mark.parametrize(("utilization", "max_ratio"), [(0.3, 1.1), (0.6, 1.2), (0.8, 2)])
+def test_delays_match_those_of_one_shared_queue(node_count, utilization, max_ratio):
+    """Near saturation they are longer, since imaginary frames follow the node's own."""
+    rng, frame_count = np.random.default_rng(1), 60_000
+    sizes = rng.lognormal(np.log(15_000), 0.8, frame_count).astype(int)
+    times_ns = np.cumsum(rng.exponential(8 * sizes.mean() / utilization, frame_count)).astype(int)
+    senders = rng.integers(node_count, size=frame_count)
+    shared_link = create_link(rtt_ms=0)
+    links = [create_link(node_count=node_count, rtt_ms=0) for _ in range(node_count)]
+    frames = list(zip(senders.tolist(), times_ns.tolist(), sizes.tolist(), strict=True))
+    expected = [schedule_frame(shared_link, now, size, 0) - now for _, now, size in frames]
+    delays = [schedule_frame(links[sender], now, size, 0) - now for sender, now, size in frames]
+    for summarize in np.mean, lambda values: np.percentile(values, 99):
+        assert 0.95 < summarize(delays) / summarize(expected) < max_ratio
 
 
 async def test_timer_fires_in_order_and_never_early():

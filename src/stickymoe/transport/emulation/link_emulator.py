@@ -13,13 +13,16 @@ from stickymoe.native.pointer import Pointer
 from stickymoe.native.struct import Struct
 
 PACKET_BYTES = 1500
+SIBLING_DELAY_NS = 50_000_000
+"""The mean time from a frame to the imaginary frames that it causes. Far above a queue's wait."""
 
 
 class LinkState(Struct):
     """The direction from this node to one remote site.
 
-    Each of the local site's `sender_count` nodes gets an equal share of the bandwidth: a frame
-    is serialized at the full rate, but occupies this node's share `sender_count` times as long.
+    The local site's `sender_count` nodes share one queue, but cannot see each other's frames. So
+    each node fills its own copy of the queue with imaginary frames, as if every sibling sent as
+    much as it does, at independent times (journal/link-emulator.md).
     """
 
     is_emulated: bool
@@ -30,6 +33,12 @@ class LinkState(Struct):
     sender_count: int
     loss_probability: float
     busy_until_ns: int
+    sibling_time_ns: int
+    """The time up to which imaginary frames have been queued."""
+    sibling_work_ns: float
+    """The serialization time of the imaginary frames that have yet to arrive."""
+    sibling_frame_ns: float
+    """That of one of them: the mean weighted by size, which gives the same mean wait."""
     pending_prefill_ns: int
     """The transfer time of this node's unanswered prefill requests: see `experts.congestion`."""
     random_state: np.uint64
@@ -44,6 +53,30 @@ def _draw_uniform(link: LinkState) -> float:
     return float(state >> np.uint64(11)) / 2.0**53
 
 
+@inline_kernel
+def _queue_sibling_frames(link: LinkState, end_ns: int) -> None:
+    """Queue the imaginary frames that arrive before `end_ns`."""
+    time_ns = link.sibling_time_ns
+    while link.sibling_work_ns >= 1:
+        frame_ns = min(link.sibling_frame_ns, link.sibling_work_ns)
+        mean_interval_ns = SIBLING_DELAY_NS * frame_ns / link.sibling_work_ns
+        time_ns -= int(mean_interval_ns * np.log(1 - _draw_uniform(link)))
+        if time_ns >= end_ns:
+            break
+        link.busy_until_ns = max(link.busy_until_ns, time_ns) + int(frame_ns)
+        link.sibling_work_ns -= frame_ns
+    link.sibling_time_ns = max(link.sibling_time_ns, end_ns)
+
+
+@inline_kernel
+def _add_sibling_work(link: LinkState, serialization_ns: int) -> None:
+    work_ns = serialization_ns * (link.sender_count - 1)
+    if work_ns:
+        link.sibling_work_ns += work_ns
+        weight = work_ns / link.sibling_work_ns
+        link.sibling_frame_ns += weight * (serialization_ns - link.sibling_frame_ns)
+
+
 @kernel
 def schedule_frame(link: LinkState, now_ns: int, byte_count: int, previous_delivery_ns: int) -> int:
     """Return the delivery time of a frame on the sender's clock, or 0 without emulation.
@@ -56,8 +89,11 @@ def schedule_frame(link: LinkState, now_ns: int, byte_count: int, previous_deliv
     serialization_ns = int(np.ceil(byte_count * link.ns_per_byte))
     packet_count = (byte_count + PACKET_BYTES - 1) // PACKET_BYTES
     acquire_lock(link.lock)
+    # A long backlog also admits later imaginary frames, so that no burst gets the whole link.
+    _queue_sibling_frames(link, max(now_ns, link.busy_until_ns - SIBLING_DELAY_NS))
     start_ns = max(now_ns, link.busy_until_ns)
-    link.busy_until_ns = start_ns + serialization_ns * link.sender_count
+    link.busy_until_ns = start_ns + serialization_ns
+    _add_sibling_work(link, serialization_ns)
     delay_ns = (link.rtt_ns + 1) // 2 + int(_draw_uniform(link) * link.jitter_ns)
     if _draw_uniform(link) >= (1.0 - link.loss_probability) ** packet_count:
         delay_ns += 2 * link.rtt_ns
