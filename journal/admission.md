@@ -69,3 +69,27 @@ With one limit for all turns, good turns in the surge fall from 26 to 17 a secon
 With 600 clients without think time on seven nodes that shared two CPUs, the event loops were the bottleneck, and no pass was slow. So
 a mean delay of 100 ms also counts as saturation, and the turn log's timeout allows for it. Most 503s had [another cause](bugs/late-index-writer.md).
 4,000 first turns at once on six nodes that shared two CPUs got 2,007 replies and 1,993 `busy`, though only after 27 s at the median.
+
+## Machines that stall
+
+On 43 sites at 145 per core, 0.1% of the turns were good and 8% refused: the workers were 55% busy, so no node counted as saturated.
+Queueing had risen all the same, from 11% of a pass to 19%, for 7% more tokens. Good turns by a site's time per token, at no more than 2.3 tokens per pass, in a later run:
+
+| ms per token | 66 | 84 | 97 | 102 | 107 | 118 | 127 | 157 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Queues, ms of a pass | 10 | 16 | 23 | 28 | 31 | 40 | 49 | 81 |
+| Good, % | 95 | 87 | 82 | 72 | 60 | 37 | 23 | 5 |
+
+So a node also counts as busy once a tenth of its passes is spent in queues, at home and at peers. A slow network has no such queues, and still refuses nothing.
+
+**First version: 100 ms at any utilization.** Six one-core nodes, three alternating runs of 20 s each. Good turns per window:
+
+| Stalls, dialogues per core | Before | First version | Refused, % |
+| --- | --- | --- | --- |
+| 1.3 times the usual, 60 | 31, 15, 20 | **13, 6, 14** | 40-46 |
+| The same, 100 | 0, 9, 1 | 20, 12, 22 | 49-60 |
+| The same, 170 | 3, 3, 2 | 18, 21, 28 | 58-62 |
+| None, 220 | 108, 42, 68 | 88, 86, 104 | 43-52 |
+
+It kept the good turns of an overload, but lost some at 60, where stalls alone make a pass nearly that slow. Stalls count as queueing too. Hence two corrections: the limit
+rises from 95 ms at 80% utilization to 110 ms at 50%, and queueing counts only up to twice the cost of the node's own turns.

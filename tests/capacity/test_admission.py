@@ -74,12 +74,24 @@ def create_loaded_node(sample, **fields):
         (Sample(pass_s=0.5, worker_utilization=0.6), False),
         (Sample(pass_s=0.18, tokens_per_pass=2, worker_utilization=1.0), False),
         (SATURATED, True),
+        (Sample(pass_s=0.38, tokens_per_pass=2.2, queue_s=0.07, worker_utilization=0.5), True),
+        (Sample(pass_s=0.38, tokens_per_pass=2.2, queue_s=0.02, worker_utilization=0.5), False),
+        (Sample(pass_s=0.23, tokens_per_pass=2.2, queue_s=0.07, worker_utilization=0.5), False),
+        (Sample(pass_s=0.23, tokens_per_pass=2.2, queue_s=0.07, worker_utilization=0.7), True),
         (Sample(event_loop_delay_s=0.3), True),
         (Sample(pass_s=0.2, event_loop_utilization=0.9), True),
     ],
 )
 def test_only_a_node_that_is_both_slow_and_busy_refuses(sample, is_refused):
     assert isinstance(create_loaded_node(sample).request(), Refused) == is_refused
+
+
+def test_a_stalled_node_with_few_turns_admits():
+    node = Node()
+    for _ in range(10):
+        node.admit()
+    node.advance_time(40, Sample(pass_s=0.3, queue_s=0.1, worker_utilization=0.4))
+    assert node.request() == Admitted()
 
 
 def test_a_node_without_turns_admits_whatever_it_measures():

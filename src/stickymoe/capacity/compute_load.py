@@ -4,8 +4,11 @@ from stickymoe.capacity.interface import SMOOTHING, Sample
 
 _MAX_TOKEN_GAP_S = 0.095
 """A busy node gains no throughput from slower tokens, and its streams get slow gaps."""
+_EXTRA_GAP_WHEN_IDLE_S = 0.05
+"""Raises that limit per unit of spare utilization, because such a node gains less by refusing."""
 _SATURATED_UTILIZATION = 0.8
-"""Below this, a node's own turns are not the main cause of its slow tokens."""
+_SATURATED_QUEUE_FRACTION = 0.1
+"""Below both, the network causes the slow passes, and fewer turns would not shorten them."""
 _MAX_EVENT_LOOP_DELAY_S = 0.1
 """A first token waits for several iterations, so with this mean delay no turn meets the SLO."""
 _LONG_SMOOTHING = 1 / 16
@@ -15,11 +18,12 @@ _LONG_SMOOTHING = 1 / 16
 class ComputeLoad:
     """The load passes 1 once a node is both slow and busy, or its event loop runs late.
 
+    Stalled machines work in bursts, so their passes queue at half utilization. That counts as busy.
     A cost is the time that turns add to a decode pass.
     """
 
     def __init__(self) -> None:
-        self._pass_s = self._utilization = self._event_loop_delay_s = 0.0
+        self._pass_s = self._queue_s = self._utilization = self._event_loop_delay_s = 0.0
         self._sample_cost_s = self._mean_cost_s = 0.0
         self._tokens_per_pass = 1.0
 
@@ -27,6 +31,7 @@ class ComputeLoad:
         self._sample_cost_s += SMOOTHING * (cost_s - self._sample_cost_s)  # Lags as `sample`.
         self._mean_cost_s += _LONG_SMOOTHING * (self._sample_cost_s - self._mean_cost_s)
         self._pass_s += _LONG_SMOOTHING * (sample.pass_s - self._pass_s)
+        self._queue_s += _LONG_SMOOTHING * (sample.queue_s - self._queue_s)
         self._utilization += _LONG_SMOOTHING * (sample.utilization - self._utilization)
         delay_s = min(sample.event_loop_delay_s, 2 * _MAX_EVENT_LOOP_DELAY_S)  # It may be a pause.
         self._event_loop_delay_s += _LONG_SMOOTHING * (delay_s - self._event_loop_delay_s)
@@ -35,9 +40,19 @@ class ComputeLoad:
     def forecast_load(self, cost_s: float) -> float:
         """Measurements lag admissions, so correct them by the cost that they have not seen."""
         extra_s = cost_s - self._mean_cost_s
-        token_gap_s = (self._pass_s + extra_s) / self._tokens_per_pass
-        utilization = self._utilization + extra_s / max(self._pass_s, _MAX_TOKEN_GAP_S)
+        pass_s = max(self._pass_s, _MAX_TOKEN_GAP_S)
+        utilization = self._utilization + extra_s / pass_s
+        # Queueing grows with the square of the cost, but at most triples after an idle period.
+        extra_queue_s = 2 * self._queue_s * extra_s / max(cost_s, self._mean_cost_s)
+        token_gap_s = (self._pass_s + extra_s + extra_queue_s) / self._tokens_per_pass
+        # Far more queueing than the node's own turns cost is caused by stalls, or by other nodes.
+        queue_s = min(self._queue_s + extra_queue_s, 2 * cost_s)
+        busy_ratio = max(
+            utilization / _SATURATED_UTILIZATION, queue_s / pass_s / _SATURATED_QUEUE_FRACTION
+        )
+        spare_utilization = max(_SATURATED_UTILIZATION - utilization, 0.0)
+        max_gap_s = _MAX_TOKEN_GAP_S + _EXTRA_GAP_WHEN_IDLE_S * spare_utilization
         return max(
-            min(token_gap_s / _MAX_TOKEN_GAP_S, utilization / _SATURATED_UTILIZATION),
+            min(token_gap_s / max_gap_s, busy_ratio),
             self._event_loop_delay_s / _MAX_EVENT_LOOP_DELAY_S,
         )

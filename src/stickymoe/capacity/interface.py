@@ -21,6 +21,8 @@ class Sample:
     pass_s: float = 0.0
     """From the end of one decode pass of a sequence to the end of its next."""
     tokens_per_pass: float = 1.0
+    queue_s: float = 0.0
+    """The part of `pass_s` that is spent waiting for a cohort, or for a worker here or at peers."""
     worker_utilization: float = 0.0
     """Without spinning and prefill attention, which fills all idle time during rebuilds."""
     event_loop_utilization: float = 0.0

@@ -78,7 +78,10 @@ class Engine:
         self._executor = Executor(self._scheduler, workers, kv_cache.pool)
         token_ns = TurnCosts(model.config).estimate_prefill_s(0, 1) * 1e9
         self._monitor = LoadMonitor(
-            self.get_statistics, core_count, costs.prefill_position_ns, token_ns
+            lambda: self.get_statistics() | self.dispatcher.get_pass_counters(),
+            core_count,
+            costs.prefill_position_ns,
+            token_ns,
         )
         self.segment_client = SegmentClient(
             transport, self.dispatcher, self._executor, model.config.kv_bytes_per_token
@@ -224,7 +227,13 @@ class Engine:
     def _get_prefill_node(self) -> PrefillNode:
         forecast = self._get_forecast()
         expert_wait_s = max(forecast.prefill_s if forecast else 0.0, self._monitor.expert_wait_s)
-        return PrefillNode(self._node_name, self._monitor.prefill_speed, expert_wait_s)
+        return PrefillNode(
+            self._node_name,
+            self._monitor.prefill_speed,
+            expert_wait_s,
+            needs_peers=forecast is not None and forecast.needs_prefill_peers,
+            tokens_per_pass=self._get_sample().tokens_per_pass,
+        )
 
     def _estimate_stream_model(self) -> StreamModel | None:
         forecast, config = self._get_forecast(), self._model_config

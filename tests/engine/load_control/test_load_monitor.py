@@ -1,11 +1,11 @@
 import pytest
 
-from stickymoe.engine.load_control.load_monitor import LoadMonitor
+from stickymoe.engine.load_control.load_monitor import QUEUE_COUNTERS, LoadMonitor
 from stickymoe.engine.step_loop.state import EngineStatistics
 
 
 def measure_slowdown(sample_slowdowns):
-    counters = EngineStatistics().get_fields()
+    counters = EngineStatistics().get_fields() | dict.fromkeys(QUEUE_COUNTERS, 0)
     counters["decode_expert_wait_ns"] = 0
     monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0)
     for slowdown in sample_slowdowns:
@@ -24,12 +24,14 @@ def test_a_lasting_slowdown_is_measured():
 
 
 def test_token_gap_is_the_pass_over_its_tokens_and_the_forecast_when_idle():
-    counters = EngineStatistics().get_fields()
+    counters = EngineStatistics().get_fields() | dict.fromkeys(QUEUE_COUNTERS, 0)
     counters["decode_expert_wait_ns"] = 0
     monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0)
     assert monitor.get_sample(forecast_pass_s=0.06).token_gap_s == 0.06
     counters.update(decode_rows=10, accepted_tokens=10, decode_latency_ns=2 * 10**9)
+    counters.update(pass_cohort_home_queue_ns=2 * 10**8, pass_urgent_peer_queue_ns=10**8)
     monitor.record_sample()
+    assert monitor.get_sample(forecast_pass_s=0.06).queue_s == pytest.approx(0.03)
     assert monitor.get_sample(forecast_pass_s=0.06).token_gap_s == pytest.approx(0.1)
     for _ in range(20):
         monitor.record_sample()
@@ -38,7 +40,7 @@ def test_token_gap_is_the_pass_over_its_tokens_and_the_forecast_when_idle():
 
 @pytest.mark.parametrize(("prefill_tokens", "expected_speed"), [(0, 0.5), (1000, 1.0)])
 def test_only_the_expert_calls_of_other_work_slow_a_prefill(prefill_tokens, expected_speed):
-    counters = EngineStatistics().get_fields()
+    counters = EngineStatistics().get_fields() | dict.fromkeys(QUEUE_COUNTERS, 0)
     counters["decode_expert_wait_ns"] = 0
     monitor = LoadMonitor(lambda: counters, core_count=1, position_ns=1.0, token_ns=1e9)
     for _ in range(30):

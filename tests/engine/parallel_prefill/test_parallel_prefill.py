@@ -38,7 +38,7 @@ def find_end_position(start_position, work_s):
     return next(end for end in positions if COSTS.estimate_prefill_s(start_position, end) > work_s)
 
 
-@pytest.mark.parametrize(("work_s", "peer_count"), [(0.1, 0), (0.3, 1), (0.9, 4), (3.0, 0)])
+@pytest.mark.parametrize(("work_s", "peer_count"), [(0.1, 0), (0.3, 1), (0.9, 4)])
 def test_only_the_peers_that_are_needed_and_sufficient_are_used(work_s, peer_count):
     end_position = find_end_position(5000, work_s)
     assert len(split_prefill(COSTS, 5000, end_position, HOME, PEERS)) == peer_count
@@ -69,12 +69,41 @@ def test_a_site_whose_passes_are_slow_splits_only_a_long_prompt(work_s, peer_cou
 
 
 def test_far_home_computes_only_the_last_token():
-    far_home = HOME._replace(expert_wait_s=0.45)
+    far_home = HOME._replace(expert_wait_s=0.45, needs_peers=True)
     assert split_prefill(COSTS, 5000, 5100, far_home, PEERS) == (Segment("peer-0", 5000, 5099),)
 
 
-def test_short_prompt_stays_at_a_congested_home_that_can_meet_the_slo():
-    assert split_prefill(COSTS, 5000, 5100, HOME._replace(expert_wait_s=0.21), PEERS) == ()
+@pytest.mark.parametrize("expert_wait_s", [0.21, 0.26, 0.4])
+def test_short_prompt_stays_at_a_congested_home(expert_wait_s):
+    home = HOME._replace(expert_wait_s=expert_wait_s)
+    assert split_prefill(COSTS, 5000, 5100, home, PEERS) == ()
+
+
+@pytest.mark.parametrize(("transfer_s_per_token", "peer_count"), [(1e-5, 4), (1e-4, 1), (1e-3, 0)])
+def test_late_prompt_uses_the_peers_that_save_more_time_than_their_kv_takes(
+    transfer_s_per_token, peer_count
+):
+    peers = [peer._replace(transfer_s_per_token=transfer_s_per_token) for peer in PEERS]
+    assert len(split_prefill(COSTS, 5000, find_end_position(5000, 4.0), HOME, peers)) == peer_count
+
+
+def test_homes_own_part_grows_smoothly_with_the_message():
+    durations_s = []
+    for end_position in range(6000, 22_000, 250):
+        segments = split_prefill(COSTS, 5000, end_position, HOME, PEERS)
+        assert all(item.end_position - item.start_position <= 4096 for item in segments)
+        durations_s.append(COSTS.estimate_prefill_s(segments[-1].end_position, end_position))
+    assert all(later < 1.6 * earlier for earlier, later in itertools.pairwise(durations_s))
+
+
+def test_long_message_takes_the_slack_of_decode_but_a_rebuild_does_not():
+    planner = prefill_planning.PrefillPlanner(MODEL.config, lambda: HOME, list)
+    message, rebuild = (
+        planner.plan_range(0, 16_000, True, prefill_planning.PrefillQueue("", is_rebuild))
+        for is_rebuild in (False, True)
+    )
+    assert message.schedule.deadline_horizon_ns == 120_000_000
+    assert rebuild.schedule.deadline_horizon_ns > 3600e9
 
 
 def test_thin_links_are_not_used():
@@ -103,7 +132,11 @@ def test_segments_are_consecutive_and_leave_the_last_token():
         start_position = rng.choice([0, rng.randrange(20_000)])
         end_position = start_position + int(2 ** rng.uniform(0, 13))
         home, *peers = (
-            node._replace(speed=rng.uniform(0.05, 8), expert_wait_s=rng.uniform(0, 0.5))
+            node._replace(
+                speed=rng.uniform(0.05, 8),
+                expert_wait_s=rng.uniform(0, 0.5),
+                needs_peers=rng.random() < 0.5,
+            )
             for node in [HOME, *PEERS]
         )
         segments = split_prefill(COSTS, start_position, end_position, home, peers)
@@ -233,6 +266,15 @@ async def test_segments_follow_a_cache_that_is_still_loading(tmp_path, monkeypat
         assert count_prefills(home)[0] == 2
         assert (home.kv_cache.get_usage().loaded_bytes > 0) == (tier != "damaged_disk")
     assert result.num_cached_tokens == (0 if tier == "damaged_disk" else 711)
+    assert_matches_reference(request, result)
+
+
+async def test_background_segments_match_reference(tmp_path, monkeypatch):
+    request = create_request("key", 900)
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, *_):
+        monkeypatch.setattr(prefill_planning, "_MAX_INTERACTIVE_PREFILL_S", 1e-9)
+        result = await home.generate(request)
+        assert count_prefills(home) == (1, 0)
     assert_matches_reference(request, result)
 
 

@@ -60,5 +60,11 @@ class TurnCosts:
         attention_s = self.estimate_attention_s(start_position, end_position)
         return (end_position - start_position) * self._token_s + attention_s
 
+    def find_end_position(self, start_position: int, work_s: float) -> int:
+        """Invert `estimate_prefill_s`, rounding down."""
+        offset = self._token_s / self._prefill_position_s
+        square = (start_position + offset) ** 2 + 2 * work_s / self._prefill_position_s
+        return max(int(square**0.5 - offset), start_position)
+
     def estimate_decode_token_s(self, position: int) -> float:
         return self._token_s + position * self._decode_position_s

@@ -12,12 +12,18 @@ _MAX_SLOWDOWN_RATIO = 3.0
 """Clips a sample relative to the estimate: a pause of the process counts as attention time."""
 _MAX_SAMPLE_TOKENS_PER_PASS = 2.2
 """Larger drafts hide slow passes from the token gaps, but not from the first token."""
+QUEUE_COUNTERS = tuple(
+    f"pass_{pass_class}_{part}_ns"
+    for pass_class in ("cohort", "urgent")
+    for part in ("start_wait", "home_queue", "link_backlog", "peer_queue")
+)
 _PASS_COUNTERS = (
     "decode_rows",
     "drafted_tokens",
     "accepted_tokens",
     "decode_expert_wait_ns",
     "decode_latency_ns",
+    "decode_queue_ns",
 )
 
 
@@ -42,6 +48,7 @@ class LoadMonitor:
         self.event_loop_utilization = self.link_utilization = 0.0
         self.pass_s = 0.0
         """The mean duration of a decode pass, which yields one or more tokens."""
+        self._queue_s = 0.0
         self.rows_per_sequence = self.tokens_per_pass = 1.0
         self.expert_wait_s = 0.0
         """The part of a decode pass that is spent waiting for experts."""
@@ -62,6 +69,7 @@ class LoadMonitor:
         return Sample(
             pass_s=forecast_pass_s if is_idle else self.pass_s,
             tokens_per_pass=min(self.tokens_per_pass, _MAX_SAMPLE_TOKENS_PER_PASS),
+            queue_s=0.0 if is_idle else self._queue_s,
             worker_utilization=self.decode_utilization,
             event_loop_utilization=self.event_loop_utilization,
             link_utilization=self.link_utilization,
@@ -110,10 +118,13 @@ class LoadMonitor:
         row_count = totals["decode_rows"] + totals["drafted_tokens"]
         self.expert_wait_s = totals["decode_expert_wait_ns"] / row_count / 1e9
         self.rows_per_sequence = row_count / totals["decode_rows"]
+        self._queue_s = totals["decode_queue_ns"] / totals["decode_rows"] / 1e9
         self.pass_s = totals["decode_latency_ns"] / totals["decode_rows"] / 1e9
 
     def _read_counters(self) -> dict[str, int]:
-        return self._get_counters() | {
+        counters = self._get_counters()
+        return counters | {
+            "decode_queue_ns": sum(counters[name] for name in QUEUE_COUNTERS),
             "wall_ns": time.monotonic_ns(),
             "process_ns": time.process_time_ns(),
             "event_loop_ns": time.thread_time_ns(),

@@ -1,9 +1,10 @@
 """Chooses the class, the chunk size, the deadlines and the peers of each prefill.
 
 A prefill that can meet the first-token SLO is *interactive*: it precedes decode, shortest first.
-A longer one, such as a rebuild, runs in the *background*: it gets idle time, and a guaranteed share
-of the cores in arrival order. Short and long background prefills queue separately, because the
-longest costs 25 times the mean.
+A longer one runs in the *background*: it gets idle time, and a guaranteed share of the cores in
+arrival order. Short and long background prefills queue separately, because the longest costs 25
+times the mean. Unlike a rebuild, a long message also takes decode's *slack*: it precedes each pass
+that can still keep its streams' pace (journal/long-messages.md).
 """
 
 import enum
@@ -23,6 +24,8 @@ from stickymoe.engine.load_control.prefill_split import (
     Segment,
     split_prefill,
 )
+from stickymoe.engine.step_loop.batching import PASS_BUDGET_NS
+from stickymoe.experts.exchange.state import NEVER_NS
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.model.config import ModelConfig
 
@@ -40,6 +43,8 @@ _MAX_INTERACTIVE_PREFILL_S = 0.26
 _MAX_INTERACTIVE_BACKLOG_S = 0.5
 _CORE_SHARES = {PrefillClass.SHORT: 0.08, PrefillClass.LONG: 0.04}
 MIN_BACKGROUND_SHARE = sum(_CORE_SHARES.values())
+_SLACK_TOKEN_GAP_S = 0.08
+"""A long message may slow decode to this time per token, which admission does not yet refuse at."""
 _MIN_CHUNK_ROWS = 16
 _MAX_PIPELINED_CHUNKS, _MAX_THROTTLED_CHUNKS = 48, 4
 """Each chunk in flight delays other turns' expert calls, and takes a slot from their prompts."""
@@ -69,6 +74,7 @@ class PrefillSchedule(NamedTuple):
     chunk_budget_ns: int
     layer_budget_ns: int
     max_pipelined_chunks: int = _MAX_PIPELINED_CHUNKS
+    deadline_horizon_ns: int = NEVER_NS // 2
 
 
 @dataclass(frozen=True, eq=False)
@@ -83,6 +89,8 @@ class PrefillPlan:
     segments: tuple[Segment, ...]
     """The parts that peers compute, between the cached tokens and this node's part."""
     queue: PrefillQueue
+    layer_timeout_s: float
+    """The longest that one layer of this node's part should take, with its guaranteed share."""
 
 
 class PrefillPlanner:
@@ -122,7 +130,7 @@ class PrefillPlanner:
         home = home._replace(speed=home.speed / contention)
         segments = split_prefill(self._costs, start, end, home, peers)
         plan = self.plan_range(start, end, has_waiting_user, queue, segments)
-        if segments and plan.prefill_class is not PrefillClass.INTERACTIVE:
+        if segments and queue.is_rebuild and plan.prefill_class is not PrefillClass.INTERACTIVE:
             return self.plan_range(start, end, has_waiting_user, queue)
         return plan
 
@@ -148,8 +156,18 @@ class PrefillPlanner:
             schedule = self._schedule_interactive(positions, prompt_work_s)
         else:
             schedule = self._schedule_background(positions, duration_s, prefill_class, queue)
+            if has_waiting_user and not queue.is_rebuild:
+                pass_ns = int(_SLACK_TOKEN_GAP_S * self._get_home().tokens_per_pass * 1e9)
+                schedule = schedule._replace(deadline_horizon_ns=max(PASS_BUDGET_NS - pass_ns, 0))
         return PrefillPlan(
-            schedule, prefill_class, duration_s, prompt_work_s, num_cached_tokens, segments, queue
+            schedule,
+            prefill_class,
+            duration_s,
+            prompt_work_s,
+            num_cached_tokens,
+            segments,
+            queue,
+            layer_timeout_s=duration_s / MIN_BACKGROUND_SHARE / self._layer_count,
         )
 
     def start_plan(self, plan: PrefillPlan) -> None:

@@ -4,7 +4,6 @@ Each node takes its segment through all layers, and needs only the KV before the
 nodes form a pipeline, and a hop between them delays the first token once, not at every layer.
 """
 
-import bisect
 import functools
 import math
 from collections.abc import Callable, Iterator, Sequence
@@ -18,12 +17,13 @@ MAX_CHUNK_S = 0.025
 """The compute time of a chunk. A node computes one chunk while its others wait for experts."""
 _TARGET_LATENCY_S = 0.2
 _MAX_LATENCY_S = 0.27
-"""A prompt that misses the SLO anyway must not take the priority of several nodes."""
+"""Beyond this a prompt misses the SLO anyway, so a peer must save more time than its KV takes."""
 _MAX_SIBLING_LATENCY_S = 0.4
 """Within a site a split loads no link, so it is worth a smaller chance of meeting the SLO."""
 _REMOTE_HOP_DELAY_S, _SIBLING_HOP_DELAY_S = 0.007, 0.003
 _MAX_PASS_TOKENS = MAX_CHUNKS_PER_SEQUENCE * MAX_BATCH_ROWS
-"""A node has at most so many tokens of a prompt in flight. The next wait for the experts again."""
+"""A node has at most so many tokens of a prompt in flight. A longer segment would complete no
+layer's KV until it was half done, and stall the nodes after it."""
 
 
 class PrefillNode(NamedTuple):
@@ -38,6 +38,9 @@ class PrefillNode(NamedTuple):
     transfer_s_per_token: float = 0.0
     is_remote: bool = False
     """Whether it is at another site, so that its KV shares a link with expert calls."""
+    needs_peers: bool = False
+    """Whether it is so far from its experts that only a single row passes them within the SLO."""
+    tokens_per_pass: float = 1.0
 
 
 class Segment(NamedTuple):
@@ -58,38 +61,48 @@ def split_prefill(
     Each peer gets a copy of the KV. So the fewest that reach the target latency are used, and those
     of other sites only if the home's own do not suffice.
     """
-    work_s = costs.estimate_prefill_s(start_position, end_position)
+    positions = range(start_position, end_position)
+    estimate_latency_s = functools.partial(_estimate_latency_s, costs, positions)
 
-    def estimate_latency_s(nodes: list[PrefillNode]) -> float:
-        return _estimate_latency_s(nodes, work_s, range(start_position, end_position))
-
-    def rank_nodes(nodes: list[PrefillNode]) -> tuple[float, int, int]:
+    def rank_nodes(nodes: list[PrefillNode]) -> tuple[float, ...]:
+        if (latency_s := estimate_latency_s(nodes)) > _get_max_latency_s(nodes):
+            return 1, latency_s + end_position * sum(node.transfer_s_per_token for node in nodes)
         remote_count = sum(node.is_remote for node in nodes)
-        return max(estimate_latency_s(nodes), _TARGET_LATENCY_S), remote_count, len(nodes)
+        return 0, max(latency_s, _TARGET_LATENCY_S), remote_count, len(nodes)
 
     # Where the wait for experts dominates, sending KV would add to the traffic that causes it.
-    wait_bound_s = min(home.expert_wait_s + MAX_CHUNK_S, _MAX_LATENCY_S)
+    wait_bound_s = 0.0 if home.needs_peers else home.expert_wait_s + MAX_CHUNK_S
     if estimate_latency_s([home]) <= max(wait_bound_s, _TARGET_LATENCY_S):
         return ()
     siblings = [peer for peer in peers if not peer.is_remote]
     # A home that is far from its experts does best to compute only the last token.
+    searches = [([], peers)] if home.needs_peers else [([home], siblings), ([home], peers)]
     options = [
         nodes
-        for last_nodes, candidates in (([home], siblings), ([home], peers), ([], peers))
+        for last_nodes, candidates in searches
         for nodes in _add_peers(last_nodes, candidates, estimate_latency_s)
-        if estimate_latency_s(nodes) <= _get_max_latency_s(nodes)
     ]
     nodes = min([[home], *options], key=rank_nodes)
-    duration_s = work_s / sum(node.speed for node in nodes)
-    segments = []
-    for node in nodes:
-        estimate_s = functools.partial(costs.estimate_prefill_s, start_position)
-        positions = range(start_position, end_position - 1)
-        token_count = bisect.bisect_left(positions, duration_s * node.speed, key=estimate_s)
-        if node is not home and token_count:
-            segments.append(Segment(node.name, start_position, start_position + token_count))
-            start_position += token_count
-    return tuple(segments)
+    segments = _divide_positions(costs, range(start_position, end_position - 1), nodes)
+    return tuple(
+        item
+        for item in segments
+        if item.node != home.name and item.end_position > item.start_position
+    )
+
+
+def _divide_positions(
+    costs: TurnCosts, positions: range, nodes: list[PrefillNode]
+) -> list[Segment]:
+    """Give each node a segment of equal duration, but all except the last at most one pass."""
+    segments, start = [], positions.start
+    for index, node in enumerate(nodes[:-1]):
+        share = node.speed / sum(later.speed for later in nodes[index:])
+        work_s = share * costs.estimate_prefill_s(start, positions.stop)
+        end = min(costs.find_end_position(start, work_s), start + _MAX_PASS_TOKENS)
+        segments.append(Segment(node.name, start, end))
+        start = end
+    return [*segments, Segment(nodes[-1].name, start, positions.stop)]
 
 
 def _get_max_latency_s(nodes: list[PrefillNode]) -> float:
@@ -107,9 +120,13 @@ def _add_peers(
         yield nodes
 
 
-def _estimate_latency_s(nodes: list[PrefillNode], work_s: float, positions: range) -> float:
-    compute_s = work_s / sum(node.speed for node in nodes)
-    pass_count = math.ceil(len(positions) / len(nodes) / _MAX_PASS_TOKENS)
+def _estimate_latency_s(costs: TurnCosts, positions: range, nodes: list[PrefillNode]) -> float:
+    segments = _divide_positions(costs, positions, nodes)
+    compute_s = max(
+        costs.estimate_prefill_s(item.start_position, item.end_position) / node.speed
+        for item, node in zip(segments, nodes, strict=True)
+    )
+    pass_count = math.ceil((positions.stop - segments[-1].start_position) / _MAX_PASS_TOKENS)
     chunk_s = pass_count * max(node.expert_wait_s for node in nodes) + min(compute_s, MAX_CHUNK_S)
     transfer_s = positions.stop * max(node.transfer_s_per_token for node in nodes)
     hops_s = [

@@ -118,7 +118,8 @@ class Reservation:
         if num_cached_tokens == self.plan.num_cached_tokens and not self._demand.prefill_s:
             return True
         self._owner.planner.finish_plan(self.plan)
-        self.plan = self._plan_prefill(num_cached_tokens, may_use_peers=False)
+        may_use_peers = bool(self.plan.segments and self._demand.prefill_s)
+        self.plan = self._plan_prefill(num_cached_tokens, may_use_peers)
         if _get_background_s(self.plan) and not self._demand.prefill_s:
             return False
         self._owner.planner.start_plan(self.plan)

@@ -21,6 +21,7 @@ from stickymoe.engine.parallel_prefill.messages import (
     SegmentProgress,
     SegmentRequest,
 )
+from stickymoe.engine.parallel_prefill.progress import wait_while_progressing
 from stickymoe.errors import ServiceError
 from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.experts.exchange.state import NO_PEER
@@ -96,11 +97,17 @@ class SegmentClient:
             for segment, report in reports.items()
         ]
         try:
-            await asyncio.wait(
-                [sequence.first_update, *calls],
-                timeout=SEGMENT_TIMEOUT_S,
-                return_when=asyncio.FIRST_COMPLETED,
-            )
+            # A peer ends its call some time after its segment, which is no failure.
+            while awaited := [
+                call
+                for call, segment in zip(calls, plan.segments, strict=True)
+                if segment.end_position > sequence.kv_lengths[-1]
+            ]:
+                futures: list[asyncio.Future[None]] = [sequence.first_update, *awaited]
+                if any(future.done() for future in futures) or not await wait_while_progressing(
+                    sequence, futures, SEGMENT_TIMEOUT_S + plan.layer_timeout_s
+                ):
+                    break
             if sequence.kv_lengths[-1] >= plan.segments[-1].end_position:
                 # Tokens are streamed meanwhile. The KV has another connection, and may be faster.
                 await asyncio.wait(reports.values(), timeout=SEGMENT_TIMEOUT_S)

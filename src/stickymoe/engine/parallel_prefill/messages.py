@@ -8,7 +8,7 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.transport.rpc.methods import Method
 
 SEGMENT_TIMEOUT_S = 0.8
-"""After this time a home computes the segments itself."""
+"""After this time without progress, a home computes the segments itself."""
 STREAM_ID_BITS = 62
 
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]

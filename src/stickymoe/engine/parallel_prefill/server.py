@@ -1,7 +1,6 @@
 """A peer's side of parallel prefill: computes a segment in a temporary KV lease."""
 
 import asyncio
-import contextlib
 import uuid
 from collections.abc import Callable
 
@@ -19,6 +18,7 @@ from stickymoe.engine.parallel_prefill.messages import (
     SegmentProgress,
     SegmentRequest,
 )
+from stickymoe.engine.parallel_prefill.progress import wait_while_progressing
 from stickymoe.engine.step_loop.control import abort_sequence
 from stickymoe.errors import BusyError, InvalidRequestError, UnavailableError
 from stickymoe.kv_cache.entry import CacheLease, LoadProgress
@@ -78,8 +78,9 @@ class SegmentServer:
             has_waiting_user=True,
             min_prompt_work_s=request.prompt_work_s,
         )
-        if plan.prefill_class is not PrefillClass.INTERACTIVE:
-            raise BusyError(f"the node cannot start {plan.duration_s:.2f} s of prefill at once")
+        backlog_s = self._planner.get_backlog_s(*PrefillClass)
+        if plan.prefill_class is not PrefillClass.INTERACTIVE and backlog_s > plan.duration_s:
+            raise BusyError(f"the node has {backlog_s:.2f} s of prefill before this segment")
         # The KV before the segment comes from the home, so its token ids are never read.
         token_ids = np.pad(np.array(request.token_ids, np.int32), (positions.start, 0))
         key = uuid.uuid4().hex
@@ -94,7 +95,8 @@ class SegmentServer:
         self._planner.start_plan(plan)
         sequence.status.add_done_callback(lambda _status: self._planner.finish_plan(plan))
         try:
-            await self._stream_kv(sequence, request, lease, positions, send_item)
+            timeout_s = SEGMENT_TIMEOUT_S + plan.layer_timeout_s
+            await self._stream_kv(sequence, request, lease, positions, timeout_s, send_item)
         finally:
             if not sequence.status.done():
                 abort_sequence(self._executor.scheduler, sequence.state)
@@ -108,6 +110,7 @@ class SegmentServer:
         request: SegmentRequest,
         lease: CacheLease,
         positions: range,
+        timeout_s: float,
         send_item: ItemCallback,
     ) -> None:
         """A mirror reads most of the context from its own disk."""
@@ -125,8 +128,6 @@ class SegmentServer:
                 if not kv_cache.has_primary_cache(prefix.cache_key):
                     kv_cache.drop(prefix.cache_key)
                 raise UnavailableError("the node cannot read its copy of the cache")
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(SEGMENT_TIMEOUT_S):
-                    await asyncio.shield(sequence.status)
-                    send_item(SegmentProgress(self._list_sites(sequence.used_peers)))
-                    await asyncio.Future()
+            if await wait_while_progressing(sequence, [sequence.status], timeout_s):
+                send_item(SegmentProgress(self._list_sites(sequence.used_peers)))
+                await asyncio.sleep(timeout_s)  # The last layers may still be on their way.

@@ -33,7 +33,7 @@ from stickymoe.native.index_list import IndexList, append_index, pop_index, remo
 from stickymoe.native.libc import copy_elements, zero_elements
 from stickymoe.native.pointer import Pointer
 
-_PASS_BUDGET_NS = 200_000_000
+PASS_BUDGET_NS = 200_000_000
 _URGENT_LEAD_NS = 2_000_000_000
 MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_CHUNKS = 128
@@ -177,7 +177,7 @@ def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> 
     copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
     enqueue_stage(scheduler, batch, PROJECT)
     batch.is_urgent = is_urgent
-    batch.layer_budget_ns = _PASS_BUDGET_NS // scheduler.decoder.num_layers
+    batch.layer_budget_ns = PASS_BUDGET_NS // scheduler.decoder.num_layers
     batch.deadline_ns = scheduler.exchange.now_ns - is_urgent * _URGENT_LEAD_NS
     scheduler.cohort_count += not is_urgent
     scheduler.urgent_cohort_count += is_urgent

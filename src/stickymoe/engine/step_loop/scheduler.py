@@ -96,8 +96,12 @@ def find_runnable_batch(scheduler: Scheduler) -> int:
             if batch.is_waiting_for_kv:
                 batch.is_waiting_for_kv = False
                 record_interval(scheduler.exchange, batch.experts, KV_WAIT)
-        if batch.deadline_ns <= best_deadline_ns:
-            best_index, best_deadline_ns = batch.index, batch.deadline_ns
+        deadline_ns = batch.deadline_ns
+        if not batch.experts.is_decode:
+            horizon_ns = scheduler.sequences[batch.sequence_indices[0]].deadline_horizon_ns
+            deadline_ns = min(deadline_ns, scheduler.exchange.now_ns + horizon_ns)
+        if deadline_ns <= best_deadline_ns:
+            best_index, best_deadline_ns = batch.index, deadline_ns
     return best_index
 
 

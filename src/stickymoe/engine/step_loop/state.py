@@ -58,6 +58,8 @@ class Sequence(Struct):
     """When the next prefill chunk should finish its first layer."""
     max_pipelined_chunks: int
     """With this many prefill chunks on the node, the sequence gets one chunk at a time."""
+    deadline_horizon_ns: int
+    """No chunk's deadline counts as further in the future than this."""
     chunk_budget_ns: int
     layer_budget_ns: int
     is_updated: bool
