@@ -180,7 +180,10 @@ def test_moved_dialogue_returns_to_its_entry_site():
 
 
 def test_a_large_model_fills_the_fastest_home_until_its_streams_are_as_slow_as_the_others():
-    models = {"edge": StreamModel(0.08, 0.0005, 4e-7), "cloud": StreamModel(0.02, 0.0005, 4e-7)}
+    models = {
+        "edge": StreamModel(0.06, 0.0005, 4e-7, 0.06),
+        "cloud": StreamModel(0.02, 0.0005, 4e-7),
+    }
     rtts_ms, homes = {"edge": 0, "cloud": 6}, []
 
     def forecast_gap_s(node):
@@ -189,7 +192,7 @@ def test_a_large_model_fills_the_fastest_home_until_its_streams_are_as_slow_as_t
     for key in KEYS[:300]:
         reports = {node: LoadReport(6, stream_gap_s=forecast_gap_s(node)) for node in models}
         homes.append(select_new_home(key, "edge", reports, rtts_ms.get))
-    assert set(homes[:80]) == {"cloud"}
+    assert set(homes[:60]) == {"cloud"}
     assert forecast_gap_s("cloud") == pytest.approx(forecast_gap_s("edge"), rel=0.3)
     idle_reports = {node: LoadReport(6, stream_gap_s=models[node].fixed_pass_s) for node in models}
     assert select_new_home(KEYS[0], "edge", idle_reports, {"edge": 0, "cloud": 200}.get) == "edge"

@@ -239,7 +239,7 @@ class Engine:
         forecast, config = self._get_forecast(), self._model_config
         if forecast is None or config.expert_bytes < LARGE_EXPERT_BYTES:
             return None
-        return estimate_stream_model(config, len(self._workers), forecast.cohort_token_gap_s)
+        return estimate_stream_model(config, len(self._workers), forecast)
 
     def _get_sample(self) -> Sample:
         forecast = self._get_forecast()

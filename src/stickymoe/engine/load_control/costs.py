@@ -3,6 +3,7 @@
 from stickymoe.capacity.stream_model import StreamModel
 from stickymoe.engine.step_loop.state import CostModel
 from stickymoe.model.config import GEMM_MACS_PER_NS, ModelConfig
+from stickymoe.placement.planning.forecast import Forecast
 
 # One core with AVX-512 VNNI. Admission scales its forecasts by the speed that it measures.
 _MEMORY_BYTES_PER_NS = 11.0
@@ -30,15 +31,15 @@ def estimate_draft_row_s(config: ModelConfig) -> tuple[float, float]:
     return (2 * costs.dense_row_ns + expert_ns) * scale, costs.prefill_position_ns * scale
 
 
-def estimate_stream_model(config: ModelConfig, core_count: int, wait_s: float) -> StreamModel:
-    """`wait_s` is a cohort's wait for remote experts in one pass."""
+def estimate_stream_model(config: ModelConfig, core_count: int, forecast: Forecast) -> StreamModel:
     costs = TurnCosts(config)
     weight_bytes = config.num_layers * config.num_experts * config.expert_bytes
     token_s = costs.estimate_decode_token_s(0)
     return StreamModel(
-        fixed_pass_s=wait_s + weight_bytes / _MEMORY_BYTES_PER_NS / 1e9 / core_count,
+        fixed_pass_s=forecast.token_gap_s + weight_bytes / _MEMORY_BYTES_PER_NS / 1e9 / core_count,
         token_s=token_s / core_count,
         position_s=(costs.estimate_decode_token_s(1) - token_s) / core_count,
+        cohort_wait_s=forecast.cohort_token_gap_s - forecast.token_gap_s,
     )
 
 
