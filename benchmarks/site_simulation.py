@@ -3,7 +3,7 @@
     python -m benchmarks.site_simulation scenarios/dunmere.toml --dialogues-per-core 145
 
 The policies in `stickymoe.capacity` are the real code, and see reports that are noisy and seconds
-old. The machines are a model, fitted to journal/full-size.md. It has no admission, so it ranks
+old. The machines are a model, fitted to the runs on 43 sites. It has no admission, so it ranks
 policies below saturation and predicts no capacity.
 """
 
@@ -26,10 +26,12 @@ COLUMNS = ("good", "switched", "moved", "in site", "in zone")
 """In percent of the turns."""
 COLUMNS += ("entry nodes per home", "busiest, % of mean")
 MEAN_CONTEXT_TOKENS, MEAN_TURN_COUNT, SITE_ZIPF = 5600, 12, 0.65
-TOKENS_PER_PASS, CORE_S_PER_TOKEN, USABLE_CORE_FRACTION = 2.3, 0.9e-3, 0.75
-NETWORK_PASS_S, COMPUTE_PASS_S, STEAL_PASS_S = 0.135, 0.012, 1.15
+TOKENS_PER_PASS, CORE_S_PER_TOKEN, USABLE_CORE_FRACTION = 2.3, 0.98e-3, 0.75
+ZONE_WEIGHT = 0.5
+"""The share of a pass's work and stalls that is at the zone's other nodes, which serve experts."""
+NETWORK_PASS_S, COMPUTE_PASS_S, STEAL_PASS_S = 0.125, 0.012, 0.9
 # Log-normal, with a correlation of 0.7 after 85 s and 0.3 after 7 minutes.
-STEAL_SIGMA, MAX_STEAL = 0.7, 0.6
+STEAL_SIGMA, MAX_STEAL = 0.95, 0.6
 STEAL_TIME_CONSTANTS_S, STEAL_VARIANCES = np.array([[20], [440]]), np.array([[0.22], [0.78]])
 SWITCH_DELAY_S, RELAY_DELAY_S, PREFILL_S_PER_TOKEN = 0.025, 0.005, 0.06e-3
 REPORT_INTERVAL_S, REPORT_NOISE = 4, 0.05
@@ -53,8 +55,9 @@ class Dialogue:
 class Machines:
     """Each node's CPU steal, running turns and resulting pass time."""
 
-    def __init__(self, site_indices, core_counts, median_steal, rng):
+    def __init__(self, site_indices, zones, core_counts, median_steal, rng):
         self._rng, self._core_counts, self._median_steal = rng, core_counts, median_steal
+        self._zone_indices = np.unique(zones, return_inverse=True)[1][site_indices]
         site_factors = rng.lognormal(0, 0.08, site_indices.max() + 1)
         self._network_s = NETWORK_PASS_S * site_factors[site_indices]
         self._steal_state = rng.normal(size=(2, len(core_counts)))
@@ -69,13 +72,17 @@ class Machines:
         deviation = (np.sqrt(STEAL_VARIANCES) * self._steal_state).sum(axis=0)
         steal = np.minimum(self._median_steal * np.exp(STEAL_SIGMA * deviation), MAX_STEAL)
         turns = self.running_weights / (DIALOGUE_BASE_TOKENS + MEAN_CONTEXT_TOKENS)
-        work_s = turns * TOKENS_PER_PASS * CORE_S_PER_TOKEN / self._core_counts
-        busy_s = work_s / (USABLE_CORE_FRACTION * (1 - steal))
+        work_s = self._mix_zone(turns * TOKENS_PER_PASS * CORE_S_PER_TOKEN / self._core_counts)
+        busy_s = self._mix_zone(work_s / (USABLE_CORE_FRACTION * (1 - steal)))
         # Solves pass = idle + COMPUTE_PASS_S / (1 - busy / pass).
-        idle_s = self._network_s + STEAL_PASS_S * steal**2
+        idle_s = self._network_s + STEAL_PASS_S * self._mix_zone(steal**2)
         total_s = idle_s + busy_s + COMPUTE_PASS_S
         self.pass_s = (total_s + np.sqrt(total_s**2 - 4 * idle_s * busy_s)) / 2
         self.utilization = work_s / self.pass_s
+
+    def _mix_zone(self, values):
+        means = np.bincount(self._zone_indices, values) / np.bincount(self._zone_indices)
+        return (1 - ZONE_WEIGHT) * values + ZONE_WEIGHT * means[self._zone_indices]
 
 
 class Simulation:
@@ -98,10 +105,14 @@ class Simulation:
             for site in sites
         ]
         self._cores = np.array([sites[site].cores_per_node for site in self._sites])
-        self._machines = Machines(
-            self._sites, self._cores, arguments.median_steal, np.random.default_rng([seed, 1])
-        )
         self._zones = [site.zone for site in sites]
+        self._machines = Machines(
+            self._sites,
+            self._zones,
+            self._cores,
+            arguments.median_steal,
+            np.random.default_rng([seed, 1]),
+        )
         self._running_pairs = Counter()
         edges = [index for index, site in enumerate(sites) if site.kind == "edge"]
         self._edges = self._rng.permutation(edges)
@@ -113,7 +124,8 @@ class Simulation:
         self._reports, self._events, self._ids = {}, [], itertools.count()
         self._counts = Counter()
         self._dialogue_count = int(arguments.dialogues_per_core * self._cores.sum())
-        self._load_s, self._lead_in_s, self._duration_s = 150, 150, arguments.duration_s
+        self._load_s, self._lead_in_s = 50, arguments.lead_in_s
+        self._duration_s = arguments.duration_s
 
     def run(self):
         measured_from_s = self._load_s + self._lead_in_s
@@ -123,7 +135,7 @@ class Simulation:
             self._machines.advance_second()
             self._publish_reports(now_s)
             for _ in range(self._dialogue_count // self._load_s * (now_s < self._load_s)):
-                self._schedule(now_s + self._rng.uniform(0, 117), self._create_dialogue())
+                self._schedule(self._load_s + self._rng.uniform(0, 117), self._create_dialogue())
             while self._events and self._events[0][0] <= now_s:
                 _, _, dialogue, next_due_s = heapq.heappop(self._events)
                 if dialogue.is_running:
@@ -262,7 +274,8 @@ def main():
     parser.add_argument("topology", type=Path)
     parser.add_argument("--dialogues-per-core", type=float, default=145)
     parser.add_argument("--nodes-per-site", type=int)
-    parser.add_argument("--median-steal", type=float, default=0.09)
+    parser.add_argument("--median-steal", type=float, default=0.085)
+    parser.add_argument("--lead-in-s", type=int, default=150, help="after the idle history load")
     parser.add_argument("--duration-s", type=int, default=300)
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--policies", nargs="+", choices=POLICIES, default=POLICIES)

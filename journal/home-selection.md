@@ -91,5 +91,21 @@ allows 71%. But only 5% more stayed in the zone, and each site was the home for 
 
 Filling the zone first pushes its own clients out, and lost good turns. The last row is the best here, but lets a hot site hold 30% more than the mean until its saturation
 shows, which a history load never does; the model has no such cliff. On the machines, turns in the zone also had later first tokens than far ones (247 against 231 ms), probably because they
-enter at the hot sites. So the limits stay, and only the scale changed. Over two seeds, with moves that now aim at the entry site, it is 0.2-0.5 points better than the first row.
+enter at the hot sites. So the limits stayed, and only the scale changed. Over two seeds, with moves that now aim at the entry site, it is 0.2-0.5 points better than the first row.
 Aiming the moves made no visible difference by itself: under 2% of turns follow one.
+
+### The steeper scale is reverted
+
+On the machines at 145 per core, time per token went by metro: 100-135 ms in the worst, and 75-100 in the best, because a zone's nodes serve each other's experts. The model had no such
+coupling, and created dialogues under load. It now takes half of a pass's work and stalls from the zone, and loads idle histories first. That reversed the ranking. Three seeds, `--lead-in-s 90 --duration-s 120`:
+
+| Scale | Moves start at a saturation of; ratio; fraction | Good, % | Moved, % of turns | In the zone |
+| --- | --- | --- | --- | --- |
+| 3 ms | 1; 1.25; 0.02 | 77.7, 71.0, 74.5 | 0.5-1.8 | 78-81 |
+| **10 ms** | **The same** | 79.8, 74.0, 77.8 | 0.3-1.4 | 74-75 |
+| 30 ms | The same | 79.8, 73.7, 77.8 | 0.3-1.6 | 73 |
+| 10 ms | 0.9; 1.15; 0.02 | 80.4, 73.9, 78.5 | 2-4 | 73-74 |
+| 10 ms | 0.9; 1.15; 0.05 | 80.2, 75.4, 78.2 | 5-8 | 71-73 |
+| 10 ms | 0.85; 1.15; 0.05 | 80.9, 74.9, 79.3 | 8-13 | 69-71 |
+
+**Locality in the zone costs three points,** so the scale is 10 ms again. Earlier moves gain about one point for 5-25 times the copies, whose cost the model omits, and were not adopted.

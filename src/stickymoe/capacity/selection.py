@@ -23,9 +23,11 @@ CACHE_FRACTION_LIMIT = 0.8
 # below 1. Without the gap, overflow would fill a neighbour and force it to relay its own clients.
 LOCAL_LOAD_LIMIT = 1.05
 # A candidate's weight falls by a factor of e per this round-trip time from the entry node.
-RTT_SCALE_MS = 3.0
+# A smaller value fills a busy site's zone, whose nodes also serve its experts.
+RTT_SCALE_MS = 10.0
 # With large experts, a candidate's weight falls with this power of its time per token.
 STREAM_GAP_EXPONENT = 8
+STREAM_RTT_SCALE_MS = 3.0
 # A node with less than this, and half of its memory free, keeps its own clients' dialogues.
 LIGHT_COMMITTED_TOKENS_PER_CORE = 250_000
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.
@@ -202,7 +204,7 @@ def _select_fastest_stream(key: str, reports: Reports, get_rtt_ms: Callable[[str
     """Drafts hide no wait of a large model, so homes with all its experts are much faster."""
     log_weights = {
         node: math.log(report.core_count / report.stream_gap_s**STREAM_GAP_EXPONENT)
-        - get_rtt_ms(node) / RTT_SCALE_MS
+        - get_rtt_ms(node) / STREAM_RTT_SCALE_MS
         for node, report in reports.items()
     }
     return _select_by_rendezvous(key, log_weights)
