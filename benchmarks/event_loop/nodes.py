@@ -10,6 +10,7 @@ import uvloop
 
 from stickymoe import ticks
 from stickymoe.cli.serve import fork_entry_processes
+from stickymoe.dialogues.relay.channel import DirectChannel
 from stickymoe.engine.interface import GenerationResult
 from stickymoe.node import GC_ALLOCATION_THRESHOLD
 from tests.support import dialogue_cluster
@@ -103,6 +104,7 @@ def run_nodes(configs, cpu_ids, entry_process_count, sends_batches, pipe):
     os.sched_setaffinity(0, cpu_ids)
     random.seed()
     TimedEngine.sends_batches = sends_batches
+    dialogue_cluster.DialogueNode.channel_type = DirectChannel
     dialogue_cluster.FakeEngine = TimedEngine
     dialogue_cluster.FakeCopier.send_cache = dialogue_cluster.FakeCopier.fetch_cache = refuse_copy
     processes = entry_process_count and fork_entry_processes(configs[0], entry_process_count)

@@ -23,6 +23,7 @@ from stickymoe.schema import TurnRequest
 from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.service import TurnLog
+from tests.support.channels import EncodingChannel
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.fake_engine import FakeEngine, compute_reply
 from tests.support.waiting import wait_until
@@ -128,6 +129,8 @@ class FakeLocalCaches:
 
 
 class DialogueNode:
+    channel_type = EncodingChannel
+
     def __init__(self, config, cluster):
         self.config = config
         self.site = config.address.site
@@ -190,7 +193,7 @@ class DialogueNode:
         if entry_processes:
             await self.entries.add_processes(entry_processes.sockets, MODEL.fingerprint)
         else:
-            entry = self.entries.add_local_entry(MODEL)
+            entry = self.entries.add_local_entry(MODEL, self.channel_type)
             self.entry, self.server, self.key_store = entry.dialogues, entry.server, entry.key_store
         for service in services:
             await service.start()

@@ -65,12 +65,14 @@ class EntryGroup:
     def serve_metrics(self, get_metrics: Callable[[None], Awaitable[bytes]]) -> None:
         self._handlers.register(GET_METRICS, get_metrics)
 
-    def add_local_entry(self, model: Model) -> entry.Entry:
+    def add_local_entry(
+        self, model: Model, channel_type: type[DirectChannel] = DirectChannel
+    ) -> entry.Entry:
         """Create an entry in this process, which shares the node's transport and shedder."""
-        node, handlers = DirectChannel(self._handlers), HandlerTable()
+        node, handlers = channel_type(self._handlers), HandlerTable()
         shedder = self._dialogues.shedder
         layer = EntryLayer(model, self._transport, node, shedder, TenantUsageTable())
-        self._add_channel(DirectChannel(handlers))
+        self._add_channel(channel_type(handlers))
         self._exit_stack.push_async_callback(layer.tasks.cancel_tasks)
         return entry.Entry(layer, self._transport, list(self.admin_handlers), handlers)
 

@@ -137,7 +137,7 @@ class SocketChannel(Channel, asyncio.Protocol):
         on_item: ItemCallback | None = None,
     ) -> ResponseT:
         if self._stream.is_closing():
-            raise _decode_failure(_CLOSED)
+            raise decode_failure(_CLOSED)
         if self._stream.get_write_buffer_size() > MAX_UNREAD_BYTES:
             raise UnavailableError("a process of this node does not read its requests")
         call_id, future = next(self._call_ids), self._loop.create_future()
@@ -150,7 +150,7 @@ class SocketChannel(Channel, asyncio.Protocol):
                 self._send(_Kind.CANCEL, call_id, None)
         if isinstance(outcome, bytes):
             return method.response_decoder.decode(outcome)
-        raise _decode_failure(outcome) if isinstance(outcome, _Failure) else outcome
+        raise decode_failure(outcome) if isinstance(outcome, _Failure) else outcome
 
     def send_notification(self, method: Method[RequestT, None], value: RequestT) -> None:
         self._send(_Kind.NOTIFICATION, 0, value, method.name)
@@ -212,10 +212,7 @@ class SocketChannel(Channel, asyncio.Protocol):
             self._send_failure(call_id, UnavailableError(f"internal error: {type(error).__name__}"))
 
     def _send_failure(self, call_id: int, error: ServiceError | UsageError) -> None:
-        code = error.code if isinstance(error, ServiceError) else _USAGE_ERROR_CODE
-        message = str(error).encode(errors="backslashreplace").decode()
-        retry_after_s = float(error.retry_after_s) if isinstance(error, RetryableError) else 0.0
-        self._send(_Kind.FAILURE, call_id, _Failure(code, message, retry_after_s))
+        self._send(_Kind.FAILURE, call_id, encode_failure(error))
 
     def _deliver_item(self, call_id: int, payload: bytes) -> None:
         call = self._calls.get(call_id)
@@ -244,7 +241,14 @@ class SocketChannel(Channel, asyncio.Protocol):
             self._stream.write(_LENGTH.pack(len(body)) + body)
 
 
-def _decode_failure(failure: _Failure) -> Exception:
+def encode_failure(error: ServiceError | UsageError) -> _Failure:
+    code = error.code if isinstance(error, ServiceError) else _USAGE_ERROR_CODE
+    message = str(error).encode(errors="backslashreplace").decode()
+    retry_after_s = float(error.retry_after_s) if isinstance(error, RetryableError) else 0.0
+    return _Failure(code, message, retry_after_s)
+
+
+def decode_failure(failure: _Failure) -> Exception:
     if failure.code == _USAGE_ERROR_CODE:
         return UsageError(failure.message)
     error_type = ERROR_TYPES[failure.code]
