@@ -34,9 +34,10 @@ def print_status(
 
 
 def _find_unused_nodes(statuses: dict[str, NodeStatus]) -> set[str]:
-    """Return the nodes that are down and hold no log shard: they are being added or removed."""
+    """Return the nodes that are down and should hold no log shard: they are added or removed."""
     latest = max(statuses.values(), key=lambda status: status.get("shard_map_version", -1))
-    holders = latest.get("shard_holders") or list(statuses)
+    targets = latest.get("turn_log", {}).get("target_nodes", ())
+    holders = {*(latest.get("shard_holders") or statuses), *targets}
     return {name for name, status in statuses.items() if "error" in status and name not in holders}
 
 
@@ -96,6 +97,10 @@ def _list_problems(status: NodeStatus) -> list[str]:
         problems.append("the turn log's disk is full; free space on it or delete dialogues")
     if status["catching_up_shards"]:
         problems.append(f"{status['catching_up_shards']} log shards are catching up")
+    if log.get("moving_shards"):
+        problems.append(f"{log['moving_shards']} log shards are changing their nodes")
+    if log.get("healing_error"):
+        problems.append(f"cannot replace the failed nodes' log shards: {log['healing_error']}")
     if log.get("is_frozen"):
         problems.append("the turn log is frozen: once every node runs, run `stickymoe recover`")
     problems += (_describe_kept_file(name, status) for name in log.get("kept_files", ()))

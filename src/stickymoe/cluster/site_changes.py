@@ -13,8 +13,7 @@ from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.config.topology import MIN_SITE_COUNT
 from stickymoe.errors import RetryableError, ServiceError, UsageError
 from stickymoe.schema import DrainStatus, RebalanceRequest, ShardAssignment
-from stickymoe.turn_log.core.reconfiguration import RebalanceStatus
-from stickymoe.turn_log.service import REBALANCE_STEP_TIMEOUT_S
+from stickymoe.turn_log.core.reconfiguration import REBALANCE_STEP_TIMEOUT_S, RebalanceStatus
 
 POLL_INTERVAL_S = 0.5
 QUERY_TIMEOUT_S = 5.0

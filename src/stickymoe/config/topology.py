@@ -91,6 +91,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     retention_days: Annotated[float, Meta(gt=0, le=36_500)] | None = None
     log_shards: Literal[16, 32, 64, 128, 256, 512, 1024] = 1024
     log_replicas: Literal[3, 5] | None = None
+    replace_after_s: Annotated[float, Meta(ge=1)] = 600.0
     policies: Policies = msgspec.field(default_factory=Policies)
 
     def __post_init__(self) -> None:

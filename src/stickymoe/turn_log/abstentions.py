@@ -18,6 +18,8 @@ MIN_DURATION_S = 5.0
 
 _ABSTENTIONS = Topic("turn_log.abstentions", bytes)
 _ALL_SHARDS_MASK = (1 << DEFAULT_SHARD_COUNT) - 1
+# The extra bit tells a failed disk from a log that opens, is frozen or catches up on every shard.
+_UNWRITABLE_MASK = _ALL_SHARDS_MASK << 1 | 1
 
 
 class Abstentions:
@@ -29,6 +31,9 @@ class Abstentions:
         """Bit `shard` is set if `node` does not vote on it."""
         return int.from_bytes(self._membership.get_value(_ABSTENTIONS, node) or b"")
 
+    def is_unwritable(self, node: str) -> bool:
+        return self.get_shard_mask(node) == _UNWRITABLE_MASK
+
     async def publish_periodically(self) -> None:
         last_voting_s = time.monotonic()
         while True:
@@ -38,7 +43,7 @@ class Abstentions:
                 with suppress(UnavailableError):
                     is_lasting = time.monotonic() - last_voting_s > MIN_DURATION_S
                     mask = await self._read_shard_mask() if is_lasting else 0
-                    encoded = mask.to_bytes(DEFAULT_SHARD_COUNT // 8).lstrip(b"\0")
+                    encoded = mask.to_bytes(DEFAULT_SHARD_COUNT // 8 + 1).lstrip(b"\0")
                     self._membership.publish(_ABSTENTIONS, encoded)
             await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -49,7 +54,7 @@ class Abstentions:
 
     async def _read_shard_mask(self) -> int:
         if self._abstains_on_all_shards():
-            return _ALL_SHARDS_MASK
+            return _UNWRITABLE_MASK if self._worker.status.write_error else _ALL_SHARDS_MASK
         return await self._worker.run_job(_compute_shard_mask)
 
 

@@ -31,6 +31,7 @@ from stickymoe.turn_log.core.messages import (
     VoteRequest,
 )
 from stickymoe.turn_log.core.reconfiguration import (
+    REBALANCE_STEP_TIMEOUT_S,
     RebalanceGoal,
     RebalanceStatus,
     advance_shard_map,
@@ -42,6 +43,7 @@ from stickymoe.turn_log.core.shard_map import (
     ShardMap,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
+from stickymoe.turn_log.healer import Healer
 from stickymoe.turn_log.job_queue import JobKind
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import LogIdentity, read_authority_id
@@ -66,8 +68,6 @@ from stickymoe.turn_log.watch_server import WatchServer
 
 MAX_DIALOGUE_BYTES = 16 << 20
 OPERATION_TIMEOUT_S = 5.0
-# Longer than a read of the map whose every attempt times out.
-REBALANCE_STEP_TIMEOUT_S = 45.0
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
 SCAN_PAGE_INTERVAL_S = 0.02
@@ -230,6 +230,13 @@ class TurnLog:
         self._environment = NodeEnvironment(config.name, transport, membership, self._worker)
         self.recovery = RecoveryService(transport, self._worker, self._log_file)
         self.abstentions = Abstentions(membership, self._worker)
+        self._healer = Healer(
+            self._environment,
+            membership,
+            self.abstentions,
+            get_locations(config),
+            config.topology.replace_after_s,
+        )
         self._proposers = ProposerPool(self._environment)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
         self._scrubber = Scrubber(self._environment, self._worker, self._log_file)
@@ -284,6 +291,7 @@ class TurnLog:
             raise UsageError(f"cannot open {self._log_file.path}: {error}") from None
         self._membership.subscribe_liveness(self._handle_liveness_change)
         tasks.spawn_essential_task(self.recovery.commit_periodically())
+        tasks.spawn_essential_task(self._healer.heal_periodically())
         tasks.spawn_essential_task(self._eraser.erase_periodically())
         tasks.spawn_essential_task(self._quarantine_eraser.erase_periodically())
         tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
@@ -299,11 +307,14 @@ class TurnLog:
         await self._environment.tasks.cancel_tasks()
 
     def get_statistics(self) -> LogStatistics:
-        statistics = self._worker.get_statistics(self.catching_up_shards)
+        statistics, shard_map = self._worker.get_statistics(self.catching_up_shards), self.shard_map
         return replace(
             statistics,
             has_residue=statistics.has_residue or self._eraser.has_moved_shards,
             needs_recovery=self._synchronizer.needs_recovery,
+            moving_shards=shard_map.count_moving_shards(),
+            target_nodes=sorted(shard_map.target_nodes),
+            healing_error=self._healer.refusal,
         )
 
     def get_recovery_version(self) -> int:

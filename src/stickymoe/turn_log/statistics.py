@@ -23,6 +23,10 @@ class LogStatistics(msgspec.Struct, frozen=True, kw_only=True):
     """The quarantined, original and unreadable logs in the data directory."""
     needs_recovery: bool = False
     """Some shards may lack saved turns, and wait for `stickymoe recover`."""
+    moving_shards: int = 0
+    target_nodes: list[str] = []
+    """The nodes that should hold shards. Healing may have replaced some until they return."""
+    healing_error: str | None = None
 
     @property
     def disk_state(self) -> str | None:

@@ -555,3 +555,8 @@ def keep_cached_head_after_write(original, self, voters, heads):
 def keep_cached_fences(original, self, voters, heads):
     is_same_map = self._voters.votes.keys() == voters.votes.keys()
     original(self, self._voters if is_same_map and voters is not NO_VOTERS else voters, heads)
+
+
+@register_mutation(reconfiguration, "_select_targets")
+def heal_onto_any_node(original, goal, _target_nodes):
+    return original(goal, goal.targets)

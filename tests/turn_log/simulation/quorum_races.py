@@ -123,3 +123,32 @@ async def accept_turn_that_fits_on_two_disks(cluster):
     order_votes(cluster.processes["e"], "abcfg")
     await cluster.assert_available()
     await cluster.checker.run_delete(home)
+
+
+def _create_healing_goal(cluster, lost):
+    return cluster.create_goal(lost=lost)._replace(is_healing=True)
+
+
+@register_race()
+async def lose_two_nodes_heal_and_lose_two_more(cluster):
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(cluster.create_goal())
+    members = cluster.processes["e"].shard_map.get_members(cluster.checker.key)
+    nodes = sorted(set(cluster.nodes) - {"e", "g"}, key=lambda node: node not in members)
+    await cluster.save_turn_on(sorted(members, key=lambda node: node not in nodes[:3])[:3])
+    for node in nodes[:2]:
+        cluster.crash_node(node)
+    await cluster.rebalance_shards(_create_healing_goal(cluster, nodes[:2]))
+    await cluster.wait_until_caught_up()
+    for node in nodes[2:4]:
+        cluster.crash_node(node)
+    await cluster.assert_available()
+
+
+@register_race("heal_onto_any_node", violation="a retired node holds a shard")
+async def heal_after_a_retirement(cluster):
+    cluster.syncs_in_background = True
+    await cluster.rebalance_shards(cluster.create_goal(retiring="a"))
+    cluster.crash_node("b")
+    await cluster.rebalance_shards(_create_healing_goal(cluster, "b"))
+    assert "a" not in cluster.processes["g"].shard_map.locations, "a retired node holds a shard"

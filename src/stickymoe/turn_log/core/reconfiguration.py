@@ -10,6 +10,7 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from stickymoe.errors import UnavailableError, UsageError
 from stickymoe.turn_log.core.environment import Environment
@@ -25,6 +26,9 @@ from stickymoe.turn_log.core.shard_map import Location, ShardMap, decode_shard_m
 from stickymoe.turn_log.core.shard_planner import plan_next_map
 from stickymoe.turn_log.core.shard_state import Role
 
+# Longer than a read of the map whose every attempt times out.
+REBALANCE_STEP_TIMEOUT_S = 45.0
+
 
 class RebalanceGoal(NamedTuple):
     """`retiring` nodes must confirm that they erased their data. `lost` ones need not run."""
@@ -32,6 +36,8 @@ class RebalanceGoal(NamedTuple):
     targets: Mapping[str, Location]
     retiring: Collection[str] = ()
     lost: Collection[str] = ()
+    is_healing: bool = False
+    """The goal is not the operator's, so it applies only within the map's `target_nodes`."""
 
 
 class RebalanceStatus(msgspec.Struct, frozen=True):
@@ -64,6 +70,8 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     working_nodes = [report.node for report in responses if report.write_error is None]
     goal = goal._replace(lost=set(goal.lost).difference(working_nodes))
     check_lost_nodes(current, goal.lost)
+    target_nodes = current.target_nodes if goal.is_healing else frozenset(goal.targets)
+    targets = _select_targets(goal, target_nodes)
     reports = {report.node: report for report in responses if report.map_version == current.version}
     unerased_nodes = {
         report.node: report.write_error
@@ -77,9 +85,15 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
 
     planned = None
     if proposer is not None:
-        plan = partial(plan_next_map, current, goal.targets, {*goal.lost, *unerased_nodes}, reports)
+        plan = partial(plan_next_map, current, targets, {*goal.lost, *unerased_nodes}, reports)
         # Planning takes milliseconds, too long for a node's event loop.
-        if planned := await environment.run_on_replica(lambda _: plan()):
+        planned = await environment.run_on_replica(lambda _: plan())
+        if planned is None and target_nodes != current.target_nodes:
+            planned = current.create_successor(
+                current.version + 1, current.locations, current.shards
+            )
+        if planned is not None:
+            planned = replace(planned, target_nodes=target_nodes)
             current = await _decide_shard_map(environment, proposer, current, planned)
             await _send_shard_map(environment, current, reports)
     moving_count = current.count_moving_shards()
@@ -98,6 +112,10 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
         proposer is not None,
         unerased_nodes,
     )
+
+
+def _select_targets(goal: RebalanceGoal, target_nodes: Collection[str]) -> dict[str, Location]:
+    return {node: location for node, location in goal.targets.items() if node in target_nodes}
 
 
 def _list_awaited_nodes(report: ReplicaReport) -> list[str]:

@@ -44,7 +44,9 @@ def create_shard_map(
             shards[shard] = ReplicaSet(tuple(members), epoch=0)
             members = [*members[1:], members[0]]
     cluster_id = xxh3_64_intdigest(msgspec.msgpack.encode(locations))
-    return ShardMap(cluster_id, 0, locations, shards, shard_count=shard_count)
+    return ShardMap(
+        cluster_id, 0, locations, shards, shard_count=shard_count, target_nodes=frozenset(nodes)
+    )
 
 
 def _list_groups(shards: Iterable[int], replica_count: int) -> list[list[int]]:
