@@ -2,11 +2,13 @@
 
     python -m benchmarks.turn_log_turns --replicas 3 5
     python -m benchmarks.turn_log_turns --sites 43 --busy-ms 5
+    python -m benchmarks.turn_log_turns --sites 43 --first-turns
 
 All nodes share this process, with real TLS and fsync and without link delays. So each figure is the
 total over the nodes, and includes their background work. The dialogues are known, and two turns run
 at a time, so that few requests share a batch. With `--busy-ms`, other work takes that long in each
-iteration of the event loop, as on a saturated node; only the latencies then mean anything.
+iteration of the event loop, as on a saturated node; only the latencies then mean anything. With
+`--first-turns`, each turn is a new dialogue, as in a history load, that two nodes watch.
 """
 
 import argparse
@@ -25,6 +27,7 @@ from benchmarks.turn_log import PAYLOAD_BYTES, create_cluster
 from stickymoe.cluster.process import raise_open_file_limit
 from stickymoe.node import GIL_SWITCH_INTERVAL_S
 from stickymoe.transport.rpc import frames
+from stickymoe.turn_log.watch_client import WatchClient
 
 DIALOGUE_COUNT = 300
 SETTLING_TIME_S = 0.3  # The replicas outside a turn's quorum finish within this time.
@@ -39,6 +42,18 @@ async def run_turns(items, confirm_ms, commit_ms):
         start = time.perf_counter()
         await view.append(len(view.payloads), os.urandom(PAYLOAD_BYTES))
         commit_ms.append(1000 * (time.perf_counter() - start))
+
+
+def create_first_turns(nodes, watch_clients, count):
+    for index in range(count):
+        key, (home, mirror) = f"new-{random.random()}-{index}", random.sample(nodes, 2)
+        yield random.choice(nodes), key, home.log.open_dialogue(key)
+        watch_clients[home].add_watch(key)
+        watch_clients[mirror].add_watch(key)
+
+
+def create_watch_client(node):
+    return WatchClient(node.transport, node.membership, lambda: node.log.shard_map, print)
 
 
 async def occupy_loop(busy_ms):
@@ -58,7 +73,7 @@ def read_counters(nodes):
     }
 
 
-async def benchmark_turns(site_count, busy_ms, round_count, topology_fields):
+async def benchmark_turns(site_count, busy_ms, round_count, has_first_turns, topology_fields):
     byte_counts, encode_frame = [], frames.encode_frame
 
     def count_frame(*arguments):
@@ -72,12 +87,18 @@ async def benchmark_turns(site_count, busy_ms, round_count, topology_fields):
         items = [
             (random.choice(nodes), key, random.choice(nodes).log.open_dialogue(key)) for key in keys
         ]
+        watch_clients = {node: create_watch_client(node) for node in nodes}
+        for node, client in watch_clients.items():
+            node.log._environment.tasks.spawn_task(client.update_replicas_periodically())
         await run_turns(items, [], [])
         await asyncio.sleep(SETTLING_TIME_S)
         confirm_ms, commit_ms, initial_counters = [], [], read_counters(nodes)
         other_work = asyncio.create_task(occupy_loop(busy_ms))
         with patch.object(frames, "encode_frame", count_frame):
             clients = (items[offset::2] * round_count for offset in range(2))
+            if has_first_turns:
+                count = DIALOGUE_COUNT * round_count // 2
+                clients = (create_first_turns(nodes, watch_clients, count) for _ in range(2))
             await asyncio.gather(*(run_turns(turns, confirm_ms, commit_ms) for turns in clients))
             other_work.cancel()
             await asyncio.sleep(SETTLING_TIME_S)
@@ -98,12 +119,17 @@ def main():
     parser.add_argument("--replicas", type=int, nargs="+", default=[5])
     parser.add_argument("--busy-ms", type=float, default=0)
     parser.add_argument("--rounds", type=int, default=4, help="Turns per dialogue.")
+    parser.add_argument("--first-turns", action="store_true")
     options = parser.parse_args()
     raise_open_file_limit()
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     for replica_count in options.replicas:
         fields = {"log_replicas": replica_count, "log_shards": 1024}
-        uvloop.run(benchmark_turns(options.sites, options.busy_ms, options.rounds, fields))
+        uvloop.run(
+            benchmark_turns(
+                options.sites, options.busy_ms, options.rounds, options.first_turns, fields
+            )
+        )
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from stickymoe.turn_log import key_hashes, sqlite_store
+from stickymoe.turn_log import head_table, key_hashes, sqlite_store
 from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
 from stickymoe.turn_log.scrubber import copy_store
 from stickymoe.turn_log.sqlite_database import CorruptLogError
@@ -17,7 +17,8 @@ KEYS = [f"key-{index:04}" for index in range(2000)]
 
 @pytest.fixture
 def log_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(sqlite_store, "get_bucket", lambda _key: BUCKET)
+    for module in (head_table, sqlite_store):
+        monkeypatch.setattr(module, "get_bucket", lambda _key: BUCKET)
     log_file = create_log_file(tmp_path)
     with closing(log_file.open_store()) as store:
         for key in KEYS:
@@ -34,8 +35,8 @@ def store(log_file):
 
 @pytest.fixture
 def decode_head(store, monkeypatch):
-    decoder = Mock(wraps=sqlite_store._HEAD_DECODER)
-    monkeypatch.setattr(sqlite_store, "_HEAD_DECODER", decoder)
+    decoder = Mock(wraps=head_table._HEAD_DECODER)
+    monkeypatch.setattr(head_table, "_HEAD_DECODER", decoder)
     return decoder.decode
 
 
@@ -78,7 +79,8 @@ def test_hidden_key_is_detected_after_a_rollback_and_a_copy(log_file, store):
 def test_keys_with_equal_hashes_are_distinct(tmp_path, monkeypatch):
     monkeypatch.setattr(key_hashes.KeyHashes, "_hash_key", lambda _hashes, _key: 1)
     with closing(create_log_file(tmp_path).open_store()) as store:
-        monkeypatch.setattr(sqlite_store, "get_bucket", lambda _key: BUCKET)
+        for module in (head_table, sqlite_store):
+            monkeypatch.setattr(module, "get_bucket", lambda _key: BUCKET)
         for key, head in [("hidden", PURGED_HEAD), ("erased", PURGED_HEAD), ("erased", EMPTY_HEAD)]:
             store.put_head(key, head)
         assert store.get_head("erased") == EMPTY_HEAD

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from stickymoe.turn_log import sqlite_store
+from stickymoe.turn_log import head_table
 from stickymoe.turn_log.core import catch_up, key_ranges, ranges, shard_map
 from stickymoe.turn_log.core.messages import SyncScope
 from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
@@ -55,8 +55,8 @@ def test_reads_for_one_missing_key_do_not_grow_with_the_bucket(tmp_path, monkeyp
         open_store_with_keys(tmp_path / "source", keys) as source,
         open_store_with_keys(tmp_path / "restarted", []) as restarted,
     ):
-        decoder = Mock(wraps=sqlite_store._HEAD_DECODER)
-        monkeypatch.setattr(sqlite_store, "_HEAD_DECODER", decoder)
+        decoder = Mock(wraps=head_table._HEAD_DECODER)
+        monkeypatch.setattr(head_table, "_HEAD_DECODER", decoder)
 
         copy_different_heads(source, restarted)
 

@@ -21,7 +21,7 @@ from stickymoe.turn_log.core.messages import (
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import count_payload_bytes
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.service import TurnLog
+from stickymoe.turn_log.request_server import RequestServer
 from tests.support.waiting import wait_until
 
 KEY = "tenant/dialogue"
@@ -129,14 +129,14 @@ async def test_catch_up_outlasts_the_timeout_of_a_vote(cluster, monkeypatch):
     node = cluster.get_replicas(KEY)[0]
     await store_payloads(cluster)
     await node.wipe_disk()
-    run_request = TurnLog._run_peer_request
+    run_request = RequestServer._run_peer_request
 
     async def serve_slowly(log, peer, request):
         if isinstance(request, ListHeads | Fetch):
             await asyncio.sleep(node_environment.CALL_TIMEOUT_S + 0.1)
         return await run_request(log, peer, request)
 
-    monkeypatch.setattr(TurnLog, "_run_peer_request", serve_slowly)
+    monkeypatch.setattr(RequestServer, "_run_peer_request", serve_slowly)
     await node.start()
 
     await node.wait_until_stored(KEY, PAYLOADS)

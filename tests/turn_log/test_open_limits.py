@@ -348,7 +348,8 @@ async def test_source_serves_only_a_catch_up_before_its_queued_votes(
     monkeypatch.setattr(source.log.abstentions, "get_shard_mask", lambda _: int(is_catching_up))
     requests = [*[Read(KEY, None)] * MAX_QUEUED_JOBS, session.request]
     *votes, registration = (
-        asyncio.create_task(source.log._handle_request(node.name, request)) for request in requests
+        asyncio.create_task(source.log._server.handle_request(node.name, request))
+        for request in requests
     )
 
     await asyncio.wait([votes[MAX_BATCH_JOBS]])

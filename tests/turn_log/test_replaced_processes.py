@@ -62,7 +62,7 @@ async def test_restarted_peer_raises_no_fence_while_the_address_is_silent(cluste
     await peer.start()
 
     with pytest.raises(UnavailableError, match="needs an answer"):
-        await peer.log._addresses.is_at_address(node.name, 1, may_reuse_connection=True)
+        await peer.log._server._addresses.is_at_address(node.name, 1, may_reuse_connection=True)
 
 
 async def test_restored_node_gets_the_map_although_its_old_peers_are_gone(tmp_path):

@@ -191,3 +191,19 @@ async def test_replicas_converge_on_the_watched_keys_despite_lost_messages(clust
                 unsent_removals = client._subscriptions[node.name].removed_keys
                 expected = {key for key in watched_keys if node in cluster.get_replicas(key)}
                 assert server._watchers[holder.name].watched_keys - unsent_removals == expected
+
+
+async def test_replicas_are_updated_in_rotation(cluster, monkeypatch):
+    monkeypatch.setattr(watch_client, "MIN_UPDATES_PER_INTERVAL", 1)
+    client = RecordingClient(cluster.nodes[0])
+    updates = asyncio.create_task(client.update_replicas_periodically())
+    await client.wait_until_registered()
+    client.updates.clear()
+
+    for index in range(100):
+        client.add_watch(f"alice/{index}")
+    assert len(client._select_replicas()) == 1
+    await client.wait_until_registered()
+
+    updates.cancel()
+    assert {peer for peer, _ in client.updates} == {node.name for node in cluster.nodes}

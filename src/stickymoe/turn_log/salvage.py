@@ -17,11 +17,12 @@ from stickymoe.turn_log.core.messages import LogSuffix
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import ROOT_DIGEST, Entry, Head, create_entry, link_entries
 from stickymoe.turn_log.core.shard_map import decode_shard_map
+from stickymoe.turn_log.head_table import decode_head
 from stickymoe.turn_log.log_identity import LogIdentity, decode_identity
 from stickymoe.turn_log.metadata_tables import decode_fences, decode_metadata
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import PageReader, Row, open_pages
-from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT, SqliteStore, decode_head
+from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT, SqliteStore
 
 _DIGEST_PREFIX_BYTES = 7
 

@@ -4,31 +4,19 @@ import asyncio
 import random
 import time
 from collections.abc import AsyncIterator, Collection
-from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership.service import Membership
-from stickymoe.transport.rpc.methods import OutcomeCallback
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
-from stickymoe.turn_log.address_checker import AddressChecker
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
 from stickymoe.turn_log.core.messages import (
     ExchangeMaps,
-    ExchangeMarks,
-    Fetch,
-    FindProcess,
-    ListHeads,
-    Read,
-    Register,
-    Request,
-    Vote,
-    VoteRequest,
 )
 from stickymoe.turn_log.core.reconfiguration import (
     REBALANCE_STEP_TIMEOUT_S,
@@ -44,14 +32,15 @@ from stickymoe.turn_log.core.shard_map import (
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.healer import Healer
-from stickymoe.turn_log.job_queue import JobKind
+from stickymoe.turn_log.home_lookup import find_home
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.log_identity import LogIdentity, read_authority_id
 from stickymoe.turn_log.moved_shards import MovedShardEraser, RecentPurges
-from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, METHODS, VOTE_TYPES, NodeEnvironment
+from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.quarantine_eraser import QuarantineEraser
 from stickymoe.turn_log.recovery_service import RecoveryService, get_locations
 from stickymoe.turn_log.replica_worker import ReplicaWorker
+from stickymoe.turn_log.request_server import RequestServer
 from stickymoe.turn_log.scrubber import Scrubber
 from stickymoe.turn_log.shared_proposer import (
     EMPTY_SNAPSHOT,
@@ -226,7 +215,6 @@ class TurnLog:
         identity = LogIdentity(read_authority_id(config.ca_file), config.name)
         self._log_file = LogFile(config.data_dir, identity, create_initial_map)
         self._worker = ReplicaWorker(config.name, self._log_file, config.address.site)
-        self._addresses = AddressChecker(transport, self._worker)
         self._environment = NodeEnvironment(config.name, transport, membership, self._worker)
         self.recovery = RecoveryService(transport, self._worker, self._log_file)
         self.abstentions = Abstentions(membership, self._worker)
@@ -253,11 +241,9 @@ class TurnLog:
             self._watch_server.notify_watchers(keys)
 
         self._worker.on_purge = publish_purges
-        for request_type, method in METHODS.items():
-            if request_type in VOTE_TYPES:
-                transport.register_callback(method, self._handle_vote_request)
-            else:
-                transport.register(method, self._handle_request)
+        self._server = RequestServer(
+            transport, self._environment, self._worker, self._synchronizer, self.abstentions
+        )
 
     @property
     def catching_up_shards(self) -> int:
@@ -348,20 +334,9 @@ class TurnLog:
 
     async def find_home(self, key: str) -> str | None:
         """Return the nearest replica's home hint, which may be stale. Never raises."""
-        members = sorted(self.shard_map.get_members(key), key=self._environment.get_distance)
-        if not members:
-            return None
-        _, rtt_s = self._environment.get_distance(members[0])
-        timeout_s = rtt_s + HINT_TIMEOUT_MARGIN_S
-        with suppress(TimeoutError):
-            async with (
-                asyncio.timeout(timeout_s + 2 * HINT_FALLBACK_TIMEOUT_S),
-                self._environment.reads.acquire_slot(frozenset(members)),
-            ):
-                vote = await self._request_first_vote(key, members[:1], timeout_s)
-                vote = vote or await self._request_first_vote(key, members, HINT_FALLBACK_TIMEOUT_S)
-                return vote.head.home if vote else None
-        return None
+        return await find_home(
+            self._environment, key, HINT_TIMEOUT_MARGIN_S, HINT_FALLBACK_TIMEOUT_S
+        )
 
     async def rebalance_shards(
         self,
@@ -393,24 +368,6 @@ class TurnLog:
                 has_quorum=False,
             )
 
-    async def _request_first_vote(
-        self, key: str, nodes: list[str], timeout_s: float
-    ) -> Vote | None:
-        def find_vote(votes: list[Vote]) -> Vote | None:
-            return next((vote for vote in votes if vote.generation is not None), None)
-
-        requests = dict.fromkeys(
-            nodes, Read(key, start_index=None, timeline=self.shard_map.timeline)
-        )
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                return find_vote(
-                    await self._environment.broadcast(
-                        requests, lambda votes: find_vote(votes) is not None
-                    )
-                )
-        return None
-
     async def _fetch_peer_maps_until_open(self) -> None:
         await asyncio.sleep(PEER_MAP_INTERVAL_S)
         while not self.shard_map.shards:
@@ -424,46 +381,6 @@ class TurnLog:
     def _list_other_nodes(self) -> list[str]:
         config = self._transport.config
         return [node.name for node in config.nodes if node.name != config.name]
-
-    def _handle_vote_request(
-        self, _peer: str, request: VoteRequest, respond: OutcomeCallback[Vote]
-    ) -> None:
-        if self._worker.status.incarnation:
-            self._environment.submit_local_request(request, respond)
-        else:
-            respond(
-                UnavailableError(f"node {self._environment.name} is still opening its turn log")
-            )
-
-    async def _handle_request(self, peer: str, request: Request[Any]) -> Any:
-        """A large call has no timeout, and no stall is detected while the log opens."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(None if self._worker.status.incarnation else CALL_TIMEOUT_S):
-                return await self._call_local_replica(peer, request)
-        raise UnavailableError(f"node {self._environment.name} is still opening its turn log")
-
-    async def _call_local_replica(self, peer: str, request: Request[Any]) -> Any:
-        if isinstance(request, FindProcess):
-            return await self._addresses.is_at_address(request.node, request.incarnation, False)
-        if not isinstance(request, Register):
-            return await self._run_peer_request(peer, request)
-        self._synchronizer.handle_registration(peer, request.incarnation)
-        # Only a request with a token can raise a fence.
-        if request.fence_token is None or await self._addresses.is_at_address(
-            request.node, request.incarnation, may_reuse_connection=True
-        ):
-            return await self._run_peer_request(peer, request)
-        response = await self._run_peer_request(peer, replace(request, generations={}))
-        return replace(response, is_replaced=True)
-
-    async def _run_peer_request(self, peer: str, request: Request[Any]) -> Any:
-        """A peer's catch-up precedes the votes, which are late anyway if they have a backlog."""
-        is_sync_step = isinstance(request, ExchangeMarks | Register | ListHeads | Fetch)
-        if is_sync_step and self.abstentions.get_shard_mask(peer):
-            return await self._worker.run_job(
-                lambda replica: replica.handle_request(request), JobKind.URGENT
-            )
-        return await self._environment.call(self._environment.name, request)
 
     def _handle_liveness_change(self, node: str, is_alive: bool) -> None:
         if is_alive:

@@ -4,17 +4,15 @@ import math
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
-from functools import partial, reduce
-from itertools import starmap
-from operator import ne, xor
+from functools import partial
+from operator import ne
 from pathlib import Path
 
 import msgspec
 
-from stickymoe.turn_log.core.key_ranges import KeyRange, is_range_start
+from stickymoe.turn_log.core.key_ranges import is_range_start
 from stickymoe.turn_log.core.records import (
     EMPTY_HEAD,
-    PURGED_HEAD,
     ROOT_DIGEST,
     Entry,
     Head,
@@ -29,18 +27,13 @@ from stickymoe.turn_log.core.shard_map import (
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.directory_id import read_directory_id
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES, ReserveFloor
-from stickymoe.turn_log.key_hashes import KeyHashes
+from stickymoe.turn_log.head_table import RECORD_KEY_MARKER, HeadTable
 from stickymoe.turn_log.log_identity import LogIdentity
-from stickymoe.turn_log.metadata_tables import MetadataTables
-from stickymoe.turn_log.row_id_set import RowIdSet
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
 
 MAX_ENTRY_COUNT = 1 << 16
 
-_KEYS_PER_QUERY = 256
-# Occurs in the keys of index records and of the shard map, and in no dialogue's.
-_RECORD_KEY_MARKER = "#"
 # A payload with more wrong bytes than this may have been read from the pages of another row.
 _MAX_FLIPPED_BYTES = 8
 
@@ -56,23 +49,17 @@ CREATE TABLE entries (
 );
 CREATE INDEX tombstones ON entries (id) WHERE length(payload) = 0;
 """
-# A blob sorts after all text, so a NULL end_key is unbounded.
-_IN_KEY_RANGE = "bucket = ? AND key >= ? AND key < coalesce(?, x'')"
-_PURGED_PREFIX = msgspec.msgpack.encode(PURGED_HEAD)[:-1]  # Without `deletion_time_s`.
-_HEAD_DECODER = msgspec.msgpack.Decoder(Head)
 
 
-class SqliteStore(MetadataTables):
+class SqliteStore(HeadTable):
     """Implements core.store.Store."""
 
     def __init__(self, path: Path) -> None:
         self.directory_id = read_directory_id(path.parent)
         super().__init__(path)
-        self.key_hashes = KeyHashes()
         # Saves `put_head` a query. Each statement takes the GIL from the event loop again.
         self._last_lookup: dict[str, tuple[int | None, Head]] = {}
         self.has_checked_page_references = False
-        self.dialogue_row_ids = RowIdSet()  # The heads of the dialogues that have entries.
         self.damaged_keys: set[str] = set()
         self.damaged_shards: set[int] = set()  # Those in which the scrubber found damaged heads.
         self.tombstoned_keys: set[str] = set()  # Seen with a last entry that is a tombstone.
@@ -85,26 +72,6 @@ class SqliteStore(MetadataTables):
     def load_metadata(self, expected: LogIdentity) -> None:
         """Create or identify the file. Raises UsageError for a foreign one."""
         self._load_tables(expected, _SCHEMA)
-
-    def load_digests(self) -> None:
-        """Verify every head and its index entry, so that a later lookup cannot miss a key."""
-        if self.connection.execute("PRAGMA integrity_check(heads)").fetchall() != [("ok",)]:
-            raise CorruptLogError("table heads failed SQLite's integrity check")
-        for bucket, key in self.connection.execute("SELECT bucket, key FROM heads"):
-            if isinstance(bucket, int) and isinstance(key, str) and is_range_start(key):
-                self.digests.split_range(bucket, key, 0)
-        for head_id, bucket, *row in self.connection.execute(
-            "SELECT id, bucket, key, head, checksum FROM heads"
-        ):
-            key, head = decode_head(*row)
-            if not isinstance(head_id, int):
-                raise CorruptLogError("the schema of table heads is damaged")
-            if bucket != get_bucket(key):
-                raise CorruptLogError(f"bucket={bucket} holds a key of another bucket")
-            self.digests.toggle_checksum(bucket, key, row[-1])
-            self.key_hashes.add_key(bucket, key)
-            if head.length and _RECORD_KEY_MARKER not in key:
-                self.dialogue_row_ids.set_membership(head_id, True)
 
     def has_intact_tombstone_index(self) -> bool:
         return all(
@@ -129,113 +96,6 @@ class SqliteStore(MetadataTables):
     def roll_back(self) -> None:
         self._last_lookup = {}
         super().roll_back()
-
-    def find_purged_keys(self, keys: Sequence[str]) -> set[str]:
-        """One query, without checksums: the repair of a damaged head calls `on_purge` again."""
-        if not keys:
-            return set()
-        rows = self.connection.execute(
-            f"SELECT key FROM (VALUES {', '.join(['(?, ?)'] * len(keys))}) "
-            "CROSS JOIN heads ON bucket = column1 AND key = column2 WHERE instr(head, ?) = 1",
-            [
-                *(value for key in keys for value in (get_bucket(key), key)),
-                _PURGED_PREFIX,
-            ],
-        )
-        return {key for (key,) in rows}
-
-    def list_purges(self, before_id: int | None, row_count: int) -> tuple[list[str], int | None]:
-        """Return the purged keys among `row_count` rows, and the `before_id` of earlier ones.
-
-        The result is one row, because each row of a cursor waits for the GIL.
-        """
-        [(encoded_keys, first_id)] = self.connection.execute(
-            "SELECT json_group_array(key) "
-            "FILTER (WHERE instr(head, ?) = 1 AND typeof(key) = 'text'), "
-            "min(id) FROM (SELECT id, key, head FROM heads WHERE id < ? ORDER BY id DESC LIMIT ?)",
-            (_PURGED_PREFIX, before_id or math.inf, row_count),
-        ).fetchall()
-        return msgspec.json.decode(encoded_keys, type=list[str]), first_id
-
-    def _find_head(self, key: str) -> tuple[int | None, Head]:
-        bucket = get_bucket(key)
-        row = self.connection.execute(
-            "SELECT id, head, checksum FROM heads WHERE bucket = ? AND key = ?", (bucket, key)
-        ).fetchone()
-        if row:
-            return row[0], decode_head(key, *row[1:])[1]
-        if self.key_hashes.may_contain(bucket, key) and key in self.read_bucket(bucket):
-            raise CorruptLogError(f"the index of bucket={bucket} hides a key")
-        return None, EMPTY_HEAD
-
-    def read_bucket(self, bucket: int) -> dict[str, Head]:
-        """Return all heads of `bucket`. The digest in memory proves that none is missing."""
-        return self._read_range(bucket, KeyRange(self.digests.get_bucket_digest(bucket)))
-
-    def _read_range(self, bucket: int, key_range: KeyRange) -> dict[str, Head]:
-        rows = self.connection.execute(
-            f"SELECT key, head, checksum FROM heads WHERE {_IN_KEY_RANGE} ORDER BY key",
-            (bucket, key_range.start_key, key_range.end_key),
-        )
-        heads = dict(starmap(decode_head, rows.fetchall()))
-        if reduce(xor, starmap(compute_head_checksum, heads.items()), 0) != key_range.digest:
-            raise CorruptLogError(f"the heads of bucket={bucket} do not match its digest")
-        return heads
-
-    def list_heads(
-        self, bucket: int, after_key: str, limit: int, key_range: KeyRange | None = None
-    ) -> list[tuple[str, Head]]:
-        """Only a range's last page reads all of it, to prove that no page has skipped a key."""
-        key_range = key_range or KeyRange(self.digests.get_bucket_digest(bucket))
-        rows = self.connection.execute(
-            f"SELECT key, head, checksum FROM heads WHERE {_IN_KEY_RANGE} AND key != ? "
-            "ORDER BY key LIMIT ?",
-            (bucket, max(key_range.start_key, after_key), key_range.end_key, after_key, limit),
-        ).fetchall()
-        if len(rows) == limit:
-            return list(starmap(decode_head, rows))
-        heads = self._read_range(bucket, key_range)
-        return [item for item in heads.items() if item[0] > after_key][:limit]
-
-    def _split_range(self, bucket: int, key: str) -> None:
-        """The digests stay valid after a rollback, so a split needs no undo action."""
-        key_range = next(self.digests.get_ranges(bucket).iterate_ranges(key))
-        digest = self._compute_digest(bucket, key, key_range.end_key)
-        if digest ^ self._compute_digest(bucket, key_range.start_key, key) != key_range.digest:
-            raise CorruptLogError(f"the checksums of bucket={bucket} do not match its digest")
-        self.digests.split_range(bucket, key, digest)
-
-    def _compute_digest(self, bucket: int, start_key: str, end_key: str | None) -> int:
-        rows = self.connection.execute(
-            f"SELECT checksum FROM heads WHERE {_IN_KEY_RANGE} AND typeof(checksum) = 'integer'",
-            (bucket, start_key, end_key),
-        )
-        return reduce(xor, (checksum for (checksum,) in rows), 0)
-
-    def list_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
-        """Return (row id, key) pairs in the order of the file."""
-        return self.connection.execute(
-            "SELECT id, key FROM heads WHERE id > ? AND typeof(key) = 'text' ORDER BY id LIMIT ?",
-            (after_id, limit),
-        ).fetchall()
-
-    def list_dialogue_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
-        """Like `list_keys`, without reading index records or keys that have no entries."""
-        row_ids = self.dialogue_row_ids.list_ids(after_id, limit)
-        return self.connection.execute(
-            f"SELECT id, key FROM heads WHERE id IN ({', '.join('?' * len(row_ids))}) "
-            "AND typeof(key) = 'text' ORDER BY id",
-            row_ids,
-        ).fetchall()
-
-    def iterate_keys(self) -> Iterator[str]:
-        """Yield the keys in the order of the file. The store may change between items."""
-        last_id = 0
-        while rows := self.list_keys(last_id, _KEYS_PER_QUERY):
-            if rows[-1][0] <= last_id:
-                raise CorruptLogError(f"table heads is out of order after id={last_id}")
-            last_id = rows[-1][0]
-            yield from (key for _, key in rows)
 
     def get_entries(self, key: str, start_index: int, max_bytes: float = math.inf) -> list[Entry]:
         """Stop after the entry at which the payloads reach `max_bytes`."""
@@ -408,29 +268,6 @@ class SqliteStore(MetadataTables):
         self.connection.execute("DELETE FROM entries WHERE id >= ? AND id < ?", (start_id, end_id))
         self._uncommitted_bytes += used_bytes - self.reserve.count_used_bytes()
 
-    def _toggle_checksum(self, bucket: int, key: str, checksum: int) -> None:
-        self.digests.toggle_checksum(bucket, key, checksum)
-        self._undo_actions.append(partial(self.digests.toggle_checksum, bucket, key, checksum))
-
-    def _toggle_key(self, bucket: int, key: str, is_added: bool) -> None:
-        add_key, remove_key = self.key_hashes.add_key, self.key_hashes.remove_key
-        (add_key if is_added else remove_key)(bucket, key)
-        self._undo_actions.append(partial(remove_key if is_added else add_key, bucket, key))
-
-    def _toggle_dialogue(self, head_id: int | None, key: str, is_added: bool) -> None:
-        if head_id is not None and _RECORD_KEY_MARKER not in key:
-            set_membership = partial(self.dialogue_row_ids.set_membership, head_id)
-            set_membership(is_added)
-            self._undo_actions.append(partial(set_membership, not is_added))
-
-
-def decode_head(key: object, data: object, checksum: object) -> tuple[str, Head]:
-    if isinstance(key, str) and isinstance(data, bytes):
-        head = _HEAD_DECODER.decode(data)
-        if compute_head_checksum(key, head) == checksum:
-            return key, head
-    raise CorruptLogError("a head does not match its checksum")
-
 
 def _decode_entries(rows: sqlite3.Cursor, max_bytes: float) -> tuple[list[Entry], bool]:
     """Return the leading entries of `rows`, and whether their payloads reached `max_bytes`."""
@@ -455,6 +292,6 @@ def _count_padding(key: str, entry: Entry) -> int:
     that is on a b-tree page, and leaves old copies behind even with `secure_delete`
     (journal/turn-log-storage.md). Index records and shard maps have no text to erase.
     """
-    if _RECORD_KEY_MARKER in key:
+    if RECORD_KEY_MARKER in key:
         return 0
     return -len(entry.payload) % OVERFLOW_PAGE_BYTES + MIN_LOCAL_BYTES - 2 * len(ROOT_DIGEST)

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_128_digest
 
+from stickymoe.turn_log.core.key_ranges import BucketRanges
 from stickymoe.turn_log.core.records import Record
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
@@ -21,7 +22,7 @@ _CHECKSUM_BYTES = 16
 
 class StartCache(Record, frozen=True):
     file_stamp: list[int]
-    bucket_ranges: dict[int, list[tuple[str, int]]]
+    bucket_ranges: dict[int, BucketRanges]
     hash_seed: int
     key_hashes: dict[int, bytes]
     dialogue_row_ids: dict[int, bytes]
@@ -40,13 +41,7 @@ def save_start_cache(path: Path, store: SqliteStore) -> None:
     buckets = (bucket for items in digests.buckets.values() for bucket in items)
     cache = StartCache(
         _read_file_stamp(path),
-        {
-            bucket: [
-                (item.start_key, item.digest)
-                for item in digests.get_ranges(bucket).iterate_ranges("")
-            ]
-            for bucket in list(buckets)
-        },
+        {bucket: digests.get_ranges(bucket) for bucket in list(buckets)},
         store.key_hashes.seed,
         store.key_hashes.encode_buckets(),
         store.dialogue_row_ids.encode_chunks(),
@@ -74,9 +69,6 @@ def take_start_cache(path: Path) -> StartCache | None:
 def load_start_cache(store: SqliteStore, cache: StartCache) -> None:
     """Has the effect of `store.load_digests`."""
     for bucket, ranges in cache.bucket_ranges.items():
-        for start_key, digest in ranges:
-            if start_key:
-                store.digests.split_range(bucket, start_key, 0)
-            store.digests.toggle_checksum(bucket, start_key, digest)
+        store.digests.load_ranges(bucket, ranges)
     store.key_hashes.load_buckets(cache.hash_seed, cache.key_hashes)
     store.dialogue_row_ids.load_chunks(cache.dialogue_row_ids)

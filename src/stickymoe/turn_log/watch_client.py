@@ -5,10 +5,12 @@ Only changes are sent: keys that stay watched cause no traffic (journal/cache-de
 """
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Callable, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from stickymoe.errors import ServiceError
 from stickymoe.tasks import contain_failure
@@ -26,6 +28,10 @@ from stickymoe.turn_log.watch_server import (
 )
 
 UPDATE_INTERVAL_S = 1.0
+# In a large cluster each new key goes to other replicas, so only taking them in rotation lets keys
+# share a call. Every replica has its turn within MAX_ROTATION_INTERVALS.
+MIN_UPDATES_PER_INTERVAL = 12
+MAX_ROTATION_INTERVALS = 8
 
 
 @dataclass
@@ -99,14 +105,25 @@ class WatchClient:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._apply_shard_map(self._get_shard_map())
-                for node, subscription in self._subscriptions.items():
-                    if subscription.is_updating or not self._membership.is_alive(node):
-                        continue
-                    server_id = self._membership.get_value(SERVER_ID_TOPIC, node)
-                    if subscription.needs_update or server_id != subscription.server_id:
-                        subscription.server_id, subscription.is_updating = server_id, True
-                        tasks.create_task(self._update_replica(node, subscription))
+                for node in self._select_replicas():
+                    subscription = self._subscriptions[node] = self._subscriptions.pop(node)
+                    subscription.server_id = self._membership.get_value(SERVER_ID_TOPIC, node)
+                    subscription.is_updating = True
+                    tasks.create_task(self._update_replica(node, subscription))
                 await asyncio.sleep(get_aligned_delay_s(UPDATE_INTERVAL_S))
+
+    def _select_replicas(self) -> list[str]:
+        """`_subscriptions` is in the order of their last updates."""
+        get_server_id = partial(self._membership.get_value, SERVER_ID_TOPIC)
+        nodes = [
+            node
+            for node, subscription in self._subscriptions.items()
+            if self._membership.is_alive(node)
+            and not subscription.is_updating
+            and (subscription.needs_update or get_server_id(node) != subscription.server_id)
+        ]
+        share = math.ceil(len(self._subscriptions) / MAX_ROTATION_INTERVALS)
+        return nodes[: max(MIN_UPDATES_PER_INTERVAL, share)]
 
     def _apply_shard_map(self, shard_map: ShardMap) -> None:
         if shard_map is self._shard_map:

@@ -77,7 +77,7 @@ async def received_requests(cluster, monkeypatch):
 
     async def record_request(peer, request):
         requests.append(request)
-        return await slow_node.log._handle_request(peer, request)
+        return await slow_node.log._server.handle_request(peer, request)
 
     monkeypatch.setattr(node_environment, "CONGESTED_CALL_DELAY_S", 60)
     (caller, _, slow_node), requests = cluster.nodes, []

@@ -7,6 +7,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import msgspec
 from xxhash import xxh3_64_intdigest
 
 MEAN_RANGE_KEY_COUNT = 64
@@ -25,17 +26,17 @@ class KeyRange(NamedTuple):
     end_key: str | None = None
 
 
-class BucketRanges:
+class BucketRanges(msgspec.Struct, array_like=True):
     """The consecutive ranges of one bucket."""
 
-    def __init__(self, bucket_digest: int) -> None:
-        self.digests = [bucket_digest]
-        self._start_keys = [""]
+    digests: list[int]
+    start_keys: list[str]
+    """The first is empty."""
 
     def iterate_ranges(self, first_key: str) -> Iterator[KeyRange]:
         """Begin with the range that contains `first_key`."""
         for index in range(self._find_index(first_key), len(self.digests)):
-            yield KeyRange(self.digests[index], *self._start_keys[index : index + 2])
+            yield KeyRange(self.digests[index], *self.start_keys[index : index + 2])
 
     def toggle_checksum(self, key: str, checksum: int) -> None:
         self.digests[self._find_index(key)] ^= checksum
@@ -43,16 +44,16 @@ class BucketRanges:
     def split_range(self, start_key: str, digest: int) -> None:
         """`digest` covers the keys from `start_key` to the end of the range that contains it."""
         index = self._find_index(start_key)
-        if self._start_keys[index] != start_key:
+        if self.start_keys[index] != start_key:
             self.digests[index : index + 1] = self.digests[index] ^ digest, digest
-            self._start_keys.insert(index + 1, start_key)
+            self.start_keys.insert(index + 1, start_key)
 
     def merge_ranges(self, start_key: str) -> None:
         """Join the range that begins at `start_key`, if there is one, to its predecessor."""
         index = self._find_index(start_key)
-        if index and self._start_keys[index] == start_key:
+        if index and self.start_keys[index] == start_key:
             self.digests[index - 1] ^= self.digests[index]
-            del self.digests[index], self._start_keys[index]
+            del self.digests[index], self.start_keys[index]
 
     def _find_index(self, key: str) -> int:
-        return bisect_right(self._start_keys, key) - 1
+        return bisect_right(self.start_keys, key) - 1

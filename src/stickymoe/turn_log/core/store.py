@@ -3,6 +3,8 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import reduce
+from operator import xor
 from typing import Protocol
 
 from stickymoe.errors import UnavailableError
@@ -51,7 +53,15 @@ class RangeDigests:
             self._split_buckets[bucket].toggle_checksum(key, checksum)
 
     def get_ranges(self, bucket: int) -> BucketRanges:
-        return self._split_buckets.get(bucket) or BucketRanges(self.get_bucket_digest(bucket))
+        return self._split_buckets.get(bucket) or BucketRanges(
+            [self.get_bucket_digest(bucket)], [""]
+        )
+
+    def load_ranges(self, bucket: int, ranges: BucketRanges) -> None:
+        """Fill the empty `bucket`."""
+        self._toggle_bucket(bucket, reduce(xor, ranges.digests))
+        if len(ranges.digests) > 1:
+            self._split_buckets[bucket] = ranges
 
     def split_range(self, bucket: int, start_key: str, digest: int) -> None:
         self._split_buckets[bucket] = self.get_ranges(bucket)
