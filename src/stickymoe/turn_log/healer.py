@@ -90,7 +90,7 @@ class Healer:
         lost = {node for node in holders if self._failed_poll_counts[node] >= timeout_count}
         returned = {
             node
-            for node in shard_map.target_nodes - holders
+            for node in set(shard_map.target_nodes) - holders
             if self._working_poll_counts[node] > RETURN_FRACTION * timeout_count
         }
         is_abandoned = (

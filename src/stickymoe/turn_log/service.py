@@ -299,7 +299,7 @@ class TurnLog:
             has_residue=statistics.has_residue or self._eraser.has_moved_shards,
             needs_recovery=self._synchronizer.needs_recovery,
             moving_shards=shard_map.count_moving_shards(),
-            target_nodes=sorted(shard_map.target_nodes),
+            target_nodes=list(shard_map.target_nodes),
             healing_error=self._healer.refusal,
         )
 

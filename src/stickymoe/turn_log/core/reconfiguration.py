@@ -70,7 +70,7 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     working_nodes = [report.node for report in responses if report.write_error is None]
     goal = goal._replace(lost=set(goal.lost).difference(working_nodes))
     check_lost_nodes(current, goal.lost)
-    target_nodes = current.target_nodes if goal.is_healing else frozenset(goal.targets)
+    target_nodes = current.target_nodes if goal.is_healing else tuple(sorted(goal.targets))
     targets = _select_targets(goal, target_nodes)
     reports = {report.node: report for report in responses if report.map_version == current.version}
     unerased_nodes = {
@@ -135,7 +135,7 @@ async def _read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer 
             await proposer.read()
             if proposer.entries and len(proposer.entries) >= current.log_index:
                 current = await _install_last_map(environment, proposer)
-            if environment.shard_map.log_key == log_key:
+            if current.shards and environment.shard_map.log_key == log_key:
                 return current, proposer
     return environment.shard_map, None
 

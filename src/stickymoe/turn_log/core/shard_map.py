@@ -134,7 +134,7 @@ class ShardMap(Record, frozen=True):
     """Whether the timeline began with the keys of earlier files."""
     released_model: str = ""
     """The fingerprint of the model of upgraded turns, whose records name none."""
-    target_nodes: frozenset[str] = frozenset()
+    target_nodes: tuple[str, ...] = ()
     """The nodes that the operator's last command chose. Healing gives shards to no other."""
 
     @property

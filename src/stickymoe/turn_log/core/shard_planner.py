@@ -45,7 +45,7 @@ def create_shard_map(
             members = [*members[1:], members[0]]
     cluster_id = xxh3_64_intdigest(msgspec.msgpack.encode(locations))
     return ShardMap(
-        cluster_id, 0, locations, shards, shard_count=shard_count, target_nodes=frozenset(nodes)
+        cluster_id, 0, locations, shards, shard_count=shard_count, target_nodes=tuple(locations)
     )
 
 
