@@ -151,4 +151,4 @@ The share was always within 0.08 of its limit, and the mean is 34-50 times the n
 largest loss, although their replies were mostly in time. I had derived the ratio from round trips, of a set whose median machine was noisy too.
 
 A ratio now only fails `/health`. A node sheds when its event loop is also 0.25 s late in most seconds. An idle node that is stopped for 9 ms of every 10 is thus only degraded,
-so the cluster test and the audit shed with stops of 450 ms in 500.
+so the cluster test and the audit also stop a node for 450 ms in 500.

@@ -44,7 +44,7 @@ from benchmarks.audit.replies import check_replies
 from benchmarks.audit.restarts import RESTART_ACTIONS, RestartRound
 from benchmarks.audit.rounds import RoundRunner
 from benchmarks.audit.shared_histories import SHARED_HISTORY_ACTIONS, SharedHistoryRound
-from benchmarks.audit.shedding import SHEDDING_FAULT, SheddingRound
+from benchmarks.audit.shedding import SHEDDING_FAULTS, SheddingRound
 from benchmarks.audit.slow_sites import SlowSiteRound
 from benchmarks.audit.stalled_disks import STALL_ACTION, StalledDiskRound
 from benchmarks.audit.tenants import check_tenant_isolation
@@ -235,7 +235,7 @@ async def _run_round(
     coverage: Counter[str],
     faults: Sequence[Fault],
 ) -> None:
-    if (faults[0].action, faults[0].role, faults[0].phase) == SHEDDING_FAULT:
+    if (faults[0].action, faults[0].role, faults[0].phase) in SHEDDING_FAULTS:
         await SheddingRound(injector, recorder, rng, coverage).run_faults(faults)
     elif faults[0].action in ROUND_TYPES:
         await ROUND_TYPES[faults[0].action](injector, recorder, rng, coverage).run_faults(faults)

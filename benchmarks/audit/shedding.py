@@ -13,7 +13,7 @@ from benchmarks.audit.probes import ProbeRound, wait_until
 from benchmarks.audit.record import Fault, Operation
 from benchmarks.audit.throttling import throttle_sites
 
-SHEDDING_FAULT = ("starve", "home", "decode")
+SHEDDING_FAULTS = (("starve", "home", "decode"), ("suspend", "home", "decode"))
 SECOND_FAULTS = (
     (),
     ("kill", "home"),
@@ -26,15 +26,15 @@ SECOND_FAULTS = (
 # The reply outlasts the detection.
 PROBE_REPLY_TOKENS = 400
 DETECTION_TIMEOUT_S = 30.0
-# docs/transport.md promises 10-20 s.
 RECOVERY_TIMEOUT_S = 60.0
 OVERLOAD_MESSAGE = "its replacement is busy"
 
 
 def plan_shedding_rounds(rng: random.Random) -> list[list[Fault]]:
     return [
-        [Fault(*SHEDDING_FAULT)] + ([Fault(*fields, "shedding")] if fields else [])
+        [Fault(*slowdown)] + ([Fault(*fields, "shedding")] if fields else [])
         for fields in rng.sample(SECOND_FAULTS, len(SECOND_FAULTS))
+        for slowdown in SHEDDING_FAULTS
     ]
 
 
@@ -47,15 +47,20 @@ class SheddingRound(ProbeRound):
         attempt = asyncio.create_task(probe.send_request(request))
         async with throttle_sites(self.injector, slowdown):
             slowdown.observed_phase = "load" if attempt.done() else slowdown.phase
-            is_slow = await wait_until(partial(self._is_slow, site), DETECTION_TIMEOUT_S)
-            self.coverage[f"starved homes that {'became' if is_slow else 'were not'} slow"] += 1
+            has_failed = partial(self._has_health_status, site, HTTPStatus.SERVICE_UNAVAILABLE)
+            if not await wait_until(has_failed, DETECTION_TIMEOUT_S):
+                detail = f"/health is not 503 after {DETECTION_TIMEOUT_S:g} s of starvation"
+                self.add_finding("not_shed", site, detail)
+            must_shed = slowdown.action == "suspend"
+            if must_shed and not await wait_until(
+                partial(self._is_slow, site), DETECTION_TIMEOUT_S
+            ):
+                self.add_finding("not_shed", site, "the node has a backlog, but is not slow")
+            is_slow = await self._is_slow(site)
+            self.coverage[f"{slowdown.action}: homes {'slow' if is_slow else 'not slow'}"] += 1
             if is_slow:
                 await self._check_slow_entry(probe, site)
-                self._check_relayed_stream(await attempt, site)
-            else:
-                detail = f"the node is not slow after {DETECTION_TIMEOUT_S:g} s of starvation"
-                self.add_finding("not_shed", site, detail)
-            await attempt
+            self._check_relayed_stream(await attempt, site)
             await probe.run_turn(request)
             event = (await probe.run_turn()).event
             if is_slow and event and event.home == site:
@@ -102,9 +107,6 @@ class SheddingRound(ProbeRound):
             self.add_finding("stalled", site, detail)
 
     async def _is_slow(self, site: str) -> bool:
-        """/health alone also fails on a degraded node, which sheds nothing."""
-        if not await self._has_health_status(site, HTTPStatus.SERVICE_UNAVAILABLE):
-            return False
         return bool((await self.injector.cluster.get_status(site))["state"] == "slow")
 
     async def _has_health_status(self, site: str, expected: HTTPStatus) -> bool:

@@ -12,8 +12,8 @@ from benchmarks.audit.record import Fault
 from stickymoe.bench.load.throttle import throttle_processes
 
 # The seconds for which a site runs and is stopped, in turn. `slow` only delays its expert calls,
-# whereas `starve` gives its nodes the backlog at which they declare themselves slow.
-DUTY_CYCLES_S = {"slow": (0.015, 0.02), "starve": (0.05, 0.45)}
+# `starve` fails its /health, and `suspend` also gives it the backlog at which it sheds its work.
+DUTY_CYCLES_S = {"slow": (0.015, 0.02), "starve": (0.001, 0.009), "suspend": (0.05, 0.45)}
 
 
 @contextlib.asynccontextmanager

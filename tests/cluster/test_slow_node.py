@@ -50,6 +50,7 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
         pids = [cluster.get_node(slow_site).pid]
         with throttle_processes(pids):
             await wait_for_health(node, expected=False)
+            await client.put_turn("starved", 0, REQUEST)
         with throttle_processes(pids, *BACKLOG_DUTY_CYCLE_S):
             await wait_for_slow_state(cluster, slow_site)
             assert not await node.is_ready()
@@ -59,7 +60,7 @@ async def test_slow_node_sheds_its_dialogues_and_clients_until_it_recovers(clust
             assert new_home != slow_site
         await wait_for_health(node, expected=True)
         assert (await slow_client.put_turn("d", 2, REQUEST)).home == new_home
-        assert_equal_to_reference([await client.get_dialogue("d")])
+        assert_equal_to_reference([await client.get_dialogue(name) for name in ("d", "starved")])
     assert not any(SLOW_MESSAGE in cluster.read_log(site) for site in other_sites)
 
 
