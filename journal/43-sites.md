@@ -105,7 +105,7 @@ pass from 903 to 568 ms. They leave the median alone, and cost 0.06 of the event
 **Wrong guess.** After the first and third columns, mirrors seemed to cost 31 points, by evening out a cluster until every node just missed the SLO.
 Repeating the first run showed that it was the machines. One window per variant decides nothing here.
 
-## What stands in the way
+## What stood in the way after the second set
 
 1. **The real path.** A pass is twice its limit, and half of the excess is 53 ms of stalls on machines and tunnels. The median first token has 80 ms to spare,
    and the tail has none. The choice between two nodes helps against one straggler, not when most machines stall. Each set here lost 12-21% of its time at the median,
@@ -115,7 +115,7 @@ Repeating the first run showed that it was the machines. One window per variant 
    move relaying and copies to [other processes](event-loop.md). This window began 45 s after a history load, so copies may still have been catching up.
 3. **Disk space, at 145.** Nearly every node's spill files were at their 12 GiB limit, and 45% of turns reloaded, in 175 ms. Only 34 turns were rebuilt.
 4. **Loading histories takes twice as long,** and half of that difference remains without mirrors. Not traced; five replicas are the suspect.
-5. **7,500 liveness changes per run** were logged by the 86 nodes together, starts included. Not traced.
+5. **7,500 liveness changes per run** were logged by the 86 nodes together. They turned out to be the first sightings of 86 times 85 peers.
 
 `patches/control-rig.patch` turns 1cf85eb into the control of these runs.
 
@@ -125,3 +125,68 @@ Clients are now served by entry processes, copies and spill writes run without t
 loop still saturate at 145 per core among 85 peers, and what is the highest load that is 95% good? One machine has neither the peers nor the real path.
 The cluster is again 43 sites of two nodes, with 7a02cf0 as the control. Generators that lose much of their time understate every build, so the quietest
 are used; the servers are unselected.
+
+## Third set: 110 per core holds once slow nodes stop shedding
+
+**With default settings 88.7%, 85.2% and 65.8% of turns were good at 80, 110 and 145 per core. With the `slow` mark disabled, 110 was 95.7% good, and 7a02cf0
+74.4%.** The event loop no longer saturates. These machines were Zen 5, and quieter than the first two sets, so the figures above are no baseline for them.
+
+**Method.** As before, with 544ef6db. The three worst of eleven generators were not used. Each column is one 60 s window, in this order; the first three share a
+population. "No mark" sets `SLOW_RATIO` to 10^9. It also had the quietest minutes, so some of its lead over the second and last columns is drift.
+
+| | Limit | 80 | 110 | 145 | **110, no mark** | 110, 7a02cf0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steal, % of a machine: half / 90% / last | | 9 / 26 / 44 | 8 / 26 / 45 | 8 / 26 / 63 | 6 / 21 / 62 | 10 / 24 / 57 |
+| Bare round trip, ms: mean / p99 | | 5.7 / 35 | 6.0 / 38 | 8.4 / 55 | 5.5 / 38 | 6.6 / 42 |
+| **Good turns** | | **88.7%** | **85.2%** | **65.8%** | **95.7%** | **74.4%** |
+| On time | | 64% | 59% | 14% | 73% | 28% |
+| First failure: late; gaps or stalls; refused or held up, % | | 4.0; 1.4; 5.9 | 5.2; 6.4; 3.2 | 16.6; 12.0; 5.5 | 3.1; 1.2; 0 | 13.5; 11.4; 0.7 |
+| First token, ms: half / 90% / 99% | 97 | 159 / 239 / 521 | 168 / 252 / 527 | 216 / 373 / 948 | 155 / 220 / 420 | 193 / 334 / 859 |
+| ms per token: the same | 41 | 65 / 91 / 119 | 72 / 97 / 117 | 102 / 126 / 188 | 66 / 92 / 116 | 78 / 108 / 160 |
+| Last token to saved, mean ms | About 20 | 41 | 52 | 73 | 41 | 62 |
+| A cache's reload, mean ms | | 6 | 5 | 6 | 5 | 21 |
+| CPU ms per token | | 1.34 | 1.31 | 1.25 | 1.22 | 1.39 |
+| **A decode pass, mean ms** | **97** | **158** | **167** | **223** | **156** | **176** |
+| - configured round trips | 89 | 89 | 87 | 92 | 88 | 88 |
+| - link queue, serialization, jitter, loss | | 16 | 18 | 29 | 17 | 17 |
+| - real path, beyond the emulated delay | | 26 | 28 | 47 | 21 | 37 |
+| - computing, at the home and the peer | 8 | 18 | 19 | 27 | 18 | 19 |
+| - waiting for a worker or a cohort | | 10 | 13 | 28 | 11 | 15 |
+| Pass by machine: half / 90% / last | | 157 / 202 / 394 | 167 / 205 / 973 | 217 / 327 / 857 | 153 / 191 / 610 | 171 / 222 / 580 |
+| **A machine's 8 vCPUs:** workers; spinning | | 2.1; 0 | 2.6; 0 | 3.1; 0 | 2.6; 0 | 2.5; 0.3 |
+| - control loop (and runnable, without a CPU) | | 0.23 (0.05) | 0.28 (0.09) | 0.37 (0.18) | 0.26 (0.08) | 0.52 (0.17) |
+| - entry processes | | 0.13 | 0.16 | 0.20 | 0.14 | |
+| - tunnel and kernel; stolen; idle | | 0.9; 1.0; 3.6 | 1.0; 0.9; 3.0 | 1.2; 1.0; 2.1 | 0.9; 0.8; 3.1 | 1.0; 1.0; 2.6 |
+| Sent per machine, Mbit/s: all (median); expert frames (mean) | | 264; 192 | 389; 243 | 683; 322 | 368; 250 | 415; 232 |
+| Until ready, s: half / 90% / last | | 17 / 18 / 18 | | | 22 / 23 / 24 | 14 / 15 / 15 |
+| Loading the histories, s | | 71 | 19 more | 49 more | 142 | 179 |
+
+Waiting for the disk took 0.02 of a vCPU at most. **Correctness:** both new populations were audited: 210,262 histories checked and 1,886 turns recomputed,
+without a violation. The control was not. The set cost 345 core-hours in 27 minutes.
+
+**Why the last were last.** The slowest nodes again lost 35-60% of their time. Their mirrors took nine tenths of their work, unless the sibling was slow too.
+
+**What it showed:**
+
+1. **Shedding cost 3-6 points at every load.** The new detector compared a node's wakeup delay with its neighbors', and within three minutes called 11 of 86 nodes
+   slow. They refused or aborted every turn that entered there, although a node that loses 40% of its time relays well enough. No local scenario had shown it.
+   Now a ratio only fails `/health`, and a node sheds only while its loop has a backlog ([slow-sites.md](slow-sites.md)).
+2. **At 145 the machines are nearly full.** A typical node's workers were busy or stolen from for 4.5-5.5 vCPUs, beside 1.2 for the tunnel and 0.6 for the loops.
+   A site whose two machines were both slow took its metro down to about 30% good, while only 0.4% of all turns were refused.
+3. **A third to a half of the traffic is not expert frames,** and delays them in the tunnel. The window at 145 began 45 s after a history load.
+4. **The emulator overstated the link's queue** by the site's node count. It is [more faithful now](link-emulator.md#one-queue-for-a-sites-nodes), which is no gain of the product.
+
+### Losing the busiest site, at 110 per core without the mark
+
+`edge-c4`, the home of 1,249 dialogues, was killed at 20 s and returned empty at 70 s. The machines became noisier meanwhile (steal 10 / 35 / 54%), and turns
+were only 80-90% good in the 40 s before the loss. No other node exited; one missed a status sample.
+
+| | Target | Measured |
+| --- | --- | --- |
+| Displaced turns with a first token within 15 s; within 60 s | 95%; all | 85.5%; not all (p99 66 s) |
+| Good turns of the others, during the loss | 95% | 78%, against 80-84% just before |
+| Of those that entered at the zone's other sites: before; during; in the 30 s around the return | 90% | 95%; 81-86%; 41-68% |
+| Until the site's nodes were ready again | | 17 and 18 s |
+
+Every recovery of over 15 s was a running reply whose entry node and home were both at the lost site, so it was decoded again from its start.
+Such a reply's tokens are now backed up at another site.
