@@ -21,4 +21,4 @@ and chat streamed) and LiteLLM each completed a call and answered from its resul
 `cached_tokens` was the whole first turn (255 of 255, 190 of 190, 255 for LangChain). With the home killed between call and result, the answer came from a rebuilt cache.
 `reference --verify` passed on the 14 turns that named the end user. The model put the word "account" into the account number in all 8 calls.
 
-Not built: required and named `tool_choice`, `strict`, and JSON output. They need token masks in the step loop.
+Required and named `tool_choice`, `strict` and JSON output came later: see [constrained decoding](constrained-decoding.md).

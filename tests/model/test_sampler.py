@@ -119,6 +119,15 @@ def test_model_that_would_write_prose_answers_instead_of_calling(ranking, expect
     assert bytes(sampler.token_ids) == expected
 
 
+def test_required_text_is_predicted_a_few_tokens_at_a_time():
+    schema = {"type": "string", "pattern": "^a{1000000000}$"}
+    matcher = GrammarMatcher(MODEL, build_grammar(build_json_rule(schema, True), {}))
+    assert matcher.predicted_bytes == b'"' + b"a" * 15
+    for token_id in matcher.predicted_bytes:
+        matcher.add_token(token_id)
+    assert matcher.predicted_bytes == b"a" * 16
+
+
 def test_only_a_strict_schema_is_refused_for_a_keyword_that_is_not_enforced():
     schema = {"type": "array", "uniqueItems": True}
     assert is_accepted(build_grammar(build_json_rule(schema, False), {}), "[1]")

@@ -23,6 +23,11 @@ from stickymoe.model.tool_calls import CALL_MARKER
 MAX_GRAMMAR_CHARACTERS = 128 << 10
 _COMPILER_STACK_BYTES = 256 << 20
 _STACK_SIZE_LOCK = threading.Lock()
+# Consuming a token holds the GIL, for 0.3 s in a grammar of 9,000 optional properties.
+_MAX_SYMBOL_COUNT = 20_000
+_MAX_PREDICTED_TOKENS = 16
+_MAX_PREFIX_TOKENS = 32
+"""A mask that allows more is taken to leave a choice of text."""
 
 # Without optional whitespace, a reply cannot loop on it. The model writes calls with this spacing.
 _JSON_OPTIONS = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
@@ -63,17 +68,14 @@ def build_grammar(
 class GrammarMatcher:
     """The state of one reply. Raises InvalidRequestError for an invalid or too complex grammar.
 
-    Construction takes a millisecond, and up to a second for a large grammar, without the GIL.
+    Construction takes a millisecond, and seconds for the largest grammars, without the GIL.
     """
 
     def __init__(self, model: Model, grammar: str) -> None:
         if len(grammar) > MAX_GRAMMAR_CHARACTERS:
             raise _create_error(f"{len(grammar)} characters are over {MAX_GRAMMAR_CHARACTERS}")
-        config = model.config
-        vocabulary = _create_vocabulary(
-            model.tokenizer, (config.eos_token_id, *config.extra_end_token_ids)
-        )
-        limits = LLParserLimits(verbose_errors=False)
+        vocabulary, self._end_token_id = load_vocabulary(model), model.config.eos_token_id
+        limits = LLParserLimits(max_grammar_size=_MAX_SYMBOL_COUNT, verbose_errors=False)
         with ThreadPoolExecutor(1, "grammar") as executor:
             with _STACK_SIZE_LOCK:
                 previous_size = threading.stack_size(_COMPILER_STACK_BYTES)
@@ -84,19 +86,47 @@ class GrammarMatcher:
                 finally:
                     threading.stack_size(previous_size)
             self._matcher = matcher.result()
+        self._token_bytes = model.tokenizer.token_bytes
+        self.predicted_bytes = b""
+        """How the reply continues, as far as each token's mask leaves only prefixes of one text."""
         self._update_mask()
 
     def add_token(self, token_id: int) -> None:
         self._matcher.consume_token(token_id)
+        data, predicted = self._token_bytes[token_id], self.predicted_bytes
+        self.predicted_bytes = predicted[len(data) :] if predicted.startswith(data) else b""
         self._update_mask()
 
     def _update_mask(self) -> None:
-        self.forced_bytes = self._matcher.compute_ff_bytes()
-        """The text with which every valid reply continues."""
-        biases = np.frombuffer(self._matcher.compute_logit_bias(), np.uint8)
-        self.is_forbidden: NDArray[np.bool_] = biases == 0
+        self.is_forbidden = self._compute_mask()
+        self.predicted_bytes = self.predicted_bytes or self._predict_bytes()
+
+    def _compute_mask(self) -> NDArray[np.bool_]:
+        is_forbidden: NDArray[np.bool_] = (
+            np.frombuffer(self._matcher.compute_logit_bias(), np.uint8) == 0
+        )
         if self._matcher.is_error():
             raise _create_error(self._matcher.get_error().partition("\n")[0])
+        return is_forbidden
+
+    def _predict_bytes(self) -> bytes:
+        """llguidance's `compute_ff_bytes` has no bound on its length, and holds the GIL."""
+        parts: list[bytes] = []
+        is_forbidden = self.is_forbidden
+        while (
+            len(parts) < _MAX_PREDICTED_TOKENS
+            and len(is_forbidden) - np.count_nonzero(is_forbidden) <= _MAX_PREFIX_TOKENS
+        ):
+            token_ids = {self._token_bytes[i]: i for i in np.flatnonzero(~is_forbidden).tolist()}
+            longest = max(token_ids, key=len)
+            if not (all(map(longest.startswith, token_ids)) and is_forbidden[self._end_token_id]):
+                break
+            parts.append(longest)
+            self._matcher.consume_token(token_ids[longest])
+            is_forbidden = self._compute_mask()
+        if parts:
+            self._matcher.rollback(len(parts))
+        return b"".join(parts)
 
 
 def _create_error(reason: str) -> InvalidRequestError:
@@ -123,6 +153,12 @@ class _Vocabulary:
 
     def __call__(self, data: bytes) -> list[int]:
         return list(self._tokenizer.encode_text(data.decode(errors="ignore")).tolist())
+
+
+def load_vocabulary(model: Model) -> LLTokenizer:
+    """The first call holds the GIL: for 0.2 s with 50,000 tokens."""
+    config = model.config
+    return _create_vocabulary(model.tokenizer, (config.eos_token_id, *config.extra_end_token_ids))
 
 
 @functools.lru_cache(4)

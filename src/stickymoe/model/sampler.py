@@ -19,7 +19,6 @@ _LN_2 = 0.6931471805599453
 _MIN_LOGIT = np.float32(-1e30)
 """A grammar may allow only tokens to which the model gives a logit of minus infinity."""
 _MIN_LOGPROB = -9999.0
-_MAX_PREDICTED_BYTES = 128
 
 TokenSelector = Callable[[Float32Array, int], int]
 """Equals `sample_token` for the reply's parameters, given logits and their position."""
@@ -78,7 +77,7 @@ class Sampler:
 
     def predict_tokens(self) -> list[int]:
         """Return the usual tokens of the text that the grammar requires next."""
-        data = self._matcher.forced_bytes[:_MAX_PREDICTED_BYTES] if self._matcher else b""
+        data = self._matcher.predicted_bytes if self._matcher else b""
         return self._tokenizer.encode_text(data.decode(errors="ignore")).tolist() if data else []
 
     def _apply_penalties(self, logits: Float32Array) -> None:

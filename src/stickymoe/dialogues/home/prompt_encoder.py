@@ -11,6 +11,7 @@ from msgspec import UNSET
 from stickymoe.dialogues.storage.records import HistoryCodec, count_content_bytes
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput, render_text
+from stickymoe.model.grammar import load_vocabulary
 from stickymoe.model.prompt import check_messages, encode_messages
 from stickymoe.model.sampler import check_decoding
 from stickymoe.schema import create_context_error
@@ -31,6 +32,7 @@ class PromptEncoder:
         self._short_executor = ThreadPoolExecutor(2, "tokenize-short")
         self._long_executor = ThreadPoolExecutor(1, "tokenize-long")
         self._grammar_executor = ThreadPoolExecutor(2, "check-grammar")
+        load_vocabulary(self._model)  # Before any stream that it would stall.
 
     async def cache_history(self, view: DialogueLog) -> None:
         """Tokenize a long history in a thread, so that `HistoryCodec.get_history` need not."""
