@@ -28,13 +28,15 @@ A reply without stop strings is also decoded once at its end, keep-alive timers 
 | With them | 0.13-0.18, mean 0.161 | 452-486 | 30-37 |
 
 **The gain in CPU time is within the noise,** and a save may have become 2 ms slower. I expected 0.03: with realistic locality there were fewer pings to remove. The benchmark has no real
-engine or KV cache, and virtual machines that lose CPU time are slower, so 0.16 here does not show that the aim is met there.
+engine or KV cache, and virtual machines that lose CPU time are slower, and **there the aim is missed:** on 43 sites, with these changes and the entry processes, the loop used 0.23 of a core at 80
+per core and 0.37 at 145, plus 0.18 runnable. That set of machines was also quieter than the one with 0.57.
 
 **The cost.** A home notices a silent entry node after 8 s instead of 3. An import of a dialogue-API history rebuilds its cache if the one holder has restarted.
 
 ## What remains
 
 Of 179 ms per second on a busy machine: tokens 55 (250 frames), the log about 55, the start and end of turns about 30, and heartbeats about 15.
+A real engine and KV cache add about 4 ms per turn, and 5 ms per second for the load samples. No function outside the socket writes has over 5%.
 
 | Not built | Why |
 | --- | --- |
