@@ -2,6 +2,7 @@ import asyncio
 import os
 import random
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -143,7 +144,23 @@ async def test_cancellation_reaches_the_stream_handler(transports):
     assert len(stream.items) == item_count
 
 
-async def test_active_stream_outlives_the_silence_timeout(transports):
+async def test_caller_pings_only_a_peer_that_was_silent_for_a_tick(transports, monkeypatch):
+    monkeypatch.setattr(outgoing, "KEEP_ALIVE_INTERVAL_S", TIMEOUT_S)
+    stream = EndlessStream(*transports)
+    await wait_until(lambda: stream.items)
+    (connection,) = transports[0]._context.connections
+    connection.send_ping = Mock()
+    connection._deliver_frame(frames.Frame(0, 0, 0, []))
+    connection.check_timeouts()
+    connection.send_ping.assert_not_called()
+    connection.check_timeouts()
+    connection.send_ping.assert_called_once()
+    assert stream.call.cancel()
+
+
+async def test_active_stream_outlives_the_silence_timeout(transports, monkeypatch):
+    monkeypatch.setattr(outgoing, "KEEP_ALIVE_INTERVAL_S", TICK_INTERVAL_S)
+    monkeypatch.setattr(incoming, "_STREAM_TIMEOUT_S", SILENCE_TIMEOUT_S)
     stream = EndlessStream(*transports)
     await asyncio.sleep(SILENCE_TIMEOUT_S + 3 * TICK_INTERVAL_S)
     assert not stream.is_cancelled
