@@ -62,6 +62,8 @@ class SiteNodeSimulation(NodeSimulation):
                 entry.last_used_s = self.now_s
             return
         first_block, block_count = held_count // BLOCK_SIZE, count_blocks(total)
+        if not self.disk.has_room_for_copy(key, block_count, self.now_s):
+            return
         if entry := self.disk.start_append(key, first_block, block_count, self.now_s):
             entry.token_ids, entry.file.token_count = TOKEN_IDS[:total], total
             self.index.set_standby(key, True)

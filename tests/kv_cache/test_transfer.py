@@ -6,6 +6,7 @@ import pytest
 
 from stickymoe.kv_cache.transfer import CacheTransfer
 from stickymoe.transport.bulk import BulkConnection
+from stickymoe.transport.rpc.traffic import sent_byte_counts
 from tests.support.configs import create_topology
 from tests.support.kv_caches import (
     SMALL_BLOCK_BYTES,
@@ -250,3 +251,20 @@ async def test_blocks_that_are_reused_during_their_export_never_reach_the_peer(t
             await evict_from_memory(source)
         assert await copy
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
+
+
+@pytest.mark.parametrize(("peer", "node_count"), [(TARGET, 1), (SIBLING, 2)])
+@pytest.mark.parametrize(("idle_s", "is_copied"), [(400, False), (1300, True)])
+async def test_a_large_optional_copy_displaces_only_abandoned_caches(
+    tmp_path, peer, node_count, idle_s, is_copied
+):
+    async with start_pair(tmp_path, node_count=node_count) as (transfer, _, target):
+        for key in ("b", "c"):
+            await run_turn(target, key, TOKEN_IDS)
+            await wait_for_writes(target)
+        target.mark_used("b", idle_s)
+        sent_byte_counts.clear()
+        assert await transfer.send_cache(peer, "a", True, sufficient_count=9000)
+        assert bool(target.count_tokens("a")) == is_copied != bool(target.count_tokens("b"))
+        byte_count = sent_byte_counts["sent_mirror_bytes"] + sent_byte_counts["sent_standby_bytes"]
+        assert (byte_count > TOKEN_IDS.nbytes) == is_copied

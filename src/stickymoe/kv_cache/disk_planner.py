@@ -32,6 +32,9 @@ _MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 1 / 16, 1 / 3
 _ABANDONED_AFTER_S = 1200
 # A copy that displaced a cache in use would cause more copying, or a rebuild.
 _MIN_IDLE_S_DISPLACED_BY_COPY = 300
+# A larger new copy displaces only abandoned caches. Otherwise the copies on a full disk would evict
+# each other, and be sent again whole (journal/cache-copies.md).
+_MAX_DISPLACING_COPY_BLOCKS = 16
 # A ranking reads every entry on the event loop, so it selects this fraction of them as victims.
 _RANKED_VICTIM_FRACTION = 1 / 32
 
@@ -48,6 +51,16 @@ class DiskPlanner:
         self._are_writes_required = False
         # The next victims' keys and `last_used_s` when they were ranked, in reverse order.
         self._ranked_victims: list[tuple[str, float]] = []
+
+    def has_room_for_copy(self, key: str, block_count: int, now_s: float) -> bool:
+        """Return whether an optional copy of `block_count` blocks should start or grow."""
+        index = self._index
+        if key in index.entries or block_count <= _MAX_DISPLACING_COPY_BLOCKS:
+            return True
+        if index.disk_used_bytes + self._get_file_bytes(block_count) <= self.disk_limit_bytes:
+            return True
+        victim = self._find_disk_victim(now_s)
+        return victim is not None and _is_abandoned(victim, now_s)
 
     def start_append(
         self, key: str, first_block: int, block_count: int, now_s: float

@@ -23,7 +23,7 @@ from stickymoe.kv_cache.entry import (
 )
 from stickymoe.kv_cache.eviction import EvictionPolicy
 
-STANDBY_EVICTION_FACTOR = 6
+STANDBY_EVICTION_FACTOR = 4
 # While a node gets no turn at all, as in an outage, idle time does not show that a dialogue ended.
 _MAX_COUNTED_PAUSE_S = 60
 

@@ -247,6 +247,9 @@ class KvCacheManager:
         lease = self._index.leases.get(key)
         return None if lease and lease.is_dropped else self._index.entries.get(key)
 
+    def has_room_for_copy(self, key: str, token_count: int) -> bool:
+        return self._disk.has_room_for_copy(key, count_blocks(token_count), time.monotonic())
+
     async def append_blocks(
         self, key: str, token_ids: TokenIds, blocks: Pool, is_standby: bool
     ) -> bool:

@@ -7,7 +7,6 @@ after its complete blocks.
 """
 
 import logging
-import sys
 
 import msgspec
 import numpy as np
@@ -19,13 +18,14 @@ from stickymoe.kv_cache.entry import CacheEntry, HistoryTail, count_blocks, hash
 from stickymoe.kv_cache.manager import KvCacheManager
 from stickymoe.transport.bulk import BulkService
 from stickymoe.transport.rpc.methods import ItemCallback, Method
+from stickymoe.transport.rpc.traffic import sent_byte_counts
 from stickymoe.transport.transport import Transport
 
 logger = logging.getLogger(__name__)
 
 _CHUNK_BYTES = 2 << 20
 _CALL_TIMEOUT_S = 2.0
-_REFUSED = -1
+_REFUSED, _DECLINED = -1, -2
 
 
 class _Chunk(msgspec.Struct, array_like=True):
@@ -35,18 +35,22 @@ class _Chunk(msgspec.Struct, array_like=True):
     token_ids: bytes
     first_block: int
     is_standby: bool
+    is_optional: bool
     epoch: str
     history_tail: HistoryTail | None
     layout_version: int = LAYOUT_VERSION
 
 
-class _PrefixQuery(msgspec.Struct, array_like=True):
+class _CopyOffer(msgspec.Struct, array_like=True):
+    """`digest` is that of the first `sufficient_count` tokens."""
+
     key: str
     token_count: int
+    sufficient_count: int
     digest: bytes
 
 
-_HAS_PREFIX = Method("kv_cache.has_prefix", _PrefixQuery, bool)
+_OFFER = Method("kv_cache.offer", _CopyOffer, bool)
 # A stream without items, which has no timeout.
 _REQUEST = Method("kv_cache.request", str, bool)
 _CHUNK_DECODER = msgspec.msgpack.Decoder(_Chunk)
@@ -63,7 +67,7 @@ class CacheTransfer:
         self._chunk_block_count = max(1, _CHUNK_BYTES // self._stride_bytes)
         chunk_bytes = self._chunk_block_count * self._stride_bytes
         self._bulk = BulkService(transport, "stickymoe-caches/1", chunk_bytes, self._receive_chunk)
-        transport.register(_HAS_PREFIX, self._has_prefix)
+        transport.register(_OFFER, self._needs_copy)
         transport.register_stream(_REQUEST, self._send_requested_cache)
 
     async def start(self) -> None:
@@ -73,21 +77,24 @@ class CacheTransfer:
         await self._bulk.close()
 
     async def send_cache(
-        self, peer: str, key: str, is_standby: bool = False, sufficient_count: int = sys.maxsize
+        self, peer: str, key: str, is_standby: bool = False, sufficient_count: int | None = None
     ) -> bool:
-        """Copy all of the cache `key` to `peer`, unless it has `sufficient_count` of its tokens.
+        """Copy all of the cache `key` to `peer`. Return False if the copy is incomplete.
 
-        Return False if the copy is incomplete.
+        With `sufficient_count` the copy is optional: a peer that has so many of the tokens, or no
+        spare disk space, declines it, and the result is True.
         """
         try:
             if (entry := self._manager.get_entry(key)) is None or not len(entry.token_ids):
                 raise NotFoundError("this node has no cache of the key")
-            if sufficient_count < len(entry.token_ids):
-                digest = hash_tokens(entry.token_ids[:sufficient_count])
-                query = _PrefixQuery(key, sufficient_count, digest)
-                if await self._transport.call(peer, _HAS_PREFIX, query, _CALL_TIMEOUT_S):
+            if sufficient_count is not None and not self._is_sibling(peer):  # Saves a handshake.
+                prefix_ids = entry.token_ids[:sufficient_count]
+                offer = _CopyOffer(
+                    key, len(entry.token_ids), len(prefix_ids), hash_tokens(prefix_ids)
+                )
+                if not await self._transport.call(peer, _OFFER, offer, _CALL_TIMEOUT_S):
                     return True
-            await self._send_missing_blocks(peer, key, entry, is_standby)
+            await self._send_missing_blocks(peer, entry, is_standby, sufficient_count is not None)
         except (ServiceError, OSError, msgspec.DecodeError) as error:
             logger.debug("cache copy stopped", extra={"peer": peer, "error": str(error)})
             return False
@@ -101,11 +108,15 @@ class CacheTransfer:
             return False
 
     async def _send_missing_blocks(
-        self, peer: str, key: str, entry: CacheEntry, is_standby: bool
+        self, peer: str, entry: CacheEntry, is_standby: bool, is_optional: bool
     ) -> None:
         """A mirror's first call has the blocks that it probably lacks. Any other's has none."""
         manager, version, token_ids = self._manager, entry.version, entry.token_ids
-        chunk = _Chunk(key, token_ids.tobytes(), 0, is_standby, manager.epoch, entry.history_tail)
+        key, is_mirror = entry.key, is_standby and self._is_sibling(peer)
+        chunk = _Chunk(
+            key, token_ids.tobytes(), 0, is_standby, is_optional, manager.epoch, entry.history_tail
+        )
+        purpose = "mirror" if is_mirror else "standby" if is_optional else "moved_cache"
         all_indices = range(count_blocks(len(token_ids)))
 
         def is_source_unchanged() -> bool:
@@ -121,24 +132,27 @@ class CacheTransfer:
                     return _REFUSED
                 chunk.first_block = run.start
                 metadata = msgspec.msgpack.encode(chunk)
+                sent_byte_counts[f"sent_{purpose}_bytes"] += len(metadata) + blocks.size
                 response, _ = await connection.exchange_messages(metadata, blocks.size)
                 return msgspec.msgpack.decode(response, type=int)
 
         def select_run(held_count: int) -> range:
             return all_indices[held_count // BLOCK_SIZE :][: self._chunk_block_count]
 
-        is_mirror = is_standby and self._is_sibling(peer)
-        held_count = await send_chunk(select_run(entry.mirrored_count) if is_mirror else range(0))
+        has_guess = is_mirror and (
+            entry.mirrored_count or len(all_indices) <= self._chunk_block_count
+        )
+        held_count = await send_chunk(select_run(entry.mirrored_count) if has_guess else range(0))
         while 0 <= held_count < len(token_ids):
             if is_mirror:
                 entry.mirrored_count = held_count
             previous_count, held_count = held_count, await send_chunk(select_run(held_count))
             if held_count <= previous_count:
                 held_count = _REFUSED
-        if held_count < 0:
+        if held_count < 0 and held_count != _DECLINED:
             raise NotFoundError("the cache changed during the copy, or the peer refused a chunk")
         if is_mirror:
-            entry.mirrored_count = held_count
+            entry.mirrored_count = max(held_count, 0)
 
     async def _receive_chunk(
         self, peer: str, metadata: memoryview, payload: NDArray[np.uint8]
@@ -160,6 +174,8 @@ class CacheTransfer:
         end_block = chunk.first_block + blocks.shape[1]
         if chunk.first_block < 0 or end_block > count_blocks(len(token_ids)):
             raise ValueError(f"{len(token_ids)} tokens have no blocks up to index {end_block}")
+        if chunk.is_optional and not manager.has_room_for_copy(chunk.key, len(token_ids)):
+            return _DECLINED
         entry = manager.get_entry(chunk.key)
         held_count = entry.count_common_tokens(token_ids) if entry else 0
         stored_ids = token_ids[: end_block * BLOCK_SIZE]
@@ -172,12 +188,12 @@ class CacheTransfer:
             entry.mirrored_count = held_count if self._is_sibling(peer) else 0
         return held_count
 
-    async def _has_prefix(self, _peer: str, query: _PrefixQuery) -> bool:
-        entry = self._manager.get_entry(query.key)
-        if entry is None or hash_tokens(entry.token_ids[: query.token_count]) != query.digest:
-            return False
-        self._manager.mark_used(query.key)  # Its dialogue has had a turn.
-        return True
+    async def _needs_copy(self, _peer: str, offer: _CopyOffer) -> bool:
+        entry = self._manager.get_entry(offer.key)
+        if entry is None or hash_tokens(entry.token_ids[: offer.sufficient_count]) != offer.digest:
+            return self._manager.has_room_for_copy(offer.key, offer.token_count)
+        self._manager.mark_used(offer.key)  # Its dialogue has had a turn.
+        return False
 
     async def _send_requested_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
         return await self.send_cache(peer, key)

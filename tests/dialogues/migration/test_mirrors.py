@@ -161,13 +161,15 @@ async def test_siblings_share_their_hints(cluster):
 async def test_duplicates_apply_once_while_the_faster_node_changes(cluster, monkeypatch, seed):
     rng = random.Random(seed)
     monkeypatch.setattr(
-        "stickymoe.capacity.selection.prefers_mirror", lambda *_: rng.random() < 0.5
+        "stickymoe.capacity.selection.prefers_mirror", lambda *_: index == 1 or rng.random() < 0.5
     )
-    for index in range(24):
-        entries = rng.sample(cluster.nodes, 1 + 2 * (index % 2))
+    for index in range(26):
+        entries = rng.sample(cluster.nodes, 1 + 2 * (index % 2 and index > 1))
         events = await asyncio.gather(
             *(node.put_turn("a", index, max_tokens=2) for node in entries)
         )
         assert len({(event.reply, event.state_digest) for event in events}) == 1
-    await verify_history(cluster.nodes[0], "a", 24)
+        if index == 0:  # A mirror that lags redirects its turn, so only turn 1 switches for sure.
+            await wait_until(lambda: sum(KEY in node.engine.caches for node in cluster.nodes) == 2)
+    await verify_history(cluster.nodes[0], "a", 26)
     assert sum(node.dialogues.get_turn_counts()["mirror_turns"] for node in cluster.nodes)

@@ -1,6 +1,7 @@
 """Where the time goes: in turns, in passes and on machines, beside the limits."""
 
 import math
+import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -65,6 +66,8 @@ class TimeBreakdown(Struct, kw_only=True):
     stolen_cores_by_node: Spread
     mean_cores: dict[str, float]
     mean_sent_mbps: float | None
+    other_sent_mbps: dict[str, float]
+    """A node's mean by purpose, without its entry processes and its expert connections."""
     slowest_nodes: list[NodeTime]
 
 
@@ -128,6 +131,11 @@ def build_time_breakdown(
         mean_cores={
             state: float(np.mean([node.cores[state] for node in intact_nodes]))
             for state in (intact_nodes[0].cores if nodes else ())
+        },
+        other_sent_mbps={
+            match[1]: 8e-6 * byte_count / duration_s / len(usages)
+            for name, byte_count in sorted(counters.items())
+            if (match := re.fullmatch(r"sent_(\w+)_bytes", name))
         },
         mean_sent_mbps=compute_ratio(
             sum(node.sent_mbps for node in intact_nodes), len(intact_nodes)

@@ -93,6 +93,10 @@ def _list_machine_rows(step: StepReport) -> list[Row]:
         Row("Entry processes by node, cores", format_spread(times.entry_cores_by_node, ".2f")),
         Row("Steal by node, cores", format_spread(times.stolen_cores_by_node, ".2f")),
         Row("Expert traffic per node, Mbit/s", format_number(times.mean_sent_mbps)),
+        Row(
+            "Other traffic per node, Mbit/s",
+            ", ".join(f"{name} {rate:.1f}" for name, rate in times.other_sent_mbps.items()),
+        ),
         Row("History load by shard, s", format_spread(load_times)),
         *(Row(f"Shard {shard.index}", _format_shard(shard)) for shard in step.shards),
     ]

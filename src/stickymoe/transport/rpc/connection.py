@@ -17,6 +17,7 @@ from stickymoe.transport.rpc.frames import Frame, Message, ProtocolError
 from stickymoe.transport.rpc.handshake_limiter import HandshakeLimiter
 from stickymoe.transport.rpc.loop_delay import LoopDelay, get_timeout_allowance_s
 from stickymoe.transport.rpc.peer import Peer
+from stickymoe.transport.rpc.traffic import sent_byte_counts
 
 # Timeouts advance by one interval per tick, so a stall of the local process does not count.
 TICK_INTERVAL_S = 0.4
@@ -172,6 +173,7 @@ class Connection(asyncio.Protocol, ABC):
         if stream is None or stream.is_closing() or self._should_drop_frame():
             return
         body = frames.encode_value(messages)
+        sent_byte_counts["sent_control_bytes"] += len(body)
         now_ns = time.monotonic_ns()
         delay_ns = 0
         if link.is_emulated:
