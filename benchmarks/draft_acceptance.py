@@ -14,7 +14,7 @@ from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.backend import FastBackend
 from stickymoe.kernels.experts import add_expert_sums, run_experts
 from stickymoe.kernels.projections import embed_tokens, project_qkv
-from stickymoe.kernels.routing import route_rows
+from stickymoe.kernels.routing import add_attention_outputs, route_rows
 from stickymoe.kernels.workspace import allocate_aligned
 from stickymoe.model.noise import generate_noise
 from stickymoe.model.registry import load_model
@@ -53,10 +53,12 @@ class LogitBackend(FastBackend):
         for layer in range(self.config.num_layers):
             layer_kv = self._kv_pool + layer * self._layer_kv_bytes
             written_kv = layer_kv if expert_mask is None else self._discarded_kv
-            project_qkv(decoder, workspace, layer, rows, 1, states, written_kv, queries)
-            outputs, head_count = buffers.attention_outputs, decoder.num_key_value_heads
-            attend_rows(decoder, workspace, rows, 1, layer_kv, queries, outputs, 0, head_count)
-            route_rows(decoder, workspace, layer, 1, outputs, states, *calls)
+            heads = 0, decoder.num_key_value_heads
+            project_qkv(decoder, workspace, layer, rows, 1, states, written_kv, queries, *heads)
+            outputs, channels = buffers.attention_outputs, (0, decoder.hidden_size)
+            attend_rows(decoder, workspace, rows, 1, layer_kv, queries, outputs, *heads)
+            add_attention_outputs(decoder, workspace, layer, 1, outputs, states, *channels)
+            route_rows(decoder, workspace, layer, 1, states, *calls)
             if expert_mask is None:
                 self.routing_counts[layer, topk_ids] += 1
             else:

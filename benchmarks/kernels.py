@@ -33,7 +33,7 @@ from stickymoe.kernels.kv_layout import BLOCK_SIZE, get_block_bytes
 from stickymoe.kernels.lowering import LOWERING, add_byte_products
 from stickymoe.kernels.packed_model import open_packed_model
 from stickymoe.kernels.projections import project_qkv
-from stickymoe.kernels.routing import route_rows
+from stickymoe.kernels.routing import add_attention_outputs, route_rows
 from stickymoe.kernels.sampling import sample_tokens
 from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder, Row, Workspace
 from stickymoe.kernels.tile_memory import load_tile, load_vector, prefetch_bytes, store_tile
@@ -205,10 +205,12 @@ def run_projections(fixture, row_count, start, end):
     decoder, workspace, buffers = fixture.decoder, fixture.workspace, fixture.buffers
     states, attended = buffers.hidden_states, buffers.attention_outputs
     inputs, ids, weights = buffers.expert_inputs, buffers.topk_ids, buffers.topk_weights
+    heads, channels = (np.int64(0), decoder.num_key_value_heads), (np.int64(0), decoder.hidden_size)
     for iteration in range(start, end):
         rows, layer, kv = select_decode_batch(fixture, row_count, iteration)
-        project_qkv(decoder, workspace, layer, rows, row_count, states, kv, buffers.queries)
-        route_rows(decoder, workspace, layer, row_count, attended, states, inputs, ids, weights)
+        project_qkv(decoder, workspace, layer, rows, row_count, states, kv, buffers.queries, *heads)
+        add_attention_outputs(decoder, workspace, layer, row_count, attended, states, *channels)
+        route_rows(decoder, workspace, layer, row_count, states, inputs, ids, weights)
 
 
 @kernel

@@ -109,12 +109,13 @@ def test_each_byte_of_a_block_belongs_to_exactly_one_position(shape):
     harness, rng = KernelHarness(create_model(shape)), np.random.default_rng(0)
     hidden_state = rng.normal(size=harness.config.hidden_size).astype(np.float32)
     background, queries = harness.create_pool(3, rng)[0], harness.activations.queries
+    heads = 0, harness.config.num_key_value_heads
     write_counts = np.zeros(background.shape, np.int64)
     for position in range(BLOCK_SIZE):
         rows = create_rows([{"position": position, "block_table": np.array([1], np.int32)}])
         complementary_pools = background.copy(), ~background
         for layer_kv in complementary_pools:
-            harness.call_kernel(project_qkv, 0, rows, 1, hidden_state, layer_kv, queries)
+            harness.call_kernel(project_qkv, 0, rows, 1, hidden_state, layer_kv, queries, *heads)
         write_counts += np.equal(*complementary_pools)
     assert (write_counts == [[0], [1], [0]]).all()
 
@@ -127,7 +128,7 @@ def test_calls_for_single_kv_heads_over_a_shared_prefix_equal_separate_calls():
         table = np.array([block], np.int32)
         rows = create_rows([{"position": n, "block_table": table} for n in range(BLOCK_SIZE)])
         states = rng.normal(size=(BLOCK_SIZE, config.hidden_size)).astype(np.float32)
-        harness.call_kernel(project_qkv, 0, rows, BLOCK_SIZE, states, layer_kv, queries)
+        harness.call_kernel(project_qkv, 0, rows, BLOCK_SIZE, states, layer_kv, queries, 0, 8)
     tables = {700: [0, 1, 2], 512: [0, 1, 3], 1023: [0, 4, 5, 6], 3: [7]}
     rows = create_rows(
         [{"position": n, "block_table": np.array(ids, np.int32)} for n, ids in tables.items()]

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from stickymoe.kernels.experts import run_experts
-from stickymoe.kernels.routing import route_rows
+from stickymoe.kernels.routing import add_attention_outputs, route_rows
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.model.arithmetic import apply_linear, normalize_rows, quantize_rows
 from stickymoe.model.moe import select_experts, sum_experts
@@ -43,7 +43,8 @@ def test_routing_of_tied_tiny_and_huge_rows(shape):
     assert expected[1][0].tolist() == list(range(config.num_experts_per_tok))
 
     outputs = [np.zeros(array.shape, array.dtype) for array in expected]
-    harness.call_kernel(route_rows, 0, 6, attended, states, *outputs)
+    harness.call_kernel(add_attention_outputs, 0, 6, attended, states, 0, config.hidden_size)
+    harness.call_kernel(route_rows, 0, 6, states, *outputs)
     for output, expected_output in zip(
         [states, *outputs], [expected_states, *expected], strict=True
     ):
@@ -56,5 +57,5 @@ def test_non_finite_states_select_existing_experts(value):
     buffers, topk_ids = harness.activations, np.full(1, -1, np.int16)
     states = np.full(harness.config.hidden_size, value, np.float32)
     outputs = buffers.expert_inputs, topk_ids, buffers.topk_weights
-    harness.call_kernel(route_rows, 0, 1, buffers.attention_outputs, states, *outputs)
+    harness.call_kernel(route_rows, 0, 1, states, *outputs)
     assert 0 <= topk_ids[0] < harness.config.num_experts

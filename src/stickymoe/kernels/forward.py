@@ -5,7 +5,7 @@ import numpy as np
 from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.experts import add_expert_sums, run_experts
 from stickymoe.kernels.projections import embed_tokens, project_qkv
-from stickymoe.kernels.routing import route_rows
+from stickymoe.kernels.routing import add_attention_outputs, route_rows
 from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder, Row, Workspace
 from stickymoe.kernels.workspace import allocate_aligned
 from stickymoe.native.compiler import kernel
@@ -55,13 +55,15 @@ def run_layers(
     attended, inputs = activations.attention_outputs, activations.expert_inputs
     ids, weights, sums = activations.topk_ids, activations.topk_weights, activations.expert_sums
     heads = int(np.int64(0)), decoder.num_key_value_heads
+    channels = heads[0], decoder.hidden_size
     embed_tokens(decoder, rows, row_count, states)
     for layer in range(decoder.num_layers):
         layer_kv = kv_pool + layer * layer_kv_bytes
         addresses = expert_addresses + layer * decoder.num_experts
-        project_qkv(decoder, workspace, layer, rows, row_count, states, layer_kv, queries)
+        project_qkv(decoder, workspace, layer, rows, row_count, states, layer_kv, queries, *heads)
         attend_rows(decoder, workspace, rows, row_count, layer_kv, queries, attended, *heads)
-        route_rows(decoder, workspace, layer, row_count, attended, states, inputs, ids, weights)
+        add_attention_outputs(decoder, workspace, layer, row_count, attended, states, *channels)
+        route_rows(decoder, workspace, layer, row_count, states, inputs, ids, weights)
         zero_elements(sums, row_count * decoder.hidden_size)
         run_experts(decoder, workspace, addresses, row_count, inputs, ids, weights, sums)
         add_expert_sums(decoder, row_count, sums, states)

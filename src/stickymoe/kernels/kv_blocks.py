@@ -133,17 +133,14 @@ def write_head_kv(
 
 
 @inline_kernel
-def prefetch_row_kv(decoder: Decoder, row: Row, layer_kv: Pointer[np.uint8]) -> None:
-    """Prefetch the cache lines that `write_row_kv` modifies."""
-    head_dim = decoder.head_dim
-    for kv_head in range(decoder.num_key_value_heads):
-        head_kv = layer_kv + kv_head * get_head_bytes(head_dim)
-        keys, values_end = _locate_position(decoder, row, head_kv)
-        for channel in range(0, head_dim, 4):
-            prefetch_bytes(keys + (channel * GROUP_SIZE + 4 * get_key_lane(row.position)), 4)
-        prefetch_bytes(keys + head_dim * GROUP_SIZE, _GROUP_SCALE_BYTES)
-        for channel in range(0, head_dim, VALUE_LANES):
-            prefetch_bytes(values_end + (-channel * BLOCK_SIZE - _RUN_BYTES), _RUN_BYTES)
+def prefetch_head_kv(decoder: Decoder, row: Row, head_kv: Pointer[np.uint8]) -> None:
+    """Prefetch the cache lines that `write_head_kv` modifies."""
+    head_dim, (keys, values_end) = decoder.head_dim, _locate_position(decoder, row, head_kv)
+    for channel in range(0, head_dim, 4):
+        prefetch_bytes(keys + (channel * GROUP_SIZE + 4 * get_key_lane(row.position)), 4)
+    prefetch_bytes(keys + head_dim * GROUP_SIZE, _GROUP_SCALE_BYTES)
+    for channel in range(0, head_dim, VALUE_LANES):
+        prefetch_bytes(values_end + (-channel * BLOCK_SIZE - _RUN_BYTES), _RUN_BYTES)
 
 
 @inline_kernel

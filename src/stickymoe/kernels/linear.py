@@ -97,7 +97,7 @@ def _multiply_tile(
 
 
 @kernel
-def apply_linear(
+def compute_channels(
     workspace: Workspace,
     weights: Pointer[np.uint8],
     input_size: int,
@@ -105,20 +105,19 @@ def apply_linear(
     rows: Pointer[np.uint8],
     row_count: int,
     next_weights: Pointer[np.uint8],
+    first_channel: int,
+    end_channel: int,
 ) -> int:
-    """Multiply quantized `rows` by `weights` into `workspace.float_rows`; return its row stride.
-
-    The start of `next_weights` is prefetched. A caller with no next matrix passes `weights`.
-    """
+    """Compute a part of `apply_linear`. `first_channel` is a multiple of `PANEL_WIDTH`."""
     word_count = input_size // 4
     stride = output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
     factors = prepare_factors(rows, input_size, row_count, workspace.row_offsets, workspace.factors)
     # Each tile of rows prefetches its share, early enough for the first tile of the next panel.
     stream_step = _STEP_BYTES // max((row_count + 3) // 4, 1)
     lead_bytes = word_count * (_STEP_BYTES - stream_step)
-    end_offset = output_size * (input_size + SCALE_BYTES)
+    end_offset = end_channel * (input_size + SCALE_BYTES)
     stream = weights, end_offset, next_weights
-    for channel in range(0, stride - OUTPUT_PADDING, GEMM_LANES):
+    for channel in range(first_channel, end_channel + -end_channel % PANEL_WIDTH, GEMM_LANES):
         lane = channel % PANEL_WIDTH
         panel = cast_pointer(weights, np.uint32) + ((channel - lane) * (word_count + 1) + lane)
         # The prefetch stream is sequential even if tiles are narrower than a panel.
@@ -143,3 +142,31 @@ def apply_linear(
             else:
                 row += _multiply_tile(columns, inputs, offsets, outputs, stride, 1, _STEP_BYTES)
     return stride
+
+
+@inline_kernel
+def apply_linear(
+    workspace: Workspace,
+    weights: Pointer[np.uint8],
+    input_size: int,
+    output_size: int,
+    rows: Pointer[np.uint8],
+    row_count: int,
+    next_weights: Pointer[np.uint8],
+) -> int:
+    """Multiply quantized `rows` by `weights` into `workspace.float_rows`; return its row stride.
+
+    The start of `next_weights` is prefetched. A caller with no next matrix passes `weights`.
+    """
+    first = int(np.int64(0))  # A literal would compile a second copy.
+    return compute_channels(
+        workspace,
+        weights,
+        input_size,
+        output_size,
+        rows,
+        row_count,
+        next_weights,
+        first,
+        output_size,
+    )

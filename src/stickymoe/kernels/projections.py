@@ -3,13 +3,14 @@
 import numpy as np
 
 from stickymoe.kernels.kv_blocks import (
+    get_head_bytes,
     get_kv_records,
     get_record_bytes,
-    prefetch_row_kv,
+    prefetch_head_kv,
     quantize_kv,
-    write_row_kv,
+    write_head_kv,
 )
-from stickymoe.kernels.linear import apply_linear
+from stickymoe.kernels.linear import apply_linear, compute_channels
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.structs import Decoder, Row, Workspace
 from stickymoe.kernels.tile import LANES
@@ -54,10 +55,11 @@ def _apply_rotary(head: Pointer[np.float32], half_dim: int, table: Pointer[np.fl
 
 
 @inline_kernel
-def _rotate_heads(decoder: Decoder, position: int, heads: Pointer[np.float32]) -> None:
-    """Apply rotary positions, then a Hadamard transform, to the query and key heads of a row."""
+def _rotate_heads(
+    decoder: Decoder, position: int, heads: Pointer[np.float32], head_count: int
+) -> None:
+    """Apply rotary positions, then a Hadamard transform, to query or key heads of a row."""
     head_dim = decoder.head_dim
-    head_count = decoder.num_attention_heads + decoder.num_key_value_heads
     table = decoder.rotary_table + position * head_dim
     for head in range(head_count):
         _apply_rotary(heads + head * head_dim, head_dim // 2, table)
@@ -72,26 +74,39 @@ def _rotate_heads(decoder: Decoder, position: int, heads: Pointer[np.float32]) -
         stride *= 2
 
 
-@inline_kernel
-def _quantize_heads(
-    decoder: Decoder, heads: Pointer[np.float32], query_row: Pointer[np.uint8]
+@kernel
+def _store_kv_head(
+    decoder: Decoder,
+    row: Row,
+    heads: Pointer[np.float32],
+    kv_head: int,
+    query_row: Pointer[np.uint8],
+    layer_kv: Pointer[np.uint8],
 ) -> None:
-    """Quantize a row's query, key and value heads, which `heads` holds in that order."""
+    """Rotate, quantize and write one KV head and its queries. `heads` has queries, keys, values."""
     head_dim, kv_head_count = decoder.head_dim, decoder.num_key_value_heads
-    for head in range(decoder.num_attention_heads):
+    heads_per_kv = decoder.num_attention_heads // kv_head_count
+    first_head = kv_head * heads_per_kv
+    key = heads + (decoder.num_attention_heads + kv_head) * head_dim
+    for start, count in (heads + first_head * head_dim, heads_per_kv), (key, int(np.int64(1))):
+        _rotate_heads(decoder, row.position, start, count)
+    for head in range(first_head, first_head + heads_per_kv):
         quantize_row(heads + head * head_dim, head_dim, query_row + head * (head_dim + SCALE_BYTES))
-    for kv_head in range(kv_head_count):
-        key = heads + (decoder.num_attention_heads + kv_head) * head_dim
-        record = get_kv_records(decoder, query_row, 0) + kv_head * get_record_bytes(head_dim)
-        quantize_kv(key, key + kv_head_count * head_dim, head_dim, record)
+    records = get_kv_records(decoder, query_row, 0)
+    record = records + kv_head * get_record_bytes(head_dim)
+    quantize_kv(key, key + kv_head_count * head_dim, head_dim, record)
+    write_head_kv(decoder, row, records, kv_head, layer_kv + kv_head * get_head_bytes(head_dim))
 
 
 @kernel
-def _prefetch_row(decoder: Decoder, row: Row, layer_kv: Pointer[np.uint8]) -> None:
+def _prefetch_row(
+    decoder: Decoder, row: Row, layer_kv: Pointer[np.uint8], first_head: int, end_head: int
+) -> None:
     table = decoder.rotary_table + row.position * decoder.head_dim
     for start in range(0, decoder.head_dim, LANES):
         prefetch_bytes(table + start, 1)
-    prefetch_row_kv(decoder, row, layer_kv)
+    for kv_head in range(first_head, end_head):
+        prefetch_head_kv(decoder, row, layer_kv + kv_head * get_head_bytes(decoder.head_dim))
 
 
 @kernel
@@ -104,21 +119,34 @@ def project_qkv(
     hidden_states: Pointer[np.float32],
     layer_kv: Pointer[np.uint8],
     queries: Pointer[np.uint8],
+    first_head: int,
+    end_head: int,
 ) -> None:
-    """Write each row's KV to its block, and its query row (see `kv_blocks`) to `queries`."""
+    """Write each row's KV to its block, and its query row (see `kv_blocks`) to `queries`.
+
+    Only the KV heads from `first_head` to `end_head` and their queries are computed. Unless those
+    are all, `head_dim` must be a multiple of `PANEL_WIDTH`.
+    """
     head_dim, head_count = decoder.head_dim, decoder.num_attention_heads
-    qkv_size = (head_count + 2 * decoder.num_key_value_heads) * head_dim
-    weights, inputs = decoder.layers[layer].qkv, workspace.quantized_rows
+    kv_head_count, weights = decoder.num_key_value_heads, decoder.layers[layer].qkv
+    inputs, qkv_size = workspace.quantized_rows, (head_count + 2 * kv_head_count) * head_dim
     for index in range(min(_PREFETCH_ROWS, row_count)):
-        _prefetch_row(decoder, rows[index], layer_kv)
+        _prefetch_row(decoder, rows[index], layer_kv, first_head, end_head)
     normalize_rows(decoder, hidden_states, row_count, inputs)
-    stride = apply_linear(
-        workspace, weights, decoder.hidden_size, qkv_size, inputs, row_count, weights
-    )
+    operands = workspace, weights, decoder.hidden_size, qkv_size, inputs, row_count, weights
+    if end_head - first_head == kv_head_count:
+        stride = apply_linear(*operands)
+    else:
+        size = head_count // kv_head_count * head_dim
+        stride = compute_channels(*operands, first_head * size, end_head * size)
+        for start in head_count, head_count + kv_head_count:
+            compute_channels(
+                *operands, (start + first_head) * head_dim, (start + end_head) * head_dim
+            )
     for index in range(row_count):
         if index + _PREFETCH_ROWS < row_count:
-            _prefetch_row(decoder, rows[index + _PREFETCH_ROWS], layer_kv)
+            _prefetch_row(decoder, rows[index + _PREFETCH_ROWS], layer_kv, first_head, end_head)
         heads = workspace.float_rows + index * stride
-        _rotate_heads(decoder, rows[index].position, heads)
-        _quantize_heads(decoder, heads, queries + index * decoder.query_row_bytes)
-        write_row_kv(decoder, rows[index], get_kv_records(decoder, queries, index), layer_kv)
+        query_row = queries + index * decoder.query_row_bytes
+        for kv_head in range(first_head, end_head):
+            _store_kv_head(decoder, rows[index], heads, kv_head, query_row, layer_kv)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickymoe.kernels.linear import apply_linear
+from stickymoe.kernels.linear import apply_linear, compute_channels
 from stickymoe.kernels.quantization import SCALE_BYTES, normalize_rows, quantize_row
 from stickymoe.kernels.softmax import add_vectors, compute_masses, find_argmax
 from stickymoe.kernels.structs import Decoder, Workspace
@@ -35,29 +35,45 @@ def _select_experts(
 
 
 @kernel
-def route_rows(
+def add_attention_outputs(
     decoder: Decoder,
     workspace: Workspace,
     layer: int,
     row_count: int,
     attention_outputs: Pointer[np.float32],
     hidden_states: Pointer[np.float32],
+    first_channel: int,
+    end_channel: int,
+) -> None:
+    """Project `attention_outputs`, and add them to these channels of `hidden_states`."""
+    weights, size, inputs = decoder.layers[layer], decoder.hidden_size, workspace.quantized_rows
+    query_size = decoder.num_attention_heads * decoder.head_dim
+    for row in range(row_count):
+        target = inputs + row * (query_size + SCALE_BYTES)
+        quantize_row(attention_outputs + row * query_size, query_size, target)
+    operands = workspace, weights.output, query_size, size, inputs, row_count, weights.router
+    stride = compute_channels(*operands, first_channel, end_channel)
+    for row in range(row_count):
+        addends = workspace.float_rows + (row * stride + first_channel)
+        add_vectors(
+            hidden_states + (row * size + first_channel), addends, end_channel - first_channel
+        )
+
+
+@kernel
+def route_rows(
+    decoder: Decoder,
+    workspace: Workspace,
+    layer: int,
+    row_count: int,
+    hidden_states: Pointer[np.float32],
     expert_inputs: Pointer[np.uint8],
     topk_ids: Pointer[np.int16],
     topk_weights: Pointer[np.float32],
 ) -> None:
-    """Add the projected `attention_outputs` to `hidden_states`, and select each row's experts."""
+    """Write each row's normalized input for its experts, and select them."""
     weights, size, top_k = decoder.layers[layer], decoder.hidden_size, decoder.num_experts_per_tok
-    query_size, expert_count = decoder.num_attention_heads * decoder.head_dim, decoder.num_experts
-    inputs = workspace.quantized_rows
-    for row in range(row_count):
-        target = inputs + row * (query_size + SCALE_BYTES)
-        quantize_row(attention_outputs + row * query_size, query_size, target)
-    stride = apply_linear(
-        workspace, weights.output, query_size, size, inputs, row_count, weights.router
-    )
-    for row in range(row_count):
-        add_vectors(hidden_states + row * size, workspace.float_rows + row * stride, size)
+    expert_count = decoder.num_experts
     normalize_rows(decoder, hidden_states, row_count, expert_inputs)
     stride = apply_linear(
         workspace, weights.router, size, expert_count, expert_inputs, row_count, weights.router

@@ -5,9 +5,11 @@ import numpy as np
 from stickymoe.engine.step_loop.pacing import is_pass_urgent, mark_updated
 from stickymoe.engine.step_loop.state import (
     ATTEND,
+    COMBINE,
     FINISHED_LENGTH,
     FINISHED_STOPPED,
     FINISHED_UNAVAILABLE,
+    OUTPUT,
     PROJECT,
     ROUTE,
     RUNNING,
@@ -27,6 +29,7 @@ from stickymoe.experts.accounting import (
     URGENT,
     record_pass,
 )
+from stickymoe.kernels.linear import PANEL_WIDTH
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import IndexList, append_index, pop_index, remove_index
@@ -37,6 +40,7 @@ PASS_BUDGET_NS = 200_000_000
 _URGENT_LEAD_NS = 2_000_000_000
 MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_CHUNKS = 128
+_MAX_DIVIDED_ROWS_PER_WORKER = 12
 _MAX_SHORT_PREFILL_ROWS = 128
 _SLOW_FIRST_PASS_NS = 250_000_000
 
@@ -53,11 +57,30 @@ def finish_sequence(scheduler: Scheduler, sequence: Sequence, status: int) -> No
 
 
 @kernel
-def enqueue_stage(scheduler: Scheduler, batch: Batch, stage: int) -> None:
-    """A chunk's rows attend to each other's KV, so only a cohort fuses `PROJECT` with the rest."""
-    if scheduler.fuses_stages and stage == (PROJECT if batch.experts.is_decode else ATTEND):
-        stage |= ATTEND | ROUTE
-    batch.stage = stage
+def _choose_stage(scheduler: Scheduler, batch: Batch, operation: int) -> int:
+    """Return the stage that starts with `operation`.
+
+    A chunk's rows attend to each other's KV, so only a cohort fuses `PROJECT` with the rest. With
+    large matrices and few rows, workers divide the matrices, so that each is read only once.
+    """
+    decoder, experts = scheduler.decoder, batch.experts
+    if experts.layer == decoder.num_layers:
+        return COMBINE | SAMPLE
+    if scheduler.fuses_stages:
+        if operation == ATTEND:
+            return ATTEND | OUTPUT | ROUTE
+        return COMBINE | PROJECT | experts.is_decode * (ATTEND | OUTPUT | ROUTE)
+    is_narrow = experts.calls.row_count < _MAX_DIVIDED_ROWS_PER_WORKER * (
+        scheduler.worker_count - 1
+    )
+    if operation in (COMBINE, OUTPUT) and not (is_narrow and decoder.head_dim % PANEL_WIDTH == 0):
+        return operation | operation << 1
+    return operation
+
+
+@kernel
+def enqueue_stage(scheduler: Scheduler, batch: Batch, operation: int) -> None:
+    batch.stage = _choose_stage(scheduler, batch, operation)
     batch.claimed_head_count = batch.claimed_row_count = 0
     batch.pending_count = batch.experts.calls.row_count * scheduler.decoder.num_key_value_heads
     append_index(scheduler.ready_batches, batch.index)
@@ -132,7 +155,7 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
             batch.draft_row_count = batch.experts.calls.row_count - row_count
             scheduler.statistics.drafted_tokens += batch.draft_row_count
             remove_index(scheduler.prefill_sequences, sequence.index)
-        enqueue_stage(scheduler, batch, PROJECT)
+        enqueue_stage(scheduler, batch, COMBINE)
 
 
 @kernel
@@ -175,7 +198,7 @@ def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> 
         _add_draft_rows(batch, sequence, MAX_BATCH_ROWS)
     waiting.count -= sequence_count
     copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
-    enqueue_stage(scheduler, batch, PROJECT)
+    enqueue_stage(scheduler, batch, COMBINE)
     batch.is_urgent = is_urgent
     batch.layer_budget_ns = PASS_BUDGET_NS // scheduler.decoder.num_layers
     batch.deadline_ns = scheduler.exchange.now_ns - is_urgent * _URGENT_LEAD_NS
@@ -248,7 +271,7 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
     while row_index < row_count:
         sequence = scheduler.sequences[batch.sequence_indices[row_index]]
         sequence.batch_count -= 1
-        if batch.stage == SAMPLE and not sequence.forced_row_count:
+        if batch.stage & SAMPLE and not sequence.forced_row_count:
             _record_sampled_pass(scheduler, batch, sequence)
         latency_ns = scheduler.exchange.now_ns - sequence.last_pass_ns
         scheduler.statistics.decode_latency_ns += batch.experts.is_decode * latency_ns
@@ -257,15 +280,15 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
             mark_updated(scheduler, sequence)
         elif batch.experts.has_failed:
             finish_sequence(scheduler, sequence, FINISHED_UNAVAILABLE)
-        elif batch.stage == SAMPLE and sequence.forced_row_count:
+        elif batch.stage & SAMPLE and sequence.forced_row_count:
             sequence.sampled_row_count += batch.experts.calls.row_count
             if sequence.sampled_row_count == sequence.forced_row_count:
                 finish_sequence(scheduler, sequence, FINISHED_LENGTH)
-        elif batch.stage == SAMPLE and sequence.has_sampler:
+        elif batch.stage & SAMPLE and sequence.has_sampler:
             sequence.batch_count += 1
             append_index(scheduler.sampler_sequences, sequence.index)
             scheduler.is_sampler_due = True
-        elif batch.stage == SAMPLE:
+        elif batch.stage & SAMPLE:
             commit_tokens(scheduler, sequence)
         row_index = find_sequence_end(batch, row_index)
         sequence_count += 1

@@ -12,7 +12,9 @@ from stickymoe.engine.step_loop.batching import (
 )
 from stickymoe.engine.step_loop.state import (
     ATTEND,
+    COMBINE,
     FINISHED_LENGTH,
+    OUTPUT,
     PROJECT,
     ROUTE,
     RUNNING,
@@ -74,8 +76,7 @@ def resume_batches(scheduler: Scheduler) -> None:
             continue
         batch.experts.layer += 1
         batch.deadline_ns += batch.layer_budget_ns
-        is_complete = batch.experts.layer == scheduler.decoder.num_layers
-        enqueue_stage(scheduler, batch, SAMPLE if is_complete else PROJECT)
+        enqueue_stage(scheduler, batch, COMBINE)
 
 
 @kernel
@@ -84,7 +85,8 @@ def find_runnable_batch(scheduler: Scheduler) -> int:
     best_index, best_deadline_ns = -1, NEVER_NS
     for position in range(scheduler.ready_batches.count - 1, -1, -1):
         batch = scheduler.batches[scheduler.ready_batches.values[position]]
-        if batch.stage == PROJECT and batch.claimed_row_count == 0 and not batch.experts.is_decode:
+        starts_layer = batch.stage in (COMBINE, COMBINE | PROJECT) and batch.claimed_row_count == 0
+        if starts_layer and not batch.experts.is_decode:
             sequence = scheduler.sequences[batch.sequence_indices[0]]
             if sequence.status != RUNNING:
                 remove_index(scheduler.ready_batches, batch.index)
@@ -128,7 +130,8 @@ def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
 @kernel
 def _count_head_groups(scheduler: Scheduler, batch: Batch) -> int:
     """Return how many slices each row of the stage is in."""
-    return scheduler.decoder.num_key_value_heads if batch.stage == ATTEND else 1
+    is_divided = batch.stage in (PROJECT, ATTEND, OUTPUT)
+    return scheduler.decoder.num_key_value_heads if is_divided else 1
 
 
 @kernel
@@ -160,7 +163,9 @@ def count_unclaimed_slices(scheduler: Scheduler, batch: Batch, worker: Worker) -
     """Return how many more slices like the one that `worker` has just claimed `batch` has."""
     if batch.stage & ATTEND:
         return _count_unclaimed_positions(scheduler, batch) // worker.position_count
-    return (batch.experts.calls.row_count - batch.claimed_row_count) // worker.row_count
+    group_count = _count_head_groups(scheduler, batch) - batch.claimed_head_count
+    row_count = group_count * batch.experts.calls.row_count - batch.claimed_row_count
+    return row_count // worker.row_count
 
 
 @kernel
@@ -184,6 +189,8 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
         slice_ns, tile_rows = _get_decode_slice_ns(scheduler, batch), 1
     elif batch.stage & ATTEND:
         tile_rows = _PREFILL_TILE_ROWS * group_count
+    elif batch.stage in (COMBINE, PROJECT, OUTPUT):
+        tile_rows = batch.experts.calls.row_count + 1
     if batch.running_slice_count == 0:
         record_interval(scheduler.exchange, batch.experts, HOME_QUEUE)
     batch.running_slice_count += 1
@@ -191,7 +198,7 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
     worker.end_head = worker.first_head + scheduler.decoder.num_key_value_heads // group_count
     worker.row_count = worker.position_count = 0
     position_ns *= batch.stage & ATTEND != 0
-    dense_count = (batch.stage & (PROJECT | SAMPLE) != 0) + (batch.stage & ROUTE != 0)
+    dense_count = (batch.stage & (PROJECT | SAMPLE) != 0) + (batch.stage & OUTPUT != 0)
     cost_ns, row_count, row_ns = 0.0, 1, dense_count * scheduler.costs.dense_row_ns
     while cost_ns < slice_ns or worker.row_count % tile_rows >= row_count:
         first_row = batch.claimed_row_count
@@ -251,10 +258,10 @@ def finish_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     batch.pending_count -= worker.row_count * (worker.end_head - worker.first_head)
     if batch.pending_count > 0:
         return
-    if batch.stage == PROJECT:
+    if batch.stage in (PROJECT, COMBINE | PROJECT):
         _finish_projection(scheduler, batch)
-    elif batch.stage == ATTEND:
-        enqueue_stage(scheduler, batch, ROUTE)
+    elif batch.stage in (COMBINE, ATTEND, OUTPUT):
+        enqueue_stage(scheduler, batch, batch.stage << 1)
     elif batch.stage & ROUTE:
         batch.experts.send_interval_ns = (
             scheduler.send_interval_ns if batch.experts.is_decode else 0

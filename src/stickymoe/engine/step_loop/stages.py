@@ -2,6 +2,8 @@
 
 from stickymoe.engine.step_loop.state import (
     ATTEND,
+    COMBINE,
+    OUTPUT,
     PROJECT,
     ROUTE,
     SAMPLE,
@@ -15,11 +17,20 @@ from stickymoe.engine.step_loop.verification import (
     verify_drafts,
 )
 from stickymoe.kernels.experts import add_expert_sums
+from stickymoe.kernels.linear import PANEL_WIDTH
 from stickymoe.kernels.projections import embed_tokens, project_qkv
-from stickymoe.kernels.routing import route_rows
+from stickymoe.kernels.routing import add_attention_outputs, route_rows
 from stickymoe.kernels.sampling import sample_tokens
+from stickymoe.kernels.structs import Decoder
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import get_monotonic_ns
+
+
+@kernel
+def _get_first_channel(decoder: Decoder, kv_head: int) -> int:
+    """Divide the hidden channels into one run of whole panels for each KV head."""
+    panel_count = decoder.hidden_size // PANEL_WIDTH
+    return kv_head * panel_count // decoder.num_key_value_heads * PANEL_WIDTH
 
 
 @kernel
@@ -35,18 +46,29 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
         attention_outputs = workspace.float_rows
     layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
 
-    if batch.stage & (PROJECT | SAMPLE) and layer == 0:
+    if batch.stage & COMBINE and layer == 0:
         embed_tokens(decoder, rows, row_count, hidden_states)
-    elif batch.stage & (PROJECT | SAMPLE):
+    elif batch.stage & COMBINE:
         expert_sums = batch.experts.sums + first_row * decoder.hidden_size
         add_expert_sums(decoder, row_count, expert_sums, hidden_states)
     if batch.stage & PROJECT:
-        project_qkv(decoder, workspace, layer, rows, row_count, hidden_states, layer_kv, queries)
+        buffers = hidden_states, layer_kv, queries
+        project_qkv(
+            decoder, workspace, layer, rows, row_count, *buffers, worker.first_head, worker.end_head
+        )
     worker.attention_ns = 0
     if batch.stage & ATTEND:
         start_ns = get_monotonic_ns()
         attend_branches(scheduler, batch, worker, attention_outputs)
         worker.attention_ns = get_monotonic_ns() - start_ns
+    if batch.stage & OUTPUT:
+        channels = (
+            _get_first_channel(decoder, worker.first_head),
+            _get_first_channel(decoder, worker.end_head),
+        )
+        add_attention_outputs(
+            decoder, workspace, layer, row_count, attention_outputs, hidden_states, *channels
+        )
     if batch.stage & ROUTE:
         calls = batch.experts.calls
         route_rows(
@@ -54,7 +76,6 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
             workspace,
             layer,
             row_count,
-            attention_outputs,
             hidden_states,
             calls.inputs + first_row * decoder.expert_input_bytes,
             calls.topk_ids + first_row * decoder.num_experts_per_tok,

@@ -16,8 +16,9 @@ A ready chunk is skipped while the KV before it is missing. `retire_batch` frees
 sampled or failed, and a ready or deferred chunk whose sequence has ended.
 
 A *stage* is a set of operations that workers run in slices of rows, and that ends when every slice
-has. A layer's operations are `PROJECT`, `ATTEND` and `ROUTE`, and `SAMPLE` follows the last layer.
-A slice of a stage that only attends has one KV head.
+has. A layer's operations are `COMBINE` (the embeddings or experts' sums), `PROJECT`, `ATTEND`,
+`OUTPUT` and `ROUTE`. `COMBINE` and `SAMPLE` follow the last layer. If `PROJECT`, `ATTEND` or
+`OUTPUT` is a stage by itself, each slice has only one KV head, or as large a part of the outputs.
 """
 
 import numpy as np
@@ -29,7 +30,7 @@ from stickymoe.native.index_list import IndexList
 from stickymoe.native.pointer import Pointer
 from stickymoe.native.struct import Struct
 
-PROJECT, ATTEND, ROUTE, SAMPLE = 1, 2, 4, 8
+COMBINE, PROJECT, ATTEND, OUTPUT, ROUTE, SAMPLE = 1, 2, 4, 8, 16, 32
 RUNNING, FINISHED_STOPPED, FINISHED_LENGTH, FINISHED_ABORTED, FINISHED_UNAVAILABLE = range(5)
 
 
