@@ -90,7 +90,13 @@ def test_shuffled_batches_of_several_sequences_equal_each_sequence_alone(shape):
 
 @pytest.mark.parametrize(
     ("shape", "query_gain"),
-    [("small", 2.0), ("small", 2000.0), ("large", 2.0), ("three-heads-per-kv", 2.0)],
+    [
+        ("small", 2.0),
+        ("small", 2000.0),
+        ("large", 2.0),
+        ("large", 2000.0),
+        ("three-heads-per-kv", 2.0),
+    ],
 )
 @pytest.mark.parametrize("prefix_length", [0, 30, 510])
 def test_each_row_of_a_preorder_tree_sees_only_its_ancestors(shape, query_gain, prefix_length):
@@ -105,10 +111,10 @@ def test_each_row_of_a_preorder_tree_sees_only_its_ancestors(shape, query_gain, 
     for end in range(len(path)):
         harness.compute_state_hashes([create_row(path[: end + 1])], pool)
     rows, expected = [], []
-    for token_id in generate_token_ids(12, seed=1).tolist():
+    for token_id in generate_token_ids(32, seed=1).tolist():
         path = [*path[: max(prefix_length, len(path) - rng.choice([0, 0, 0, 1, 2]))], token_id]
         states = harness.reference.compute_hidden_states(np.array(path, np.int32), 0)
-        rows.append(create_row(path))
+        rows.append(create_row(path) | {"slot_offset": prefix_length + len(rows) + 1 - len(path)})
         expected.append(hash_hidden_states(states)[-1])
     assert harness.compute_state_hashes(rows, pool) == expected
 

@@ -9,18 +9,20 @@ from stickymoe.kernels.attention_scores import (
     score_chunk,
     start_scores,
 )
-from stickymoe.kernels.attention_tile import MAX_TILES, TILE_QUERIES
+from stickymoe.kernels.attention_tile import MAX_TILES, READER_COUNT, TILE_QUERIES
 from stickymoe.kernels.attention_values import add_value_chunk, start_values, write_outputs
 from stickymoe.kernels.kv_blocks import (
     get_head_bytes,
-    get_kv_records,
+    get_key_lane,
     get_record_bytes,
-    write_head_kv,
+    get_slot,
 )
 from stickymoe.kernels.kv_layout import BLOCK_GROUPS, BLOCK_SIZE, GROUP_SIZE, VALUE_LANES
 from stickymoe.kernels.lowering_values import MAX_SUM_GROUPS
 from stickymoe.kernels.quantization import SCALE_BYTES
 from stickymoe.kernels.structs import AttentionTile, Decoder, KvHead, Row, Workspace
+from stickymoe.kernels.tile_memory import fill_tile, store_tile
+from stickymoe.model.config import MAX_CONTEXT_TOKENS
 from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer, get_address
@@ -39,43 +41,41 @@ def _find_sequence_end(rows: Pointer[Row], start: int, row_count: int) -> int:
 
 
 @inline_kernel
-def _find_branch_end(rows: Pointer[Row], start: int, limit: int) -> int:
-    """Return the end of the rows from `start` whose positions ascend, at most `limit`."""
-    end = start + 1
-    while end < limit and rows[end].position > rows[end - 1].position:
-        end += 1
-    return end
+def _find_last_readers(head: KvHead) -> None:
+    """If the rows end in a tree, only the rest of its subtree sees each row. It is in preorder."""
+    rows, readers, last_row = head.rows, head.last_readers, head.row_count - 1
+    store_tile(readers, READER_COUNT, fill_tile(np.int16(MAX_CONTEXT_TOKENS - 1), 2, READER_COUNT))
+    head.first_branch_group = MAX_CONTEXT_TOKENS
+    if rows[last_row].slot_offset == 0:
+        return
+    first_row = max(head.row_count - GROUP_SIZE, 0)
+    head.first_branch_group = get_slot(rows[first_row]) // GROUP_SIZE
+    for row in range(first_row, last_row):
+        end = row + 1
+        while end <= last_row and rows[end].position > rows[row].position:
+            end += 1
+        index = get_slot(rows[row]) - head.first_branch_group * GROUP_SIZE
+        lane_index = READER_COUNT + index // GROUP_SIZE * GROUP_SIZE + get_key_lane(index)
+        readers[index] = readers[lane_index] = get_slot(rows[end - 1])
 
 
 @inline_kernel
 def _fill_tile(decoder: Decoder, head: KvHead, tile: AttentionTile, start_query: int) -> int:
-    """Copy the next queries of one branch to `tile`, repeating the last. Return their end."""
+    """Copy the next queries to `tile`, repeating the last. Return their end."""
     heads_per_kv = decoder.num_attention_heads // decoder.num_key_value_heads
-    query_bytes, row = decoder.head_dim + SCALE_BYTES, start_query // heads_per_kv
-    end_row = _find_branch_end(head.rows, row, min(row + TILE_QUERIES, head.row_count))
-    end_query = min(start_query + TILE_QUERIES, end_row * heads_per_kv)
-    for slot in range(TILE_QUERIES):
-        row, query_head = divmod(min(start_query + slot, end_query - 1), heads_per_kv)
+    end_query = min(start_query + TILE_QUERIES, head.row_count * heads_per_kv)
+    query_bytes, first_slot, last_slot = decoder.head_dim + SCALE_BYTES, MAX_CONTEXT_TOKENS, 0
+    for index in range(TILE_QUERIES):
+        row, query_head = divmod(min(start_query + index, end_query - 1), heads_per_kv)
         query_head += head.index * heads_per_kv
         query = head.queries + (row * decoder.query_row_bytes + query_head * query_bytes)
-        copy_elements(tile.queries + slot * query_bytes, query, query_bytes)
-        tile.output_indices[slot] = row * decoder.num_attention_heads + query_head
-        tile.positions[slot] = head.rows[row].position
-    tile.last_row, tile.last_position = row, head.rows[row].position
-    tile.group_count = tile.last_position // GROUP_SIZE + 1
+        copy_elements(tile.queries + index * query_bytes, query, query_bytes)
+        tile.output_indices[index] = row * decoder.num_attention_heads + query_head
+        tile.slots[index] = slot = get_slot(head.rows[row])
+        first_slot, last_slot = min(first_slot, slot), max(last_slot, slot)
+    tile.first_masked_group = min(first_slot // GROUP_SIZE, head.first_branch_group)
+    tile.last_slot, tile.group_count = last_slot, last_slot // GROUP_SIZE + 1
     return end_query
-
-
-@inline_kernel
-def _restore_branch(decoder: Decoder, head: KvHead, tile: AttentionTile, end_group: int) -> None:
-    """Rewrite the KV of the tile's rows and their ancestors, if any precedes `end_group`."""
-    if not head.has_branches or head.rows[0].position >= end_group * GROUP_SIZE:
-        return
-    position = tile.last_position + 1
-    for row in range(tile.last_row, -1, -1):
-        if head.rows[row].position < position:
-            position, records = head.rows[row].position, get_kv_records(decoder, head.queries, row)
-            write_head_kv(decoder, head.rows[row], records, head.index, head.pool)
 
 
 @inline_kernel
@@ -93,11 +93,9 @@ def _score_tiles(
         start_scores(tiles[index], decoder.head_dim)
     for start in range(0, group_count, step):
         for index in range(tile_count):
-            _restore_branch(decoder, head, tiles[index], start + step)
             score_chunk(head, tiles[index], decoder.head_dim, start, start + step)
     for index in range(tile_count):
         if not reduce_minima(tiles[index]):
-            _restore_branch(decoder, head, tiles[index], group_count)
             compute_shifted_scores(head, tiles[index], decoder.head_dim)
 
 
@@ -111,7 +109,6 @@ def _sum_values(
     for channel in range(0, decoder.head_dim, VALUE_LANES):
         for start in range(0, group_count, step):
             for index in range(tile_count):
-                _restore_branch(decoder, head, tiles[index], start + step)
                 add_value_chunk(head, tiles[index], decoder.head_dim, channel, start, start + step)
 
 
@@ -198,8 +195,8 @@ def attend_rows(
     `outputs` is [row, query head, channel]. A call for one KV head reads a prefix that adjacent
     sequences share from memory only once.
 
-    Adjacent rows of a sequence may be a draft tree in preorder. Siblings share a position, so each
-    branch then rewrites its KV from `queries` before it attends, and the last branch's KV remains.
+    A sequence's rows may end in a draft tree, in preorder and in consecutive slots. Each row of it
+    sees only its ancestors, so any four queries can share a tile.
     """
     head_bytes, head = get_head_bytes(decoder.head_dim), workspace.kv_head
     size = decoder.num_attention_heads * decoder.head_dim
@@ -210,7 +207,7 @@ def attend_rows(
         start, end = end, _find_sequence_end(rows, end, row_count)
         head.rows, head.row_count = rows + start, end - start
         head.queries = queries + start * decoder.query_row_bytes
-        head.has_branches = _find_branch_end(rows, start, end) < end
+        _find_last_readers(head)
         head.cached_block_count, cached_count = cached_count, 0
         if end < row_count and end_head == first_head + 1:
             cached_count = _count_cached_blocks(decoder, rows[start], rows[end])

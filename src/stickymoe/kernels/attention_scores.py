@@ -14,6 +14,8 @@ from stickymoe.kernels.attention_prefetch import advance_stream
 from stickymoe.kernels.attention_tile import (
     GROUP_SCORES,
     MASKED_SCORE,
+    READER_COUNT,
+    READER_GROUPS,
     TILE_QUERIES,
     TILE_SCORES,
     get_block_head,
@@ -77,9 +79,26 @@ def _load_query_constants(tile: AttentionTile, head_dim: int) -> tuple[Tile, Til
 
 
 @inline_kernel
-def _mask_future(tile: AttentionTile, positions: Tile, scores: Tile, fill: np.generic) -> Tile:
-    """Replace the lanes of `scores` whose `positions` lie after that of their query."""
-    return select_lanes(scores, positions <= load_tile(tile.positions, 1, TILE_QUERIES, 1), fill)
+def _get_last_readers(head: KvHead, group: int) -> Pointer[np.int16]:
+    index = group - head.first_branch_group
+    return (
+        head.last_readers
+        + (index if 0 <= index < READER_GROUPS else READER_GROUPS - 1) * GROUP_SIZE
+    )
+
+
+@inline_kernel
+def _mask_scores(
+    tile: AttentionTile,
+    slots: Tile,
+    last_readers: Pointer[np.int16],
+    scores: Tile,
+    fill: np.generic,
+) -> Tile:
+    """Replace the lanes of `scores` whose `slots` follow their query, or are of another branch."""
+    query_slots = load_tile(tile.slots, 1, TILE_QUERIES, 1)
+    scores = select_lanes(scores, query_slots <= load_vector(last_readers, GROUP_SIZE), fill)
+    return select_lanes(scores, slots <= query_slots, fill)
 
 
 @inline_kernel
@@ -91,13 +110,14 @@ def _round_scores(scores: Tile) -> Tile:
 def _find_score_shifts(head: KvHead, tile: AttentionTile, head_dim: int) -> None:
     offsets, scales = _load_query_constants(tile, head_dim)
     lanes = get_lane_indices(np.int16, GROUP_SIZE)
-    lane_positions = (lanes & 3) | (lanes >> 2 & 4) | (lanes << 1 & 24)  # Inverts `get_key_lane`.
+    lane_slots = (lanes & 3) | (lanes >> 2 & 4) | (lanes << 1 & 24)  # Inverts `get_key_lane`.
     minima = fill_tile(_INT32_MAX, TILE_QUERIES, GROUP_SIZE)
     for group in range(tile.group_count):
         keys = get_block_head(head, group) + group % BLOCK_GROUPS * get_key_group_bytes(head_dim)
         scores = _round_scores(_score_group(keys, tile.factors, head_dim, offsets, scales))
-        positions = lane_positions + group * GROUP_SIZE
-        minima = select_min(minima, _mask_future(tile, positions, scores, _INT32_MAX))
+        slots, readers = lane_slots + group * GROUP_SIZE, _get_last_readers(head, group)
+        scores = _mask_scores(tile, slots, readers + READER_COUNT, scores, _INT32_MAX)
+        minima = select_min(minima, scores)
     store_tile(tile.score_shifts, 1, reduce_min(minima))
 
 
@@ -108,7 +128,7 @@ def _store_scores(
     target, queries, keys = tile.scores + groups.start * GROUP_SCORES, tile.factors, head.pool
     segments, cursor = head.prefetcher.segments, head.prefetcher.cursor
     step = 0 if is_shifted else head.prefetcher.key_step
-    first_masked_group = tile.positions[0] // GROUP_SIZE
+    first_masked_group = tile.first_masked_group
     offsets, scales = _load_query_constants(tile, head_dim)
     minima = load_tile(tile.minima, GROUP_SIZE, TILE_QUERIES, GROUP_SIZE)
     scaled_minima = load_tile(tile.minima + TILE_SCORES, GROUP_SIZE, TILE_QUERIES, GROUP_SIZE)
@@ -124,9 +144,9 @@ def _store_scores(
         scores = pack_to_int16(float_scores)
         log_scales = load_vector(cast_pointer(keys, np.int16) + -GROUP_SIZE, GROUP_SIZE)
         if group >= first_masked_group:
-            positions = get_lane_indices(np.int16, GROUP_SIZE) + group * GROUP_SIZE
-            scores = _mask_future(tile, positions, scores, MASKED_SCORE)
-            log_scales = select_lanes(log_scales, positions <= tile.last_position, 0)
+            slots = get_lane_indices(np.int16, GROUP_SIZE) + group * GROUP_SIZE
+            scores = _mask_scores(tile, slots, _get_last_readers(head, group), scores, MASKED_SCORE)
+            log_scales = select_lanes(log_scales, slots <= tile.last_slot, 0)
         store_tile(target, GROUP_SIZE, scores)
         store_vector(target + TILE_SCORES, log_scales)
         target += GROUP_SCORES
@@ -149,7 +169,7 @@ def start_scores(tile: AttentionTile, head_dim: int) -> None:
 def score_chunk(
     head: KvHead, tile: AttentionTile, head_dim: int, start_group: int, end_group: int
 ) -> None:
-    """Extend `tile.scores` and `tile.minima`. Positions after a query's get `MASKED_SCORE`."""
+    """Extend `tile.scores` and `tile.minima`. Slots hidden from a query get `MASKED_SCORE`."""
     groups = range(start_group, min(end_group, tile.group_count))
     if head_dim == _STEP_CHANNELS:
         _store_scores(head, tile, _STEP_CHANNELS, groups, False)

@@ -23,6 +23,11 @@ GROUP_SCORES = TILE_SCORES + GROUP_SIZE
 # A negated score that has weight 0.
 MASKED_SCORE = np.int16(2**15 - 1)
 
+# A draft tree has at most `GROUP_SIZE` rows, in consecutive slots. `KvHead.last_readers` covers its
+# two groups and one that stands for all others: in the order of the slots, then of the key lanes.
+READER_GROUPS = 3
+READER_COUNT = READER_GROUPS * GROUP_SIZE
+
 
 @inline_kernel
 def get_block_head(head: KvHead, group: int) -> Pointer[np.uint8]:

@@ -93,12 +93,18 @@ def quantize_kv(
 
 
 @inline_kernel
+def get_slot(row: Row) -> int:
+    """Return the index of the KV of `row` in its sequence's blocks."""
+    return row.position + row.slot_offset
+
+
+@inline_kernel
 def _locate_position(
     decoder: Decoder, row: Row, head_kv: Pointer[np.uint8]
 ) -> tuple[Pointer[np.uint8], Pointer[np.uint8]]:
-    """Return the key group of `row.position`, and the end of its run of the first 16 channels."""
-    head_bytes, position = get_head_bytes(decoder.head_dim), row.position % BLOCK_SIZE
-    block: int = row.block_table[row.position // BLOCK_SIZE]
+    """Return the key group of `row`, and the end of its run of the first 16 channels."""
+    head_bytes, position = get_head_bytes(decoder.head_dim), get_slot(row) % BLOCK_SIZE
+    block: int = row.block_table[get_slot(row) // BLOCK_SIZE]
     head = head_kv + block * decoder.num_key_value_heads * head_bytes
     keys = head + position // GROUP_SIZE * get_key_group_bytes(decoder.head_dim)
     return keys, head + (head_bytes - position // VALUE_RUN * _RUN_BYTES)
@@ -112,8 +118,8 @@ def write_head_kv(
     kv_head: int,
     head_kv: Pointer[np.uint8],
 ) -> None:
-    """Copy one of `records` to `row.position` only. `head_kv` is the head in block 0."""
-    head_dim, position = decoder.head_dim, row.position
+    """Copy one of `records` to the slot of `row` only. `head_kv` is the head in block 0."""
+    head_dim, position = decoder.head_dim, get_slot(row)
     keys, values_end = _locate_position(decoder, row, head_kv)
     record, lane = records + kv_head * get_record_bytes(head_dim), get_key_lane(position)
 
@@ -137,7 +143,7 @@ def prefetch_head_kv(decoder: Decoder, row: Row, head_kv: Pointer[np.uint8]) -> 
     """Prefetch the cache lines that `write_head_kv` modifies."""
     head_dim, (keys, values_end) = decoder.head_dim, _locate_position(decoder, row, head_kv)
     for channel in range(0, head_dim, 4):
-        prefetch_bytes(keys + (channel * GROUP_SIZE + 4 * get_key_lane(row.position)), 4)
+        prefetch_bytes(keys + (channel * GROUP_SIZE + 4 * get_key_lane(get_slot(row))), 4)
     prefetch_bytes(keys + head_dim * GROUP_SIZE, _GROUP_SCALE_BYTES)
     for channel in range(0, head_dim, VALUE_LANES):
         prefetch_bytes(values_end + (-channel * BLOCK_SIZE - _RUN_BYTES), _RUN_BYTES)
@@ -147,7 +153,7 @@ def prefetch_head_kv(decoder: Decoder, row: Row, head_kv: Pointer[np.uint8]) -> 
 def write_row_kv(
     decoder: Decoder, row: Row, records: Pointer[np.uint8], layer_kv: Pointer[np.uint8]
 ) -> None:
-    """Copy the KV `records` of all heads to `row.position` of its block."""
+    """Copy the KV `records` of all heads to the slot of `row`."""
     for kv_head in range(decoder.num_key_value_heads):
         head_kv = layer_kv + kv_head * get_head_bytes(decoder.head_dim)
         write_head_kv(decoder, row, records, kv_head, head_kv)

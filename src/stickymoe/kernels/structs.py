@@ -13,6 +13,7 @@ class Row(Struct):
 
     token_id: int
     position: int
+    slot_offset: int  # Its KV is at `position` plus this, to separate the branches of a draft.
     block_table: Pointer[np.int32]
     temperature: np.float32
     top_p: np.float32
@@ -84,17 +85,20 @@ class KvHead(Struct):
     rows: Pointer[Row]
     row_count: int
     queries: Pointer[np.uint8]
-    has_branches: bool
+    # The first group that may hold a row of another branch, and for each slot from there on the
+    # last slot that sees it. See `attention_tile`.
+    first_branch_group: int
+    last_readers: Pointer[np.int16]
 
 
 class AttentionTile(Struct):
     """Queries of one sequence and KV head, and the intermediate results of their attention."""
 
     queries: Pointer[np.uint8]
-    positions: Pointer[np.int16]
+    slots: Pointer[np.int16]
     output_indices: Pointer[np.int32]
-    last_row: int
-    last_position: int
+    first_masked_group: int
+    last_slot: int
     group_count: int
     factor_scratch: Pointer[np.uint8]
     factors: Pointer[np.int32]

@@ -7,7 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickymoe.kernels.attention_prefetch import LEAD_SEGMENTS, SEGMENT_BYTES
-from stickymoe.kernels.attention_tile import GROUP_SCORES, MAX_TILES, TILE_QUERIES, TILE_SCORES
+from stickymoe.kernels.attention_tile import (
+    GROUP_SCORES,
+    MAX_TILES,
+    READER_COUNT,
+    TILE_QUERIES,
+    TILE_SCORES,
+)
 from stickymoe.kernels.attention_values import LEAD_SCORES
 from stickymoe.kernels.kv_layout import GROUP_SIZE, SCALE_BYTES_PER_POSITION
 from stickymoe.kernels.linear import OUTPUT_PADDING, round_up_to_panels
@@ -33,7 +39,8 @@ def allocate_aligned(dtype: type[np.generic], *shape: int) -> NDArray[Any]:
 def _create_kv_head(head_dim: int) -> KvHead:
     max_head_bytes = MAX_CONTEXT_TOKENS * (2 * head_dim + SCALE_BYTES_PER_POSITION)
     segments = allocate_aligned(np.int64, 2 * max_head_bytes // SEGMENT_BYTES + LEAD_SEGMENTS)
-    return KvHead(prefetcher=Prefetcher(segments=segments))
+    last_readers = allocate_aligned(np.int16, 2 * READER_COUNT)
+    return KvHead(prefetcher=Prefetcher(segments=segments), last_readers=last_readers)
 
 
 def _create_attention_tiles(head_dim: int) -> Pointer[AttentionTile]:
@@ -45,7 +52,7 @@ def _create_attention_tiles(head_dim: int) -> Pointer[AttentionTile]:
             factor_scratch=allocate_aligned(
                 np.uint8, FACTOR_ROWS * TILE_QUERIES, head_dim + SCALE_BYTES
             ),
-            positions=allocate_aligned(np.int16, TILE_QUERIES),
+            slots=allocate_aligned(np.int16, TILE_QUERIES),
             output_indices=allocate_aligned(np.int32, TILE_QUERIES),
             offsets=allocate_aligned(np.int32, TILE_QUERIES),
             score_shifts=allocate_aligned(np.int32, TILE_QUERIES),

@@ -42,6 +42,6 @@ class DraftPool:
         return Draft(
             tokens=allocate_array(DraftToken, MAX_DRAFT_TOKENS),
             scores=np.empty(self._table_size, np.float32),
-            # Prompt lookup never branches, so it overwrites no KV.
+            # Prompt lookup never branches, so its KV is in the right slots.
             kv_records=np.empty(shape if self._table_size else 0, np.uint8),
         )

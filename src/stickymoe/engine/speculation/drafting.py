@@ -68,7 +68,7 @@ class Draft(Struct):
     scores: Pointer[np.float32]
     """Scratch memory for one value per candidate."""
     kv_records: Pointer[np.uint8]
-    """By [draft token, layer]: restores the KV that a later branch overwrote."""
+    """By [draft token, layer]: the KV of the rows whose slot is not their position."""
 
 
 class Drafter(Struct):

@@ -29,6 +29,7 @@ from stickymoe.experts.accounting import (
     URGENT,
     record_pass,
 )
+from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kernels.linear import PANEL_WIDTH
 from stickymoe.kernels.structs import MAX_BATCH_ROWS
 from stickymoe.native.compiler import kernel
@@ -114,12 +115,14 @@ def _add_rows(batch: Batch, first_row: int, row_count: int, sequence: Sequence) 
 
 @kernel
 def _add_draft_rows(batch: Batch, sequence: Sequence, max_row_count: int) -> None:
-    """Append as much of the draft as keeps `batch` within `max_row_count`."""
-    calls, draft = batch.experts.calls, sequence.draft
-    for index in range(min(draft.token_count, max_row_count - calls.row_count)):
+    """Append as much of the draft as fits `max_row_count` and the sequence's blocks."""
+    calls, draft, first_slot = batch.experts.calls, sequence.draft, sequence.num_scheduled_tokens
+    slot_count = sequence.max_length + -sequence.max_length % BLOCK_SIZE - first_slot
+    for index in range(min(draft.token_count, max_row_count - calls.row_count, slot_count)):
         copy_elements(batch.rows + calls.row_count, sequence.row_template, 1)
         row, token = batch.rows[calls.row_count], draft.tokens[index]
         row.token_id, row.position = token.token_id, token.position
+        row.slot_offset = first_slot + index - token.position
         batch.sequence_indices[calls.row_count] = sequence.index
         calls.row_count += 1
 

@@ -12,10 +12,11 @@ from stickymoe.engine.step_loop.state import (
     Worker,
 )
 from stickymoe.engine.step_loop.verification import (
-    attend_branches,
+    save_branch_kv,
     store_forced_samples,
     verify_drafts,
 )
+from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.experts import add_expert_sums
 from stickymoe.kernels.linear import PANEL_WIDTH
 from stickymoe.kernels.projections import embed_tokens, project_qkv
@@ -44,6 +45,7 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
     attention_outputs = batch.attention_outputs + first_row * query_size
     if scheduler.fuses_stages:
         attention_outputs = workspace.float_rows
+    heads = worker.first_head, worker.end_head
     layer_kv = scheduler.kv_pool + layer * scheduler.kv_layer_bytes
 
     if batch.stage & COMBINE and layer == 0:
@@ -53,13 +55,15 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
         add_expert_sums(decoder, row_count, expert_sums, hidden_states)
     if batch.stage & PROJECT:
         buffers = hidden_states, layer_kv, queries
-        project_qkv(
-            decoder, workspace, layer, rows, row_count, *buffers, worker.first_head, worker.end_head
-        )
+        project_qkv(decoder, workspace, layer, rows, row_count, *buffers, *heads)
     worker.attention_ns = 0
     if batch.stage & ATTEND:
         start_ns = get_monotonic_ns()
-        attend_branches(scheduler, batch, worker, attention_outputs)
+        if worker.first_head == 0:
+            save_branch_kv(scheduler, batch, worker)
+        attend_rows(
+            decoder, workspace, rows, row_count, layer_kv, queries, attention_outputs, *heads
+        )
         worker.attention_ns = get_monotonic_ns() - start_ns
     if batch.stage & OUTPUT:
         channels = (

@@ -1,12 +1,10 @@
 """Verifies draft trees in the pass that computes a sequence's next token. The lock is not held.
 
 A sequence's rows are adjacent and in one slice: its last token, then its draft in preorder. In the
-first pass they end the prompt's last chunk. Sibling rows have the same position, so each branch
-rewrites its KV just before it attends, and the accepted path rewrites its KV after sampling.
+first pass they end the prompt's last chunk. Sibling rows have the same position, so the rows put
+their KV in consecutive slots, and the accepted path rewrites its own at its positions.
 Rejected rows leave KV only beyond the sequence's length.
 """
-
-import numpy as np
 
 from stickymoe.engine.speculation.drafting import (
     choose_threshold,
@@ -16,7 +14,6 @@ from stickymoe.engine.speculation.drafting import (
 from stickymoe.engine.speculation.prompt_lookup import draft_from_prompt
 from stickymoe.engine.step_loop.pacing import count_required_tokens
 from stickymoe.engine.step_loop.state import Batch, Scheduler, Sequence, Worker
-from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
 from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
@@ -45,45 +42,19 @@ def find_first_tree_row(batch: Batch) -> int:
 
 
 @kernel
-def _has_branches(batch: Batch, first_row: int, end_row: int) -> bool:
-    """Return whether these rows of one sequence are not a chain of consecutive positions."""
-    depth: int = batch.rows[end_row - 1].position - batch.rows[first_row].position
-    return depth < end_row - 1 - first_row
-
-
-@kernel
-def _save_kv(scheduler: Scheduler, batch: Batch, first_row: int, slice_end: int) -> None:
-    """Save the current layer's KV records of each draft that has several branches."""
+def save_branch_kv(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
+    """Save the current layer's KV records of the slice's rows whose slot is not their position."""
     decoder, size = scheduler.decoder, scheduler.decoder.kv_row_bytes
-    while first_row < slice_end:
+    first_row = max(find_first_tree_row(batch), worker.first_row)
+    while first_row < worker.first_row + worker.row_count:
         end_row = find_sequence_end(batch, first_row)
-        if _has_branches(batch, first_row, end_row):
-            draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
-            for index, row in enumerate(range(first_row + 1, end_row)):
+        draft = scheduler.sequences[batch.sequence_indices[first_row]].draft
+        for index, row in enumerate(range(first_row + 1, end_row)):
+            if batch.rows[row].slot_offset:
                 offset = (index * decoder.num_layers + batch.experts.layer) * size
                 records = get_kv_records(decoder, batch.queries, row)
                 copy_elements(draft.kv_records + offset, records, size)
         first_row = end_row
-
-
-@kernel
-def attend_branches(
-    scheduler: Scheduler, batch: Batch, worker: Worker, outputs: Pointer[np.float32]
-) -> None:
-    """Run attention for the worker's slice, so that each row sees the KV of its ancestors."""
-    decoder, end_row = scheduler.decoder, worker.first_row + worker.row_count
-    layer_kv = scheduler.kv_pool + batch.experts.layer * scheduler.kv_layer_bytes
-    tree_row = min(max(find_first_tree_row(batch), worker.first_row), end_row)
-    if worker.first_head == 0:
-        _save_kv(scheduler, batch, tree_row, end_row)
-    # A branch rewrites the KV of every earlier row of its call, so prompt rows attend apart.
-    for start, end in (worker.first_row, tree_row), (tree_row, end_row):
-        rows, queries = batch.rows + start, batch.queries + start * decoder.query_row_bytes
-        heads = worker.first_head, worker.end_head
-        attend_rows(
-            decoder, worker.workspace, rows, end - start, layer_kv, queries, outputs, *heads
-        )
-        outputs += (end - start) * decoder.num_attention_heads * decoder.head_dim
 
 
 @kernel
@@ -111,7 +82,8 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
                 break
             if row.position > parent.position + 1 or row.token_id != parent.sampled_token_id:
                 continue
-            if _has_branches(batch, row_index, end_row):
+            if row.slot_offset:
+                row.slot_offset = 0
                 _restore_kv(scheduler, batch, first_row, row_index)
         parent = row
         sequence.token_ids[row.position + 1] = row.sampled_token_id
