@@ -9,6 +9,7 @@ from stickymoe.engine.load_control.speculation_policy import (
     choose_speculation,
 )
 from stickymoe.engine.speculation.drafting import Drafter, choose_threshold
+from stickymoe.model.synthetic import SYNTHETIC_MODELS
 from tests.support.configs import create_topology
 from tests.support.engines import (
     MODEL,
@@ -185,3 +186,15 @@ def test_threshold_falls_with_the_required_tokens_as_far_as_the_cost_of_a_row_al
     assert 0.35 == thresholds[0] == thresholds[1] > thresholds[2] > thresholds[3] > thresholds[4]
     assert choose_threshold(drafter, 100, 9.0) < thresholds[4] == pytest.approx(0.05)
     assert thresholds[4] < choose_threshold(drafter, 30_000, 9.0) < 0.35
+
+
+def test_a_row_of_a_large_model_must_repay_only_its_share_of_the_cohorts_pass():
+    def choose_probability(cohort_size, pass_s):
+        fields = {"decode_utilization": 1.0, "expert_wait_s": 0.0, "rows_per_sequence": 1.0}
+        monitor = SimpleNamespace(cohort_size=cohort_size, pass_s=pass_s, core_count=6, **fields)
+        forecast = SimpleNamespace(is_mostly_local=True, cohort_token_gap_s=0.0)
+        config = SYNTHETIC_MODELS["synthetic-large"].config
+        return choose_speculation("auto", config, monitor, forecast, True, 0.0).min_probability
+
+    assert choose_probability(1, 0.06) < choose_probability(20, 0.06) < 0.3
+    assert choose_probability(20, 0.06) < choose_probability(20, 0.01)

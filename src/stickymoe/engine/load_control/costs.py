@@ -24,10 +24,15 @@ def estimate_costs(config: ModelConfig) -> CostModel:
     )
 
 
-def estimate_draft_row_s(config: ModelConfig) -> tuple[float, float]:
-    """Return the fixed and per-position time of a row that shares KV reads but no expert reads."""
+def estimate_draft_row_s(config: ModelConfig, row_count: float = 0) -> tuple[float, float]:
+    """Return the fixed and per-position time of a row that joins `row_count` others.
+
+    It shares their KV reads, and reads only the experts that none of them calls.
+    """
     costs, scale = estimate_costs(config), config.num_layers / 1e9
-    expert_ns = config.num_experts_per_tok * config.expert_bytes / _MEMORY_BYTES_PER_NS
+    unread_fraction = (1 - config.num_experts_per_tok / config.num_experts) ** row_count
+    read_ns = unread_fraction * config.expert_bytes / _MEMORY_BYTES_PER_NS
+    expert_ns = config.num_experts_per_tok * max(read_ns, costs.expert_call_ns)
     return (2 * costs.dense_row_ns + expert_ns) * scale, costs.prefill_position_ns * scale
 
 

@@ -18,6 +18,7 @@ QUEUE_COUNTERS = tuple(
     for part in ("start_wait", "home_queue", "link_backlog", "peer_queue")
 )
 _PASS_COUNTERS = (
+    "decode_batches",
     "decode_rows",
     "drafted_tokens",
     "accepted_tokens",
@@ -39,7 +40,7 @@ class LoadMonitor:
         self._token_ns = token_ns
         self._prefill_fraction = 0.0
         self._get_counters = get_counters
-        self._core_count = core_count
+        self.core_count = core_count
         self._position_ns = position_ns
         self._previous = self._read_counters()
         self.utilization = 0.0
@@ -50,6 +51,7 @@ class LoadMonitor:
         """The mean duration of a decode pass, which yields one or more tokens."""
         self._queue_s = 0.0
         self.rows_per_sequence = self.tokens_per_pass = 1.0
+        self.cohort_size = 1.0
         self.expert_wait_s = 0.0
         """The part of a decode pass that is spent waiting for experts."""
         self.slowdown = 1.0
@@ -60,7 +62,7 @@ class LoadMonitor:
     @property
     def prefill_speed(self) -> float:
         """Estimated core-seconds of prefill per second. Experts and their I/O take precedence."""
-        return self._core_count * (1 - self._serving_fraction) / self.slowdown
+        return self.core_count * (1 - self._serving_fraction) / self.slowdown
 
     def get_sample(self, forecast_pass_s: float) -> Sample:
         """`forecast_pass_s` replaces the measured pass once no recent one remains."""
@@ -83,18 +85,18 @@ class LoadMonitor:
         self._previous = current
         # Workers count time in which they were preempted; the process counts the event loop.
         busy_ns = max(change["busy_ns"], change["process_ns"] - change["spin_ns"])
-        utilization = min(1.0, busy_ns / (change["wall_ns"] * self._core_count))
+        utilization = min(1.0, busy_ns / (change["wall_ns"] * self.core_count))
         loop_utilization = change["event_loop_ns"] / change["wall_ns"]
         self.event_loop_utilization += SMOOTHING * (loop_utilization - self.event_loop_utilization)
         self.link_utilization += SMOOTHING * (link_utilization - self.link_utilization)
         self.utilization += SMOOTHING * (utilization - self.utilization)
-        utilization -= change["prefill_attention_ns"] / (change["wall_ns"] * self._core_count)
+        utilization -= change["prefill_attention_ns"] / (change["wall_ns"] * self.core_count)
         self.decode_utilization += SMOOTHING * (utilization - self.decode_utilization)
         serving_ns = change["expert_ns"] + change["send_ns"] + change["receive_ns"]
         # The cost of a prefill includes its own expert calls.
         serving_ns = max(serving_ns - int(change["prefill_tokens"] * self._token_ns), 0)
         serving_fraction = min(
-            serving_ns / change["wall_ns"] / self._core_count, _MAX_SERVING_FRACTION
+            serving_ns / change["wall_ns"] / self.core_count, _MAX_SERVING_FRACTION
         )
         self._serving_fraction += SMOOTHING * (serving_fraction - self._serving_fraction)
         self._record_passes(change)
@@ -119,6 +121,7 @@ class LoadMonitor:
         self.expert_wait_s = totals["decode_expert_wait_ns"] / row_count / 1e9
         self.rows_per_sequence = row_count / totals["decode_rows"]
         self._queue_s = totals["decode_queue_ns"] / totals["decode_rows"] / 1e9
+        self.cohort_size = totals["decode_rows"] / max(totals["decode_batches"], 1.0)
         self.pass_s = totals["decode_latency_ns"] / totals["decode_rows"] / 1e9
 
     def _read_counters(self) -> dict[str, int]:

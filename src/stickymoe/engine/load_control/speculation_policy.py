@@ -5,6 +5,7 @@ from typing import NamedTuple
 from stickymoe.config.policies import SpeculationPolicy
 from stickymoe.engine.load_control.costs import estimate_draft_row_s
 from stickymoe.engine.load_control.load_monitor import LoadMonitor
+from stickymoe.experts.exchange.allocation import LARGE_EXPERT_BYTES
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.planning.forecast import Forecast
 
@@ -44,7 +45,8 @@ def choose_speculation(
     A row must save more time than it adds to the pass, and the threshold rises with utilization
     until drafts save as much CPU time as they cost. With a jitter buffer (`is_paced`) it also rises
     with congestion, and without one, under "auto", with the gap between passes. Where most layers
-    are local, a draft row has its own waits and expert reads, so it must be more probable.
+    are local, a draft row has its own waits and expert reads, so it must be more probable. With
+    large experts, all cores work on one cohort, so only the time that rows add to its pass counts.
 
     A paced reply drafts more if its buffer is low or passes are slow. That adds work, so it ends
     with the `headroom`.
@@ -62,9 +64,12 @@ def choose_speculation(
     if policy == "auto" and not is_paced:
         load = max(load, (monitor.pass_s - _SHORT_GAP_S) / (_LONG_GAP_S - _SHORT_GAP_S))
     probability = _interpolate_probability(load)
-    if forecast is not None and _do_rows_add_waits(monitor, forecast):
-        probability = refill_probability = _MOSTLY_LOCAL_PROBABILITY
     row_s, position_s = estimate_draft_row_s(config)
+    if config.expert_bytes >= LARGE_EXPERT_BYTES:
+        probability = refill_probability = _IDLE_PROBABILITY
+        row_s, position_s = _estimate_cohort_rows_s(config, monitor)
+    elif forecast is not None and _do_rows_add_waits(monitor, forecast):
+        probability = refill_probability = _MOSTLY_LOCAL_PROBABILITY
     return SpeculationParameters(
         is_enabled=True,
         min_probability=probability + row_s / monitor.pass_s,
@@ -72,6 +77,15 @@ def choose_speculation(
         min_refill_probability=refill_probability + row_s / monitor.pass_s,
         pass_ns=pass_ns,
     )
+
+
+def _estimate_cohort_rows_s(config: ModelConfig, monitor: LoadMonitor) -> tuple[float, float]:
+    """Return what one more row for each sequence adds to the pass of a node's only cohort."""
+    row_s, position_s = estimate_draft_row_s(
+        config, monitor.cohort_size * monitor.rows_per_sequence
+    )
+    scale = monitor.cohort_size / monitor.core_count
+    return row_s * scale, position_s * scale
 
 
 def _interpolate_probability(load: float) -> float:
