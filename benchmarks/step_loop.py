@@ -3,7 +3,7 @@
     python -m benchmarks.step_loop --model NAME --workers 6 --streams 1 20 --shared-tokens 1792
 
 Each stream continues a context whose KV blocks are copies of one computed block, so its replies
-mean nothing. It first prefills `--message-tokens`, and then decodes without drafts.
+mean nothing. It first prefills `--message-tokens`, and then decodes.
 """
 
 import argparse
@@ -69,8 +69,9 @@ async def run_streams(executor, tables, cached_count, message_count, reply_count
         sampling = SamplingParams(reply_count, 0.7, seed=index, ignore_eos=True)
         request = GenerationRequest(str(index), token_ids, message_count, sampling)
         schedule = PrefillSchedule(cached_count, MAX_BATCH_ROWS, 0, 1, 1)
+        blocks = table[: count_blocks(request.max_length)]
         sequences.append(
-            executor.start_sequence(request, table, schedule, len, resident_count=cached_count)
+            executor.start_sequence(request, blocks, schedule, len, resident_count=cached_count)
         )
     await asyncio.gather(*(sequence.status for sequence in sequences))
     growth = {name: value - counters[name] for name, value in statistics.get_fields().items()}
@@ -84,7 +85,9 @@ def print_timers(label, duration_s, growth, count):
 
 async def measure_passes(options):
     model, context_count = prepare_engine(load_model(options.model)), options.context_tokens
-    block_count = count_blocks(context_count + max(options.message_tokens, options.passes) + 2)
+    block_count = count_blocks(
+        context_count + max(options.message_tokens, options.reply_tokens) + 2
+    )
     tables = np.arange(max(options.streams) * block_count, dtype=np.int32).reshape(-1, block_count)
     pool, shared_count = (
         allocate_pool(model.config, tables.size),
@@ -94,6 +97,9 @@ async def measure_passes(options):
         table[:shared_count] = tables[index % options.prompts, :shared_count]
     with select.epoll() as epoll:
         executor = create_executor(model, pool, epoll, options.workers)
+        executor.scheduler.drafter.set_fields(
+            is_enabled=options.draft_threshold < 1, min_probability=options.draft_threshold
+        )
         executor.start()
         executor.assign_cpus()
         await run_streams(executor, tables[:1], 0, BLOCK_SIZE, 4)
@@ -105,9 +111,11 @@ async def measure_passes(options):
             print_timers(f"prefill of {options.message_tokens}", *result, 1)
             for count in options.streams:
                 result = await run_streams(
-                    executor, tables[:count], context_count, 1, options.passes
+                    executor, tables[:count], context_count, 1, options.reply_tokens
                 )
-                print_timers(f"pass of {count}", *result, options.passes)
+                pass_count, draft_count = result[1]["decode_batches"], result[1]["drafted_tokens"]
+                label = f"pass of {count} with {draft_count / pass_count:.1f} drafts"
+                print_timers(label, *result, pass_count)
         executor.close()
 
 
@@ -120,7 +128,8 @@ def main():
     parser.add_argument("--shared-tokens", type=int, default=1792)
     parser.add_argument("--prompts", type=int, default=4, help="distinct shared prefixes")
     parser.add_argument("--message-tokens", type=int, default=256)
-    parser.add_argument("--passes", type=int, default=60)
+    parser.add_argument("--reply-tokens", type=int, default=60)
+    parser.add_argument("--draft-threshold", type=float, default=1.0)
     parser.add_argument("--repeats", type=int, default=3)
     asyncio.run(measure_passes(parser.parse_args()))
 
