@@ -27,3 +27,18 @@ behind drafts still has late first tokens.
 
 **Wrong guess: urgent passes could go.** The model said so. On three 4-core sites at 200 per core, deleting them saved 36% of the socket writes and 5% of the CPU time, but
 slow gaps rose from 1.1% to 5.5% of the turns (one run each). A new reply waited about 80 ms for a cohort, twice the model's figure, and then behind prefills.
+
+## On 43 sites, at 145 per core
+
+Passes took 223 ms and yielded 2.25 tokens from 4.2 rows. Homes with passes over 260 ms had 3.6-7.3 rows and 2.2-2.6 tokens. Most of them were at 0.5-0.76 utilization, with 26-82 ms of queueing
+per pass, because they served a starved sibling's turns and expert calls. So their floor held the drafts back as intended. 32% of the turns with under 500 tokens of context had slow
+gaps, against 20% of the others: at a threshold of 0.1 such a reply yields 1.9 tokens, and others 2.5. Its probabilities are well calibrated.
+
+| Tried | Result |
+| --- | --- |
+| Residuals that drift faster in short contexts, in four variants | Within 2% of the tokens at equal rows |
+| Each reply's own tokens per nat, instead of 0.82 (model) | Slow gaps 6.3% to 5.7% at 220 ms, for 5% more rows |
+| A floor that is proportional to a short context's cost (model) | No change at 220 ms; 12% to 10% at 260, for 3% more rows |
+| A floor of 0.06 instead of 0.085 (model) | 6.3% to 6.0% at 220 ms; 12% to 9.5% at 260, for 4-6% more rows |
+
+None was kept: each only buys gaps with rows, and the busiest links were nearly full.

@@ -91,3 +91,27 @@ twelve. A token waits for remote experts at 15 to 20 of its 24 layers. One strea
 In `python -m benchmarks.granite.failover`, on 4 shared CPUs, the new home rebuilt 209 tokens, sent its
 first token after 978 ms, and recalled both facts of the first turn. All replies equal the NumPy
 reference.
+
+## Slices by KV head and by output channel
+
+`python -m benchmarks.step_loop` on 6 vCPUs of a busy Zen 5 machine, in three alternating runs. Granite has 3,100 tokens of context, 1,792 of them in one of four shared
+prefixes. `synthetic-large` has 31,000 (`--draft-threshold 0.15`), and its passes include a prefill of one row. Milliseconds; each column adds to the one before.
+
+| Case | Before | Attention by KV head, and 24 expert jobs | Projections by head and channel, and a KV slot per draft row |
+| --- | --- | --- | --- |
+| Granite, one stream | 14.9, 15.6, 15.4 | 17.1, 12.8, 10.3 | 10.8, 10.3, 12.8 |
+| Granite, 20 streams | 42.0, 42.5, 49.9 | 33.1, 44.6, 28.6 | 34.7, 35.6, 48.0 |
+| Granite, a prefill of 256 | 154, 161, 156 | 274, 143, 156 | 153, 147, 150 |
+| `synthetic-large`, one stream with 5-6 drafts | 107, 111, 111 | 32.6, 34.8, 28.4 | 25.9, 25.2, 24.7 |
+| The same, its attention in core-ms | 81, 83, 79 (5.3 drafts) | 118, 122, 107 (6.2) | 100, 99, 95 (6.2) |
+| `synthetic-large`, a prefill of 64 | 133, 159, 259 | 145, 139, 125 | 124, 130, 144 |
+
+The machine's other load moved the memory-bound cases by up to a half, so only the one-stream rows resolve a change. Dividing the projections gained nothing measurable at 20 streams,
+where a core of this CPU reads a matrix from L3 in less time than it multiplies. Branches that share a tile gained 1.2 times, not the prototype's 1.3-1.7.
+
+- **A shared prefix gains less than expected.** On one thread, five sequences took 56 ns per position without sharing, 46 with shared blocks that L3 holds, and 43 when each KV head's
+  prefix stays in L2. The floor is about 30, because a row of Granite fills half a tile. Pairing two sequences in a tile would save an estimated 8 more; a draft row fills it for nothing.
+- **Drafts were off on a home that holds every expert.** A row was charged for reading its eight experts on one core, 28 ms, on top of a threshold of 0.5. It now costs what one
+  row per sequence adds to the cohort's pass, which gives a threshold of about 0.25. [Offline](draft-prediction.md#large-vocabularies), 0.3 gave 1.36 tokens per pass.
+- Not built: skipping zero weights, which gained 1.12 times in a 6,144-token prefill, lost on `synthetic-large`, and needs a second value pass for VNNI only. Merging prefill into decode passes
+  would save one read of the experts per turn, an estimated 6% of a turn, and delay its first token by half a pass. The output head is still read whole by each slice.
