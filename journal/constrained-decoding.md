@@ -30,7 +30,8 @@ and plain replies alone vary by a half.
 | A JSON schema | 20, 20, 18 | 13.3, 12.8, 10.9 |
 | Plain, beside as many JSON streams | 30, 29, 25 | |
 
-JSON is faster than plain text, because the text that the schema requires is drafted. (That was measured with the first predictor, below.) The other
+JSON is faster than plain text, because the text that the schema requires is drafted. That table has the first predictor (below).
+With the present one, on a quieter machine, plain took 18, 24 and 23 ms per token, JSON 15, 17 and 16, and plain beside JSON 21, 24 and 25. The other
 options lose prompt lookup's drafts and wait for the thread. A mask takes 45 µs on average.
 
 Plain turns, each commit against its parent, three alternating runs. No difference exceeds the noise, which is about 25% for times and 4% for calls:
@@ -54,5 +55,5 @@ Plain turns, each commit against its parent, three alternating runs. No differen
 
 `benchmarks/agent_frameworks.py` on `granite-metro.toml`, temperature 0, one question: the OpenAI SDK (chat, streamed responses), LangChain (both structured
 methods), openai-agents (both APIs) and LiteLLM each made the call and returned the right structured answer, also with the home killed between
-the call and its result. That is 14 of 14 conversations, in two runs, and `reference --verify` passed on the 28 turns of each.
+the call and its result. That is 14 of 14 conversations, in each of three runs, and `reference --verify` passed on the 28 turns of each.
 LiteLLM drops `user` for a model that it does not know.
