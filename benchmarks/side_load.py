@@ -58,7 +58,9 @@ class Tenant:
 class Testbed:
     bench_command: list[str]
     urls: list[str]
+    pids: list[int]
     api_key: str
+    report_path: Path
 
     @contextlib.asynccontextmanager
     async def open_tenant(self) -> AsyncIterator[Tenant]:
@@ -91,6 +93,7 @@ def open_testbed(description: str, workload: Path, dialogues_per_core: float) ->
     parser.add_argument("--topology", type=Path, default=default_topology)
     parser.add_argument("--dialogues-per-core", type=float, default=dialogues_per_core)
     parser.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT)
+    parser.add_argument("--output", type=Path, help="keeps the report")
     arguments, bench_arguments = parser.parse_known_args()
     topology = load_topology(arguments.topology)
     core_count = sum(site.node_count * site.cores_per_node for site in topology.sites)
@@ -101,14 +104,16 @@ def open_testbed(description: str, workload: Path, dialogues_per_core: float) ->
         cluster.start_cluster()
         root = cluster.directory.root
         key = subprocess.check_output(build_command("keys", "add", "second", f"--data-dir={root}"))
+        report_path = arguments.output or root / "report.json"
         command = build_command(
             "bench",
             f"--cluster={cluster.directory.cluster_file}",
             f"--dialogues={round(arguments.dialogues_per_core * core_count)}",
-            f"--output={root / 'report.json'}",
+            f"--output={report_path}",
             f"--workload={workload}",
             *_BENCH_DEFAULTS,
             *bench_arguments,
         )
         urls = [node.url for node in cluster.description.nodes]
-        yield Testbed(command, urls, key.decode().strip())
+        pids = [node.pid for node in cluster.nodes.values()]
+        yield Testbed(list(command), urls, pids, key.decode().strip(), report_path)
