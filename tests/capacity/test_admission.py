@@ -106,6 +106,12 @@ def test_a_stall_of_a_second_refuses_nothing():
     assert node.request() == Admitted()
 
 
+def test_a_second_of_short_drafts_refuses_nothing():
+    node = create_loaded_node(Sample(pass_s=0.18, tokens_per_pass=2.2, worker_utilization=0.9))
+    node.advance_time(1, Sample(pass_s=0.18, tokens_per_pass=1.6, worker_utilization=0.9))
+    assert node.request() == Admitted()
+
+
 def test_a_burst_is_limited_before_any_measurement_shows_it():
     assert 90 <= len(Node().fill()) <= 100
 

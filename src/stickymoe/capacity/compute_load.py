@@ -35,7 +35,9 @@ class ComputeLoad:
         self._utilization += _LONG_SMOOTHING * (sample.utilization - self._utilization)
         delay_s = min(sample.event_loop_delay_s, 2 * _MAX_EVENT_LOOP_DELAY_S)  # It may be a pause.
         self._event_loop_delay_s += _LONG_SMOOTHING * (delay_s - self._event_loop_delay_s)
-        self._tokens_per_pass = sample.tokens_per_pass
+        # Drafts shrink while jitter buffers are full, so a short fall is no sign of slow streams.
+        self._tokens_per_pass += _LONG_SMOOTHING * (sample.tokens_per_pass - self._tokens_per_pass)
+        self._tokens_per_pass = max(self._tokens_per_pass, sample.tokens_per_pass)
 
     def forecast_load(self, cost_s: float) -> float:
         """Measurements lag admissions, so correct them by the cost that they have not seen."""
