@@ -109,3 +109,19 @@ coupling, and created dialogues under load. It now takes half of a pass's work a
 | 10 ms | 0.85; 1.15; 0.05 | 80.9, 74.9, 79.3 | 8-13 | 69-71 |
 
 **Locality in the zone costs three points,** so the scale is 10 ms again. Earlier moves gain about one point for 5-25 times the copies, whose cost the model omits, and were not adopted.
+
+## Large experts
+
+Drafts give Granite 1.1-1.2 tokens per pass, so they hide none of an edge's waits, and all of a node's streams share one pass. Committed
+load then says little: with 24 dialogues, a 6-core cloud node streamed at 19 ms per token, and two edges without experts at 146-178, yet the
+edges were homes too, and 66% of the turns were on time.
+
+Each node now reports `fixed pass / (1 - load)` from `capacity/stream_model.py`, or its measured time per token if that is longer. A new
+dialogue is drawn with a weight of that time to the power of -8, and the usual weight for distance. For the cloud node with 150 dialogues,
+and their measured 2.2 tokens per second, the formula gives 58 ms, against a measured 61.
+
+- The rule applies only to large experts. A small model is bound by all nodes' CPUs, and its drafts hide the waits.
+- Worker utilization no longer counts as saturation with large experts: one stream occupies every worker.
+- The first version charged every edge the wait of 64 rows, 105 ms against a single row's 43, and so would have left the edges idle for too long.
+- A new dialogue that the cloud node refuses still starts at an edge, and stays there. That is probably why those edges still served
+  a tenth of the tokens at 90 dialogues, after a history load with many refusals.

@@ -16,9 +16,25 @@ customer waited 0.7-4.3 s for it, 11 of 16 simultaneous customers were refused, 
 
 The last option has no new policy at all. Its costs:
 
-- Disk and links carry the prefix once per conversation: 49 MB with Granite, and 4.4 of 12 GiB at 90 dialogues.
+- Links and the disks of copies carry the prefix once per conversation: 49 MB with Granite.
 - A client that deletes each conversation before it starts the next never gets a hit. That is the price of erasure: a system
   prompt may hold a user's data, and `cached_tokens` would confirm it after the deletion.
+
+A lease and its release cost what they did: 156, 123 and 146 us against 155, 127 and 141, alternately, for 1,200 caches without a prefix.
+
+## On disk
+
+**A wrong guess:** that whole spill files would do. At 150 dialogues the cloud node's 12 GiB were full, about half of it with copies of
+four prompts, so each turn wrote a whole cache again. A cache's files now have a hole for the blocks that it shares, and name a file that has them.
+
+A hole without that file was simpler, but the cache would be lost whenever its prefix left memory, and at every restart.
+
+| Cloud node alone, one run each | Dialogues | Reload, ms | Late first tokens |
+| --- | --- | --- | --- |
+| Whole files, one thread per load | 150 | 157 | 11.9% |
+| Prefix files, eight threads for a large load | 190 | 34 | 3.4% |
+
+The two changes were not measured apart.
 
 ## The last, partial block
 
