@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from stickymoe.bench.conversations import Reply, get_system_prompt
 from stickymoe.client import NodeClient, TokenCallback, decode_error
-from stickymoe.model.tokenizer import ChatTokenizer
+from stickymoe.model.tokenizer import ByteTokenizer, ChatTokenizer
 from stickymoe.schema import TokenEvent, TurnRequest, Usage
 
 
@@ -18,8 +18,9 @@ class _TokenDetails(Struct):
 
 class _ChatUsage(Struct):
     prompt_tokens: int
-    prompt_tokens_details: _TokenDetails
     completion_tokens: int
+    prompt_tokens_details: _TokenDetails | None = None
+    """Only the last chunk has it."""
 
 
 class _ResponseUsage(Struct):
@@ -56,8 +57,8 @@ class _Event(Struct):
 
     def get_usage(self) -> Usage | None:
         """Only the event that follows the save has one."""
-        if self.usage is not None:
-            input_count, details, output_count = msgspec.structs.astuple(self.usage)
+        if self.usage is not None and self.usage.prompt_tokens_details is not None:
+            input_count, output_count, details = msgspec.structs.astuple(self.usage)
         elif self.response is not None and self.response.usage is not None:
             input_count, details, output_count = msgspec.structs.astuple(self.response.usage)
         else:
@@ -104,7 +105,7 @@ async def stream_reply(
     request: TurnRequest,
     on_token: TokenCallback,
 ) -> Reply:
-    """Raises as `NodeClient` does. Events have no token counts, so their text is tokenized."""
+    """Raises as `NodeClient` does. The text of an event without a token count is tokenized."""
     path, build_body = _ENDPOINTS[api]
     sampling = {
         "seed": request.seed,
@@ -112,21 +113,29 @@ async def stream_reply(
         "ignore_eos": request.ignore_eos,
         "stream": True,
     }
-    text_chunks, partial_line = [], b""
-    async with client.open_response(
-        "POST", path, build_body(history, request) | sampling
-    ) as stream:
+    body = build_body(history, request) | sampling
+    if api == "chat" and not isinstance(tokenizer, ByteTokenizer):
+        # A control token has no text, and would make every later token seem late.
+        body["stream_options"] = {"include_usage": True, "continuous_usage_stats": True}
+    text_chunks, partial_line, token_count = [], b"", 0
+    async with client.open_response("POST", path, body) as stream:
         while chunk := await stream.content.readany():
             *lines, partial_line = (partial_line + chunk).split(b"\n")
             for data in (line[5:] for line in lines if line.startswith(b"data:")):
                 event = _event_decoder.decode(data)
                 if event.type == "error":
                     raise decode_error(data)
-                if text := event.get_text():
-                    text_chunks.append(text)
-                    on_token(TokenEvent(text, len(tokenizer.encode_text(text))))
-                elif usage := event.get_usage():
+                if usage := event.get_usage():
                     response_id = event.response.id if event.response else event.id
                     position = stream.headers["X-Dialogue-Id"], int(stream.headers["X-Turn-Index"])
                     return Reply(request, "".join(text_chunks), usage, response_id, *position)
+                text = event.get_text() or ""
+                if event.usage is None:
+                    added_count = len(tokenizer.encode_text(text))
+                else:
+                    added_count = event.usage.completion_tokens - token_count
+                if text or added_count:
+                    text_chunks.append(text)
+                    token_count += added_count
+                    on_token(TokenEvent(text, added_count))
         raise aiohttp.ClientPayloadError("the stream ended before its usage")
