@@ -77,3 +77,17 @@ swapped for the second seed. They differ only in the pacing. **That load was far
 No run had a violation. The CPU time per token did not fall measurably: these small nodes relay little. [event-loop.md](event-loop.md) has the busiest entry node.
 
 **The cost.** The median gap was 63-125 ms, and is now 112; a fast reply has several tokens per event. Text in mid-reply is about 12 tokens behind the model.
+
+## An empty buffer and the on-time deadline
+
+The deadline bounds the next release only while the buffer holds a token. One that arrives just after it ran empty still waits 125 ms,
+and can be late by that. [patches/pacer-deadline.patch](patches/pacer-deadline.patch) always applies the deadline. With
+`python -m benchmarks.pacing --replies 1500`, before and after:
+
+| Pass, ms | Slow gaps | On time |
+| --- | --- | --- |
+| 150 | 1.1%, 1.3% | 53%, 64% |
+| 170 | 3.3%, 3.9% | 29%, 38% |
+| 200 | 14.2%, 15.1% | 8%, 13% |
+
+Applying it only from the fourth or seventh token on gained and cost less. It is not adopted, since it costs good turns.

@@ -117,7 +117,8 @@ async def stream_reply(
     if api == "chat" and not isinstance(tokenizer, ByteTokenizer):
         # A control token has no text, and would make every later token seem late.
         body["stream_options"] = {"include_usage": True, "continuous_usage_stats": True}
-    text_chunks, partial_line, token_count = [], b"", 0
+    text_chunks: list[str] = []
+    partial_line, token_count = b"", 0
     async with client.open_response("POST", path, body) as stream:
         while chunk := await stream.content.readany():
             *lines, partial_line = (partial_line + chunk).split(b"\n")
