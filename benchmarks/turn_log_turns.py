@@ -1,8 +1,8 @@
 """Counts and times what one turn costs in the log: a lookup, a confirmation and an append.
 
     python -m benchmarks.turn_log_turns --replicas 3 5
-    python -m benchmarks.turn_log_turns --sites 43 --busy-ms 5
-    python -m benchmarks.turn_log_turns --sites 43 --first-turns
+    python -m benchmarks.turn_log_turns --busy-ms 5
+    python -m benchmarks.turn_log_turns --first-turns
 
 All nodes share this process, with real TLS and fsync and without link delays. So each figure is the
 total over the nodes, and includes their background work. The dialogues are known, and two turns run

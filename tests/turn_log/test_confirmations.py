@@ -8,6 +8,7 @@ import pytest
 from stickymoe.errors import BusyError
 from stickymoe.turn_log import job_queue, node_environment
 from stickymoe.turn_log.core.messages import Accept, Read
+from stickymoe.turn_log.core.records import ROOT_DIGEST, Ballot, create_entry
 from stickymoe.turn_log.core.replica import Replica
 from tests.support.waiting import wait_until
 from tests.turn_log.test_damage import KEY, save_on_all_replicas
@@ -62,6 +63,16 @@ async def test_append_asks_only_a_quorum_and_reaches_all_without_repair(home_vie
     assert len(names) == 2
     for node in replicas:
         await node.wait_until_stored(KEY, view.payloads)
+
+
+async def test_unknown_node_does_not_block_the_accepts_of_other_replicas(cluster):
+    replica, sender, _ = cluster.get_replicas(KEY)
+    request = Accept(KEY, 0, Ballot(1, 1), [create_entry(ROOT_DIGEST, b"first")])
+
+    for name in (replica.name, "removed node"):
+        sender.log._environment._spare_accepts.queue_accept(name, request)
+
+    await replica.wait_until_stored(KEY, [b"first"])
 
 
 async def test_append_does_not_wait_for_a_silent_replica(home_view, monkeypatch):

@@ -6,10 +6,11 @@ lost. A repair pass copies what does not arrive. See journal/turn-log-five-repli
 
 import asyncio
 from collections import defaultdict
+from contextlib import suppress
 from operator import methodcaller
 
 from stickymoe.ticks import TICK_NS, get_aligned_delay_s
-from stickymoe.transport.rpc.methods import Method
+from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.messages import Accept
 from stickymoe.turn_log.job_queue import JobKind
@@ -35,8 +36,9 @@ class SpareAccepts:
     def _send_accepts(self) -> None:
         while self._unsent:
             node, requests = self._unsent.popitem()
-            for request in requests:
-                self._transport.send_notification(node, SPARE_ACCEPT, request)
+            with suppress(PeerUnavailableError):  # A restored map can name an unknown node.
+                for request in requests:
+                    self._transport.send_notification(node, SPARE_ACCEPT, request)
 
     def _receive_accept(self, _peer: str, request: Accept) -> None:
         if self._worker.status.incarnation:
