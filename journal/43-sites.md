@@ -164,7 +164,7 @@ population. "No mark" sets `SLOW_RATIO` to 10^9. It also had the quietest minute
 Waiting for the disk took 0.02 of a vCPU at most. **Correctness:** both new populations were audited: 210,262 histories checked and 1,886 turns recomputed,
 without a violation. The control was not. The set cost 345 core-hours in 27 minutes.
 
-**Why the last were last.** The slowest nodes again lost 35-60% of their time. Their mirrors took nine tenths of their work, unless the sibling was slow too.
+**Why the last were last.** The slowest nodes again lost 35-60% of their time. Their mirrors took most of their work, and at 145 were then overloaded themselves.
 
 **What it showed:**
 
@@ -172,7 +172,7 @@ without a violation. The control was not. The set cost 345 core-hours in 27 minu
    slow. They refused or aborted every turn that entered there, although a node that loses 40% of its time relays well enough. No local scenario had shown it.
    Now a ratio only fails `/health`, and a node sheds only while its loop has a backlog ([slow-sites.md](slow-sites.md)).
 2. **At 145 the machines are nearly full.** A typical node's workers were busy or stolen from for 4.5-5.5 vCPUs, beside 1.2 for the tunnel and 0.6 for the loops.
-   A site whose two machines were both slow took its metro down to about 30% good, while only 0.4% of all turns were refused.
+   Turns that entered at one metro with several slow machines were about 30% good, while only 0.4% of all turns were refused.
 3. **A third to a half of the traffic is not expert frames,** and delays them in the tunnel. The window at 145 began 45 s after a history load.
 4. **The emulator overstated the link's queue** by the site's node count. It is [more faithful now](link-emulator.md#one-queue-for-a-sites-nodes), which is no gain of the product.
 
