@@ -190,3 +190,11 @@ were only 80-90% good in the 40 s before the loss. No other node exited; one mis
 
 Every recovery of over 15 s was a running reply whose entry node and home were both at the lost site, so it was decoded again from its start.
 Such a reply's tokens are now backed up at another site.
+
+## Fourth and fifth sets: the questions
+
+At 145 per core the real path cost 47 ms of a pass, and the tunnel 1.2 vCPUs. Does 145 hold when a metro's links are only emulated? For that, each
+machine runs one node of each of a metro's five sites. The smallest such cluster with 43 sites and mirrors has 22 servers.
+
+Then, on separate machines again: with default settings, does 110 hold without shedding, how far is 145 with the new admission and link model,
+does a site's return still spoil its zone, and does overload keep its good turns?
