@@ -198,3 +198,6 @@ machine runs one node of each of a metro's five sites. The smallest such cluster
 
 Then, on separate machines again: with default settings, does 110 hold without shedding, how far is 145 with the new admission and link model,
 does a site's return still spoil its zone, and does overload keep its good turns?
+
+The first attempt at the shared layout drew Zen 3 machines, whose kernels [cannot hold](virtual-machines.md) even 60 per core. It was given back
+before any load, for 7 core-hours. The layout then ran on part of the next set.
