@@ -21,12 +21,17 @@ jobs of a Python thread, each with a task for its timeout; it is now one, and on
 A mirrored turn was an offer and a store, each with all token ids. Now the home remembers what its sibling holds, and sends those blocks at once. A wrong guess wastes
 one chunk. A standby node is asked by a hash on the control connection, because it usually needs nothing, and a bulk connection costs a handshake.
 
-`python -m benchmarks.kv_cache_mirror`: two processes without engines, at 9 turns a second, on a machine with a load average of 40 on 32 vCPUs. CPU ms per turn,
+`python -m benchmarks.kv_cache_mirror`: two processes without engines, at 9 turns a second, on a machine with a load average of 18-25 on 32 vCPUs. CPU ms per turn,
 with its lease, reload and spill. The control is 7a02cf0.
 
-MIRROR_TABLE
+| Three alternating runs | Home's loop | Home in all | Sibling's loop | Sibling in all |
+| --- | --- | --- | --- | --- |
+| A turn of 550 tokens (0.7 MB), control | 3.7, 4.9, 4.6 | 6.1, 8.3, 7.8 | 2.3, 3.1, 2.8 | 3.6, 5.0, 4.4 |
+| **The same, now** | 2.5, 3.0, 3.3 | 4.5, 5.2, 5.6 | 1.0, 1.1, 1.3 | 1.9, 2.2, 2.5 |
+| A history of 5,000 tokens (4.4 MB), control | 12.6, 14.3, 14.0 | 16.1, 18.7, 18.5 | 14.6, 17.1, 11.1 | 19.2, 23.4, 17.1 |
+| **The same, now** | 4.7, 3.6, 4.8 | 12.1, 8.8, 12.1 | 3.7, 2.8, 3.7 | 9.9, 7.3, 9.9 |
 
-**The least possible** is about 1.5 ms at the home and 0.7 at the sibling: 0.7 MB through two copies, a checksum and TLS at 1-2 GB/s, and the requests of a 5 MB reload. The rest is Python
+**The least possible** is, by estimate, about 1.5 ms at the home and 0.7 at the sibling: 0.7 MB through two copies, a checksum and TLS at 1-2 GB/s, and the requests of a 5 MB reload. The rest is Python
 that runs with cold caches. No function has over 5% of it; filling the jobs' structs takes a fifth.
 
 ### What failed
@@ -53,19 +58,25 @@ reload: 23% here. The machines had 45%. Probable reasons are that their replies 
 
 The disk is too small for everything: live KV, its mirrors and standby copies, and the ended dialogues that cannot be told from thinking ones.
 
-| Disk | A copy's idle time counts | It displaces after | Turns that rebuild | Mirrors missing | Standby missing | Blocks copied per turn |
+| Disk | A copy's idle time counts | A copy displaces what is idle for | Turns that rebuild | Mirrors missing | Standby missing | Blocks copied per turn |
 | --- | --- | --- | --- | --- | --- | --- |
 | 12 GiB | 4 times | 300 s | 0.73% | 14% | 20% | 12.2 |
-| **12 GiB** | **6 times** | **300 s** | **0.38%** | **19%** | **26%** | **14.4** |
+| 12 GiB | 6 times | 300 s | 0.38% | 19% | 26% | 14.4 |
 | 12 GiB | 4 times | 900 s | 0 | 77% | 46% | 3.0 |
-| 12 GiB | 2 times | 900 s | 0 | 63% | 38% | 3.2 |
+| **12 GiB** | **4 times** | **300 s; 1,200 s for a new one of over 16 blocks** | **0.07%** | **19%** | **68%** | **3.9** |
+| 12 GiB | 4 times | The same, over 8 blocks | 0.07% | 21% | 67% | 3.8 |
+| 12 GiB | 3 times | 300 s; 900 s over 16 blocks | 0.32% | 15% | 55% | 4.6 |
 | 24 GiB | 4 times | 300 s | 0 | 0.2% | 0.4% | 4.3 |
 
-Copies displaced the home's own caches, and a rebuild is a late turn for certain, while a missing mirror matters to one turn in twenty. Six is a small gain.
-Protecting the own caches fully loses most mirrors. A standby copy also aged while its dialogue had turns, since only an extension counted as a use; the table already has that fixed.
+Copies displaced the home's own caches and each other, and were then sent again whole. The chosen rule keeps extending what exists, and mirrors every new dialogue, but a large copy that was
+evicted returns only into spare space. **It gives up two thirds of the standby copies,** so more long dialogues rebuild after a site's loss. A larger disk is the real remedy.
+A standby copy also aged while its dialogue had turns, since only an extension counted as a use; every row has that fixed.
 
-**The 175 ms were probably the event loop's.** The reload was timed by a task on the saturated loop, although no worker waits for that task. The reading thread now takes the times. On one machine
-at 90 per core, the first layers came after 3 ms and the last after 7, within a first pass of 147 ms that waited 3 ms for KV on average. Starting the load at the entry node could gain only those 3 ms,
+**Wrong guess: copied bytes are cheap once they are off the loop.** The second row was chosen first, for its fewer rebuilds. On 43 sites the machines then sent 360 Mbit/s besides expert frames, of which
+that row predicts 225, and their tunnels took over a core. The statistics now count the bytes by purpose.
+
+**The 175 ms were the event loop's.** The reload was timed by a task on the saturated loop, although no worker waits for that task. The reading thread now takes the times. On 43 sites at 145 per core,
+43% of turns reloaded: the first layers came after 2 ms and the last after 6, within a first pass of 185 ms. Starting the load at the entry node could gain only those 2 ms,
 and was not built.
 
 ## A switch to the mirror
@@ -93,4 +104,15 @@ sends 0.2 MB instead of 5. Its time was not measured.
 The chosen cell is 78-89% of the sequential read beside it. The threads split the blocks, not the layers, so the first layers come as early as possible. They are a separate
 pool, which keeps a short dialogue's load from waiting.
 
-FAILOVER
+**The loss of the home.** The replacement usually had the copy already, but a node's load could outweigh the hash. Then it fetched for 8 s and computed the rest, which took 63 s. It now redirects the turn
+to the copy, also for chat completions, whose replacement ignored that hash. `python -m benchmarks.kv_cache_failover`, one run with four 2-core sites on two shared CPUs:
+
+| 31,000 tokens | Result | Limit |
+| --- | --- | --- |
+| The standby copy, at 1 Gbit/s | 10.8 s; a drain took 16-32 s before | 7.8 s |
+| A turn from memory | First token in 0.18 s; 51 ms per token, p95 gap 124 ms | |
+| Three short turns at its home meanwhile | None refused; first tokens in 0.09 s; 71-106 ms per token | |
+| After a restart | 1.8 s. Not traced: the pool's pages are new, and the history is tokenized again | 0.3 s |
+| **After the home is killed** | **1.6 s** | 0.3 s |
+
+The second and third rows owe their gain to changes of attention, drafts and admission, not to this entry.

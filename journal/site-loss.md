@@ -3,6 +3,27 @@
 A lost site's dialogues need a rebuild each, and its neighbours lose experts. Rebuilds are scattered
 by [home selection](home-selection.md), start on demand, and are rationed by `engine/load_control/admission.py`.
 
+## Streams that entered and ran at the lost site
+
+`two-metros.toml` with one core, half the memory and half the bandwidth per node, at 90 dialogues per core with history templates, on 12 CPUs of one machine. The busiest edge site is dead
+for 80 s. One run each; the first shared two of its nodes' CPUs with other work.
+
+| Build | Lost | Displaced | Within 15 s | Recovery, s: half / 95% / 99% | Others that entered elsewhere | Those in the zone | All in the zone |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tokens backed up at the sibling | edge-a1 | 93 | 91.3% | 0.4 / 25.9 / 35.1 | 96.6% | | 82.9% |
+| The same | edge-b5 | 85 | 94.7% | 0.4 / 15.2 / 54.5 | 96.5% | 95.9% | 76.5% |
+LOSS3
+
+**Wrong guess: the slow recoveries are long rebuilds.** In the second run the nine slowest had contexts of 300-8,600 tokens. Each was a running stream whose entry node had died with its home, so no node had its tokens, and the
+new home decoded up to a minute of reply in silence. A quarter of the dialogues are streaming at any time, and most of them at their entry site. Their tokens now go to the nearest other site, in one message a second
+per home. Sending each reply to its future home would have saved the fetch, for a message to nearly every node.
+
+The zone's remaining misses are first attempts at the dead entry site, which no server can answer. The report now gives the zone without them.
+
+**On 43 sites** at 110 per core, the zone's other dialogues were 77-93% good during the loss, and then 25-59% for 20 s, around the site's restart. That looked like an effect of the return. But it began before the restart,
+and ended when the site was ready. One node of another site in the zone had 4.4 of its 8 cores stolen throughout, and its sibling's steal rose from 0.7 to 4.7 in those seconds. With four sites left, every expert has one
+copy in the zone, so that site slowed every pass. Only spare expert slots would help.
+
 ## At 80% of the capacity
 
 Commit cd420c9 on the [split Zen 5 machines](capacity-on-vms.md#second-round), at 176 dialogues per core, with
