@@ -100,7 +100,7 @@ class KvCacheManager:
         self._disk.free_disk_space(0, time.monotonic(), kept_file=None)
         self.prefaulter.extend_resident_range(0)
         await self.prefaulter.wait_until_resident()
-        self._reader.queue.threads.start()
+        self._reader.start()
         await self._writer.start(lambda: self.is_log_disk_full())
 
     async def close(self) -> None:

@@ -62,6 +62,11 @@ class SpillReader:
     def is_stalled(self) -> bool:
         return any(queue.is_stalled for queue in self._queues)
 
+    def start(self) -> None:
+        """A thread that failed to start later would look like a stalled disk."""
+        for queue in self._queues:
+            queue.threads.start()
+
     async def close(self) -> None:
         if self.load_tasks:
             await asyncio.wait(self.load_tasks.values())
