@@ -79,6 +79,10 @@ that row predicts 225, and their tunnels took over a core. The statistics now co
 43% of turns reloaded: the first layers came after 2 ms and the last after 6, within a first pass of 185 ms. Starting the load at the entry node could gain only those 2 ms,
 and was not built.
 
+**Live KV at three times memory** was 91.6% good, against a target of 95%, in one run of 90 s on the layout of [the site's loss](site-loss.md#streams-that-entered-and-ran-at-the-lost-site) with 152 MiB per node.
+74% of turns reloaded, in 6 ms, and none was rebuilt. Memory caused 2 of the 25 refusals. The other 23 were for compute, on one-core nodes that averaged under half busy, and 5.2% had a late first token.
+With full memory and earlier admission rules, 3-4% had a late first token; there was no control of the same build.
+
 ## A switch to the mirror
 
 It cost a quorum read, the home's answer and the tokenization of the history before prefill, and then a second read. The cache's token ids are the history but for the last

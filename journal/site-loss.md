@@ -6,13 +6,13 @@ by [home selection](home-selection.md), start on demand, and are rationed by `en
 ## Streams that entered and ran at the lost site
 
 `two-metros.toml` with one core, half the memory and half the bandwidth per node, at 90 dialogues per core with history templates, on 12 CPUs of one machine. The busiest edge site is dead
-for 80 s. One run each; the first shared two of its nodes' CPUs with other work.
+for 80 s. One run each; the first shared the CPUs of two nodes with other work.
 
 | Build | Lost | Displaced | Within 15 s | Recovery, s: half / 95% / 99% | Others that entered elsewhere | Those in the zone | All in the zone |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Tokens backed up at the sibling | edge-a1 | 93 | 91.3% | 0.4 / 25.9 / 35.1 | 96.6% | | 82.9% |
 | The same | edge-b5 | 85 | 94.7% | 0.4 / 15.2 / 54.5 | 96.5% | 95.9% | 76.5% |
-LOSS3
+| **At the nearest other site,** with half an hour of other changes | edge-a1 | 83 | **100%** | 0.4 / 2.2 / 3.2 | 96.1% | 97.0% | 87.2% |
 
 **Wrong guess: the slow recoveries are long rebuilds.** In the second run the nine slowest had contexts of 300-8,600 tokens. Each was a running stream whose entry node had died with its home, so no node had its tokens, and the
 new home decoded up to a minute of reply in silence. A quarter of the dialogues are streaming at any time, and most of them at their entry site. Their tokens now go to the nearest other site, in one message a second
