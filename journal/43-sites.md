@@ -143,9 +143,9 @@ population. "No mark" sets `SLOW_RATIO` to 10^9. It also had the quietest minute
 | First failure: late; gaps or stalls; refused or held up, % | | 4.0; 1.4; 5.9 | 5.2; 6.4; 3.2 | 16.6; 12.0; 5.5 | 3.1; 1.2; 0 | 13.5; 11.4; 0.7 |
 | First token, ms: half / 90% / 99% | 97 | 159 / 239 / 521 | 168 / 252 / 527 | 216 / 373 / 948 | 155 / 220 / 420 | 193 / 334 / 859 |
 | ms per token: the same | 41 | 65 / 91 / 119 | 72 / 97 / 117 | 102 / 126 / 188 | 66 / 92 / 116 | 78 / 108 / 160 |
-| Last token to saved, mean ms | About 20 | 41 | 52 | 73 | 41 | 62 |
+| Last token to saved, mean ms | About 20 | 41 | 46 | 73 | 41 | 62 |
 | A cache's reload, mean ms | | 6 | 5 | 6 | 5 | 21 |
-| CPU ms per token | | 1.34 | 1.31 | 1.25 | 1.22 | 1.39 |
+| CPU ms per token | | 1.31 | 1.22 | 1.24 | 1.21 | 1.38 |
 | **A decode pass, mean ms** | **97** | **158** | **167** | **223** | **156** | **176** |
 | - configured round trips | 89 | 89 | 87 | 92 | 88 | 88 |
 | - link queue, serialization, jitter, loss | | 16 | 18 | 29 | 17 | 17 |
@@ -179,7 +179,7 @@ without a violation. The control was not. The set cost 345 core-hours in 27 minu
 ### Losing the busiest site, at 110 per core without the mark
 
 `edge-c4`, the home of 1,249 dialogues, was killed at 20 s and returned empty at 70 s. The machines became noisier meanwhile (steal 10 / 35 / 54%), and turns
-were only 80-90% good in the 40 s before the loss. No other node exited; one missed a status sample.
+were only 80-90% good in the 40 s before the loss. No other node exited.
 
 | | Target | Measured |
 | --- | --- | --- |

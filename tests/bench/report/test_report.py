@@ -195,6 +195,15 @@ def test_server_counters_accumulate_across_a_restart():
     assert accumulator.routing_counts.tolist() == [[17, 0]]
 
 
+def test_a_falling_sum_of_durations_is_no_restart():
+    accumulator = UsageAccumulator(ClusterNode(name="n", site="s", kind="edge", url=""))
+    for count, late_ns in (100, 50), (110, 45):
+        statistics = {"calls": count, "late_ns": late_ns}
+        accumulator.add_sample(NodeCounters(1, float(count), statistics, [[0]]))
+    assert not accumulator.usage.has_failed
+    assert accumulator.usage.statistics == {"calls": 10, "late_ns": -5}
+
+
 def test_the_verification_sample_includes_long_and_recovered_dialogues():
     dialogues = [LiveDialogue(DialogueRecord(str(index)), "a1") for index in range(1002)]
     dialogues[0].context_tokens, dialogues[1].is_recovered = 20_000, True

@@ -80,8 +80,11 @@ class UsageAccumulator:
         previous, self._previous = self._previous, sample
         if previous is None:
             return
+        # A sum of durations can fall: a frame's lateness is negative if a clock offset is wrong.
         if sample.cpu_seconds < previous.cpu_seconds or any(
-            value < previous.statistics.get(name, 0) for name, value in sample.statistics.items()
+            value < previous.statistics.get(name, 0)
+            for name, value in sample.statistics.items()
+            if not name.endswith("_ns")
         ):
             previous = NodeCounters(0, 0.0, {}, [[0]], cpu_times=sample.cpu_times)
             self.usage.has_failed = True
