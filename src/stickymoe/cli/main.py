@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from stickymoe.cli import (
+    backup,
     bench,
     chat,
     demo,
@@ -42,6 +43,8 @@ app.command("serve")(serve.serve_node)
 app.command("drain")(drain.drain_site)
 app.command("rebalance")(rebalance.run_rebalance)
 app.command("recover")(recover.run_recovery)
+app.command("backup")(backup.run_backup)
+app.command("restore")(backup.run_restore)
 app.command("upgrade")(upgrade.run_upgrade)
 app.command("bench")(bench.run_bench)
 app.command("capacity")(bench.search_capacity)

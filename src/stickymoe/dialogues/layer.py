@@ -26,6 +26,7 @@ from stickymoe.dialogues.keys import (
 from stickymoe.dialogues.migration.cache_recovery import CacheRecovery
 from stickymoe.dialogues.migration.drain import Drainer
 from stickymoe.dialogues.migration.mirror_switch import MirrorSwitch
+from stickymoe.dialogues.storage.backup_service import BackupService
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.storage.records import HistoryCodec
@@ -109,6 +110,7 @@ class DialogueLayer:
         self._deleter = DialogueDeleter(self.home, finder, transport)
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
+        self.backups = BackupService(model, turn_log, self.home.user_index)
         self.entry_handlers = NodeHandlers(
             self.home,
             self.balancer,

@@ -15,6 +15,7 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.abstentions import Abstentions
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.key_listing import list_shard_keys
+from stickymoe.turn_log.core.key_pages import KeyPage, list_key_page
 from stickymoe.turn_log.core.messages import (
     ExchangeMaps,
 )
@@ -311,6 +312,10 @@ class TurnLog:
         """Return at least the keys of `shard` that have payloads. Raises UnavailableError."""
         keys = await list_shard_keys(self._environment, shard)
         return {key for key in keys if not key.startswith(SHARD_MAP_KEY)}
+
+    async def list_key_page(self, shard: int, after_key: str | None) -> KeyPage:
+        """Also lists tombstones and reserved keys. Raises UnavailableError."""
+        return await list_key_page(self._environment, shard, after_key)
 
     def open_dialogue(self, key: str) -> DialogueLog:
         """Return an empty view of the log named `key`, without any I/O."""

@@ -16,6 +16,7 @@ from stickymoe.dialogues.keys import (
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import decode_record
+from stickymoe.dialogues.storage.restore_marker import RestoreMarker
 from stickymoe.errors import RetryableError
 from stickymoe.tasks import contain_failure
 from stickymoe.transport.rpc.methods import Method
@@ -37,6 +38,7 @@ class RetentionSweeper:
         self.expired_count = 0
         self._turn_log = turn_log
         self._clock = clock
+        self._may_be_restoring = True
         self._transport = transport
         self._retention_days = transport.config.topology.retention_days or math.inf
         transport.register(GET_RETENTION_DAYS, self._serve_retention_days)
@@ -112,4 +114,10 @@ class RetentionSweeper:
         payloads = view.payloads
         if not payloads or decode_record(payloads[-1]).finished_at_s >= cutoff_s:
             return False
+        # A partly restored dialogue looks older than it is. No restore begins beside a dialogue.
+        if self._may_be_restoring:
+            _, is_restoring = await RestoreMarker(self._turn_log).read_state()
+            if is_restoring:
+                return False
+            self._may_be_restoring = False
         return await view.delete_if_length(len(payloads))
