@@ -23,7 +23,9 @@ from stickymoe.api.entry_process import SET_UP_ENTRY, EntrySetup
 from stickymoe.dialogues.entry.layer import EntryLayer
 from stickymoe.dialogues.entry.shedding import NodeCondition
 from stickymoe.dialogues.entry.tenant_usage import TenantUsageTable
+from stickymoe.dialogues.keys import DialogueKey
 from stickymoe.dialogues.layer import DialogueLayer
+from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.relay.channel import Channel, DirectChannel, HandlerTable, SocketChannel
 from stickymoe.errors import UnavailableError
 from stickymoe.model.registry import Model
@@ -119,10 +121,14 @@ class EntryGroup:
         return EntryTotals(list(filter(None, map(self._last_reports.get, self._channels))))
 
     def _add_channel(self, channel: Channel) -> None:
+        async def list_routed_calls(key: DialogueKey, index: int) -> list[TurnCall]:
+            """An exited process routes nothing. Its error would fail a request at another node."""
+            with contextlib.suppress(UnavailableError):
+                return await channel.call(entry.LIST_ROUTED_CALLS, (key, index))
+            return []
+
         self._channels.append(channel)
-        self._dialogues.finder.routed_call_sources.append(
-            lambda key, index: channel.call(entry.LIST_ROUTED_CALLS, (key, index))
-        )
+        self._dialogues.finder.routed_call_sources.append(list_routed_calls)
 
     async def _refresh_report(self, channel: Channel) -> None:
         with contextlib.suppress(TimeoutError, UnavailableError):

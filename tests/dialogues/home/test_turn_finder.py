@@ -6,6 +6,7 @@ import math
 import openai
 import pytest
 
+from stickymoe.api.entry import LIST_ROUTED_CALLS
 from stickymoe.dialogues.entry.turn_control import TurnControl
 from stickymoe.errors import NotFoundError, UnavailableError
 from tests.support.openai_clients import MODEL_NAME, create_client
@@ -80,6 +81,25 @@ async def test_background_turn_is_followed_between_two_homes(
     await wait_until(lambda: any(item.is_streaming for item in running_turns.values()))
     await fail_home(home, fault)
     await is_held.wait()
+    cluster.configure_engines(token_limit=math.inf, failure=None)
+    followed = await other.client.follow_turn("d", 0)
+    may_continue.set()
+    assert (await turn).reply == followed.reply
+
+
+async def test_turn_is_followed_although_another_nodes_entry_has_exited(cluster, monkeypatch):
+    async def raise_exit_error(_request):
+        raise UnavailableError("a process of this node has exited")
+
+    home, entry, other = select_first_home(cluster, monkeypatch)
+    is_held, may_continue = hold_replacement(entry, monkeypatch)
+    cluster.configure_engines(token_limit=3)
+    turn = entry.put_turn("d", 0, background=True)
+    await turn.wait_for_tokens(3)
+    await fail_home(home, "error")
+    await is_held.wait()
+    (channel,) = home.entries._channels
+    channel._handlers.register(LIST_ROUTED_CALLS, raise_exit_error)
     cluster.configure_engines(token_limit=math.inf, failure=None)
     followed = await other.client.follow_turn("d", 0)
     may_continue.set()
