@@ -80,7 +80,7 @@ that row predicts 225, and their tunnels took over a core. The statistics now co
 and was not built.
 
 **Live KV at three times memory** was 91.6% good, against a target of 95%, in one run of 90 s on the layout of [the site's loss](site-loss.md#streams-that-entered-and-ran-at-the-lost-site) with 152 MiB per node.
-74% of turns reloaded, in 6 ms, and none was rebuilt. Memory caused 2 of the 25 refusals. The other 23 were for compute, on one-core nodes that averaged under half busy, and 5.2% had a late first token.
+74% of turns reloaded, in 6 ms, and none was rebuilt. Memory caused 2 of the 25 refusals. The other 23 were for compute, all in the last 13 s, when other processes probably slowed the nodes, and 5.2% had a late first token.
 With full memory and earlier admission rules, 3-4% had a late first token; there was no control of the same build.
 
 ## A switch to the mirror
@@ -109,14 +109,15 @@ The chosen cell is 78-89% of the sequential read beside it. The threads split th
 pool, which keeps a short dialogue's load from waiting.
 
 **The loss of the home.** The replacement usually had the copy already, but a node's load could outweigh the hash. Then it fetched for 8 s and computed the rest, which took 63 s. It now redirects the turn
-to the copy, also for chat completions, whose replacement ignored that hash. `python -m benchmarks.kv_cache_failover`, one run with four 2-core sites on two shared CPUs:
+to the copy, also for chat completions, whose replacement ignored that hash. `python -m benchmarks.kv_cache_failover`, one run each with four 2-core sites on two shared CPUs:
 
-| 31,000 tokens | Result | Limit |
-| --- | --- | --- |
-| The standby copy, at 1 Gbit/s | 10.8 s; a drain took 16-32 s before | 7.8 s |
-| A turn from memory | First token in 0.18 s; 51 ms per token, p95 gap 124 ms | |
-| Three short turns at its home meanwhile | None refused; first tokens in 0.09 s; 71-106 ms per token | |
-| After a restart | 1.8 s. Not traced: the pool's pages are new, and the history is tokenized again | 0.3 s |
-| **After the home is killed** | **1.6 s** | 0.3 s |
+| 31,000 tokens | 7a02cf0 | Now | Limit |
+| --- | --- | --- | --- |
+| The standby copy, at 1 Gbit/s | 15.0 s | 10.8 s | 7.8 s |
+| A turn from memory: first token; per token; p95 gap | 0.24 s; 57 ms; 124 ms | 0.18 s; 51 ms; 124 ms | |
+| Three short turns at its home meanwhile: refused; ms per token | None; 81-167 | None; 71-106 | |
+| First token after a restart | 1.7 s | 1.8 s | 0.3 s |
+| **First token after the home is killed** | **57.7 s** | **1.6 s** | 0.3 s |
 
-The second and third rows owe their gain to changes of attention, drafts and admission, not to this entry.
+The control already left the home open to others, so this entry changed nothing there. The faster load did not shorten the turn after a restart. That was not traced;
+the pool's pages are new then, and the history is tokenized again.
