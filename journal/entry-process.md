@@ -27,7 +27,40 @@ second design every process of a node also agrees on hints, and a stopped main p
 
 ## Measurements
 
-@@
+**The control loop of the busiest entry node fell from 0.58 to 0.16 of a core, and the node's time outside its engine rose by 11 µs per token,** which is about
+0.6% of a token's whole cost. `python -m benchmarks.event_loop --nodes-per-site 2` at 088ef835: 85 peers, 21,400 tokens and 62 turns a second. Three alternating
+runs of two 6 s windows, two variants at a time on a quiet 32-core machine:
+
+| Entry processes | Control loop, cores | Each entry process | All, µs per token | Mean save, ms | Median first token, ms | Median slowest tenth of gaps, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 0.56-0.61 | | 27-30 | 28-31 | 124-128 | 117-121 |
+| 1 | 0.13-0.16 | 0.45-0.53 | 30-34 | 26-29 | 124-127 | 115-119 |
+| **2** | 0.15-0.17 | 0.29-0.33 | 37-41 | 28-35 | 124-125 | 115-118 |
+| 2, HTTPS | 0.15-0.17 | 0.35-0.43 | 43-49 | 28-32 | 137-148 | 117-166 |
+
+7a02cf0 took 0.65-0.86 of a core, 32-41 µs and 35-173 ms per save, and with HTTPS 0.80-0.95, 39-51 µs and 36-1,089 ms. That was with 128 peers, in three runs on
+another machine, two of them on a busy host, so it is no exact control.
+
+**Wrong guess:** that splitting would also lower the time per token. Each process has its own wakeups, and its own frames from each home.
+
+On 43 sites of two 8-vCPU nodes, each with two entry processes, in one window per load:
+
+| Dialogues per core | Control loop: median, busiest entry node | Its entry processes together | Mean save, ms | Late first tokens: busiest site, all but the three busiest |
+| --- | --- | --- | --- | --- |
+| 80 | 0.23, 0.25 | 0.39 | 41 | 2.7%, 3.8% |
+| 145 | 0.38, 0.41 | 0.62, and 0.50 runnable | 73 | 16%, 15% |
+
+The late turns are those with a message under 250 tokens. So the busiest site is now about as good as the others, but at 145 every control loop is above the aim of 0.3,
+and saves above 50 ms: what remains is the home's and the log's work. One entry process would have been running or runnable nearly all the time there, which is why
+eight cores get two. On one-core nodes at three times their capacity, an entry process cost 15% of the tokens (one run each, on a shared machine), so they get none.
+
+Not built: sending new connections to the first process until it is busy. That would save an average node the second one's 8 µs per token, but kept-alive
+connections would then have to be closed to rebalance.
+
+### Refusals
+
+`benchmarks.overload` on six one-core nodes, with 3.4 to 4 times as many tokens offered as served for 50 s, one run each. `busy` took 18 / 45 / 81 ms at p50 / p95 / p99 without
+entry processes, and 20 / 53 / 81 ms with one.
 
 ## What a token costs an entry
 

@@ -178,6 +178,7 @@ socket with aiohttp. The two that pace need the stop strings and all three event
 
 **What would meet the aim** is a whole entry process: HTTP, routing and the relay's connections, with no engine and no log shards. By the shares above, the
 node's own loop would keep about 0.15. Until then, a site with this share needs more nodes, or a load balancer that spreads its clients over the zone.
+It has since been [built](entry-process.md).
 
 ### A turn
 

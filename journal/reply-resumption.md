@@ -43,6 +43,24 @@ On six one-core nodes with 400 dialogues, in one run of 45-60 s per case, with n
 
 The aim was 1.3 s at p95. By reading, the entry node paced the repeated tokens, which takes three or four releases. It now sends them at once; that was not measured.
 
+### With entry processes
+
+`python -m benchmarks.reply_breaks`: three idle sites of two nodes with one entry process each, on two shared CPUs, and a context of 3,000 tokens. The
+longest silence in ms, in three turns each. The replies of the last two rows were checked with `reference`; the run of the first three timed out before that step.
+
+| Break | Aim | After 10 tokens | After 600 |
+| --- | --- | --- | --- |
+| The client reconnects at another node | 300 | 14-34 | 16-18 |
+| The link to the home drops for 0.1 s | 500 | 113-114 | 114-116 |
+| The home is killed | 2,000 | 130-208 | 112-131 |
+| The entry node is killed | 2,000 | 148-167 | 147-172 |
+| A node that is both is killed | 2,000 | 556-847 | 350-364 |
+
+A killed process resets its connections. A machine that falls silent adds the 1.5 s of a stream's timeout.
+
+The six one-core nodes again, without entry processes and with only 260 dialogues, in one run: with dropping links 86 of 86 turns were good, against 83 of 85.
+After a disconnect and a retry delay of 1 s, new text came after 1.01 s at the median and 1.07 s at p95.
+
 ## What I missed
 
 In an overloaded run ([token-pacing.md](token-pacing.md#on-a-cluster)), the median wait for new text after a disconnect was 0.15-0.26 s in three of six runs, and 11-17 s
