@@ -71,3 +71,26 @@ Slots this short cannot attribute a turn's slow gaps; the prototype halved them,
 | Eight | 150, 160, 154 | 61, 73, 64 | 3.93, 4.09, 4.22 | 99.0-99.5% |
 
 The end of the extra work between 0.7 and 0.9 utilization was not measured: every run stayed below it.
+
+## What a first pass waits for
+
+On 43 sites at 145 dialogues per core, a short first pass took 185 ms: 93 of configured round trips, 22 on links, 46 of real path, 7 for its KV, 9 computing and 7 waiting for a worker, 2 of
+them at peers. So the step loop holds 16 ms of it. The changes below came from reading the code against such tables. **None was timed alone.**
+
+| Before | Now |
+| --- | --- |
+| Peers' expert requests preceded every slice, and were served in arrival order | A cheap first pass precedes them and skips the yield. Requests are served by their arrival plus their batch's duration, which needs no field in the frame |
+| A response waited for any queued request, up to a whole task | Only for a short request of the same caller |
+| A worker read the sockets before it wrote its own output, and never while the poller slept | It writes first, and reads even then, because a halted vCPU may take milliseconds to wake |
+| A frame over 16 KB was two packets | The socket is corked for it |
+| One cohort per core, and 60 µs of spinning | Four cohorts until they are half full, and no spinning ([virtual-machines.md](virtual-machines.md)) |
+| A cohort's sequences started in arrival order | The longest starts first |
+
+With [the new draft sizes](draft-sizes.md), reading, corking and the order of sequences, three 2-core sites at 230 per core were 93.6% good, against 81.7% side by side. That is one run on a busy machine, with
+unequal interference. Three runs each of the noisy scenario on 32 quiet cores ended before their reports, and show only the host's CPU time: 825-852 s against 855-909.
+
+Not built:
+
+- **One write for several cohorts.** A node sends about 240 requests a second to each candidate, so a wait of 0.3 ms would merge an estimated 7%.
+- **First-pass frames ahead of others on a link.** Of 13 ms of link queue per pass, most is the frame in service. The sender would have to shape its traffic, for an estimated 4 ms.
+- **Fewer peers per layer.** With at most 32 of 64 experts per site and 384 slots, 1.5 is the minimum, and cohorts call 1.55.
