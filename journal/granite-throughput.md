@@ -113,5 +113,8 @@ where a core of this CPU reads a matrix from L3 in less time than it multiplies.
   prefix stays in L2. The floor is about 30, because a row of Granite fills half a tile. Pairing two sequences in a tile would save an estimated 8 more; a draft row fills it for nothing.
 - **Drafts were off on a home that holds every expert.** A row was charged for reading its eight experts on one core, 28 ms, on top of a threshold of 0.5. It now costs what one
   row per sequence adds to the cohort's pass, which gives a threshold of about 0.25. [Offline](draft-prediction.md#large-vocabularies), 0.3 gave 1.36 tokens per pass.
+  On the support workload the cloud home had 1.02-1.19 before. At 15 dialogues per core it then had 1.73, and was 98.9% good and on time, in one short run without a control at that load.
+  Replies that are forced to a length may repeat themselves, which flatters prompt lookup.
 - Not built: skipping zero weights, which gained 1.12 times in a 6,144-token prefill, lost on `synthetic-large`, and needs a second value pass for VNNI only. Merging prefill into decode passes
-  would save one read of the experts per turn, an estimated 6% of a turn, and delay its first token by half a pass. The output head is still read whole by each slice.
+  would save one read of the experts per turn, an estimated 6% of a turn, and delay its first token by half a pass. The output head is still read whole by each slice. A prefill's workers
+  spin for a sixth of its time; starting the largest expert jobs first was tried only on overloaded CPUs, which resolved nothing.
