@@ -1,0 +1,57 @@
+# Granite's capacity on the support workload
+
+## Problem
+
+Granite held about 3 dialogues per core. The aims were 10 on `granite-support.toml`, and 15 on its cloud node alone, with 95% of the turns on time.
+
+## Method
+
+    stickymoe up --topology scenarios/granite-support.toml
+    stickymoe bench --workload scenarios/support-workload.toml --api chat --dialogues 240 --lead-in 15 --duration 160 --drain 8
+
+For the cloud node alone, `benchmarks/granite/cloud-home.toml`, with both edges drained. One shared Zen 5 machine, one seed, **one run per row, and no contract
+run:** windows were 80-160 s. Each row includes the changes above it. Every history was checked, except in the stopped run at 7.5. Only the two marked rows
+compared replies with the reference: 12 and at least 9, with no difference. Another job shared the CPUs during the last row's history load.
+
+| Cloud node alone | Per cloud core | Turns | Good | On time | First token, ms: p50, p95 | ms per token | Tokens per pass |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7a02cf0, edges not drained | 4 | 38 | 68.4% | 65.8% | 67, 821 | 19 | 1.09 |
+| [Shared prefixes](shared-prefixes.md), [homes by their stream](home-selection.md#large-experts); edges not drained, nodes not pinned | 15 | 139 | 94.2% | 89.9% | 78, 255 | 34 | 1.09 |
+| The same, drained and pinned | 25 | 244 | 87.7% | 78.3% | 98, 374 | 61 | 1.10 |
+| Prefix files, parallel loads, attention by KV head | 32 | 321 | 86.3% | 67.0% | 76, 164 | 73 | 1.19 |
+| Drafts for large models, divided projections (verified) | **15** | 265 | **98.9%** | **98.9%** | 58, 135 | 13 | 1.73 |
+
+| Four nodes, 24 cores | Per core | Turns | Good | On time | First token, ms: p50, p95 | ms per token: p50, p95 | Tokens per pass |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before those drafts | 7.5 | 368 | 96.5% | 90.5% | 84, 187 | 50, 83 | 1.1 |
+| The same | 10 | 462 | 94.8% | 82.3% | 76, 185 | 57, 96 | 1.15 |
+| With them, and the burst (verified) | **10** | 866 | **93.4%** | **81.2%** | 89, 215 | 47, 88 | 1.8 |
+
+- Only the last row counted tokens exactly. The others counted text, so each control token made the later ones seem late. I expected that
+  and the drafts to close most of the gap in on-time turns. Together they closed none.
+- The messages come from 16 templates, and `ignore_eos` makes replies repeat themselves. Real traffic may accept fewer drafts.
+- The run at 7.5 also missed the SLO by one of its two turns with a long context. Its next step, at half the load, had 9 good turns of the first 47 and was stopped.
+  The nodes then looked healthy, and the cause was not found.
+
+## Where the time goes at 10 per core
+
+| Home | Turns | Pass, ms | Of which | First pass, ms: up to 128 tokens, longer |
+| --- | --- | --- | --- | --- |
+| Cloud | 75% | 78 | Attention 32, experts 25, dense 14, queue 7 | 59, 258 |
+| Edges | 25% | 91 | Links 53, attention 13, dense 10, peers 8 | 100, 260 |
+
+The cloud node's CPUs were 98% busy, and the edges' 8-48%. A pass reads 1.3 GB of weights, which takes 18 ms at 11 GB/s per core.
+
+Messages of over 128 tokens are 59% good, and the others 96%. The mean stream is twice as fast as the on-time rule needs, so late turns probably come from
+a reply's first passes, before it has a lead: on the cloud node, prefills take about a quarter of the time, each in its own pass, which reads the weights again.
+
+Not tried: prefill rows in the decode pass; a second cohort on the edges, to fill their waits; more dialogues on the edges; and
+[a stricter pacer](token-pacing.md#an-empty-buffer-and-the-on-time-deadline), which gained 1-4 points of on-time turns in a model of these passes.
+
+## New conversations
+
+On an idle `granite-metro.toml`, with 2-core nodes, the first conversation with a system prompt of 2,008 tokens waited 2,139 ms. The next seven waited 96-152.
+Three bursts of 16 new conversations had no failure.
+
+Sixteen unrelated prompts of 2,100 tokens on one 8-core node: 9 were refused with a stated queue of 8.2 s, and the other 7 took 4.7 s. Two errors had
+inflated that forecast: a prefill's own expert calls counted as other work, and so did replies that had just ended.
