@@ -201,3 +201,63 @@ does a site's return still spoil its zone, and does overload keep its good turns
 
 The first attempt at the shared layout drew Zen 3 machines, whose kernels [cannot hold](virtual-machines.md) even 60 per core. It was given back
 before any load, for 7 core-hours. The layout then ran on part of the next set.
+
+## Fourth set: 110 per core holds with default settings, and overload keeps its good turns
+
+**96.3% of turns were good at 110 per core, 86.5% at 145, and 59.9% at 217.** The build is 7d086dd6, with default settings, on unselected Zen 5 machines and
+unselected generators. Since the third set it sheds only on a backlog, refuses on queued passes, runs first passes first and evicts fewer copies. It also has the
+**more faithful link model, which is worth 4-11 ms of a pass and is no gain.** There was no control, so these changes are not told apart, nor from the machines.
+One population had these windows in order, of 60, 90 and 60 s, with the site's loss after the first.
+
+| | Limit | **110** | **145** | 217 |
+| --- | --- | --- | --- | --- |
+| Live dialogues | | 75,680 | 99,760 | 149,640 |
+| Steal, % of a machine: half / 90% / last | | 8 / 21 / 47 | 5 / 23 / 57 | 5 / 25 / 42 |
+| Bare round trip, ms: mean / p99 | | 4.4 / 23 | 5.3 / 29 | 5.7 / 28 |
+| **Good turns** | | **96.3%** | **86.5%** | **59.9%** |
+| The same, without generators whose loop lagged over 40 ms at p99 | | | 88-89% | 64-65% |
+| Good turns per second | | 630 | 739 | 766 |
+| On time | | 76% | 49% | 9% |
+| First failure: late; gaps or stalls; refused or held up, % | | 2.1; 1.3; 0.2 | 6.8; 3.3; 3.3 | 10.3; 6.7; 23.1 |
+| First token, ms: half / 90% / 99% | 94 | 150 / 210 / 352 | 170 / 263 / 644 | 203 / 333 / 748 |
+| ms per token: the same | 38 | 61 / 86 / 111 | 75 / 102 / 122 | 100 / 114 / 124 |
+| Last token to saved, mean ms | About 20 | 39 | 55 | 84 |
+| Time to a refusal, ms: half / 90% / 99% | About 20 | 62 / 119 / 188 | 75 / 143 / 464 | 86 / 218 / 595 |
+| CPU ms per token | | 1.19 | 1.12 | 1.05 |
+| **A decode pass, mean ms** | **94** | **151** | **172** | **208** |
+| - configured round trips | 87 | 87 | 86 | 88 |
+| - link queue, serialization, jitter, loss | | 13 | 18 | 25 |
+| - real path, beyond the emulated delay | | 21 | 28 | 36 |
+| - computing, at the home and the peer | 7 | 18 | 22 | 28 |
+| - waiting for a worker or a cohort | | 11 | 19 | 31 |
+| Pass by machine: half / 90% / last | | 148 / 184 / 324 | 168 / 210 / 485 | 206 / 249 / 445 |
+| **A machine's 8 vCPUs:** workers | | 2.6 | 3.1 | 3.6 |
+| - control loop (and runnable, without a CPU); entry processes | | 0.26 (0.07); 0.14 | 0.34 (0.13); 0.18 | 0.44 (0.21); 0.24 |
+| - tunnel and kernel; stolen; idle | | 0.9; 0.9; 3.2 | 1.0; 0.8; 2.5 | 1.1; 0.7; 1.9 |
+| Sent per machine, Mbit/s: expert frames; mirrors; standby copies | | 252; 41; 5 | 319; 68; 13 | 386; 49; 4 |
+| Until ready, s: half / 90% / last | | 23 / 25 / 27 | | |
+| Loading the histories, s | | 121 | 47 more | 76 more |
+
+No request got 503 outside the site's loss. **Correctness:** 187,767 histories were checked and 1,693 turns recomputed, without a violation. No node exited.
+
+**A bug in `bench`** took a falling sum of frame lateness for a restart. It reported up to 13 healthy nodes as failed, and counted their totals twice: CPU time per
+token read 1.37 and mirrors 113 Mbit/s. It is fixed. The server-side rows of this table and the third set's CPU and save times leave those nodes out.
+
+**Losing the busiest site** at 110 per core: `edge-c1`, with 1,313 dialogues, was killed at 20 s and returned empty at 70 s, ready after 15 s.
+
+| | Target | Measured |
+| --- | --- | --- |
+| Displaced turns with a first token within 15 s; the slowest 1% | 95%; 60 s | **99.7%**; 4.7 s |
+| Good turns of the other dialogues, during the loss | 95% | 92.2%; 93.0% of those that entered elsewhere |
+| Of those in its zone | 90% | 79.1%; 81.7% of those that entered elsewhere |
+
+After the return 78.7% were good. Two generators were then only 75-79% good over the window, against 90% at the other six, so that figure is partly theirs.
+
+## What stands in the way of 145
+
+1. **Machines that lose a third or more of their time, with their siblings.** The slowest nodes keep 700-1,200 tokens/s at passes of 300-500 ms, while a third of the
+   cluster's CPU is idle. Only 437 turns switched to a mirror and 33 moved to another site. Earlier moves gained about a point in the simulation.
+2. **Refusals while the cluster has room:** 3.0%, against an allowed 1%. A home refuses alone, and the turn tries no other site.
+3. **Messages over 2,000 tokens** are 1.3% of turns, and half of them miss: 0.6 points.
+4. **Our generators:** bursts of steal on two of eight cost 2 points. A full-size run needs spare generators to choose from.
+5. **Refusals take over 100 ms** at the 90th percentile. Each waits for a quorum read, because the turn may be a replay.
