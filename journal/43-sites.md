@@ -1,5 +1,8 @@
 # Where the time goes on 43 sites, after the redesign of the serving path
 
+Five sets of runs, in order. The latest table is the [fourth set's](#fourth-set-110-per-core-holds-with-default-settings-and-overload-keeps-its-good-turns),
+and the last section says [what stands in the way of 145](#what-stands-in-the-way-of-145).
+
 ## The question
 
 Mirrors, the choice of a node per expert frame, pacing at the entry node, one admission model and five log replicas have replaced
@@ -252,6 +255,28 @@ token read 1.37 and mirrors 113 Mbit/s. It is fixed. The server-side rows of thi
 | Of those in its zone | 90% | 79.1%; 81.7% of those that entered elsewhere |
 
 After the return 78.7% were good. Two generators were then only 75-79% good over the window, against 90% at the other six, so that figure is partly theirs.
+
+## Fifth set: with a metro's sites on shared machines, 145 is 94% good
+
+**94.2% of turns were good at 145 per core, and 96.3% at 110.** At 145, seven generators saw 95.0-96.0%, and one whose loop lagged by 332 ms saw 87.0%.
+
+The build and the machines are the fourth set's: its first 22 servers. Each of 16 ran one two-worker node of each of a metro's five sites, on its eight
+vCPUs together, and six ran a cloud node on two. That is 140 cores, with 15,400 and 20,300 dialogues; `bench` counts the nodes' 172 workers, and so prints
+lower loads. **Each node kept a full-size node's share of the links for a fifth of its traffic,** so this layout is easier in that respect. It is harder in
+that a machine runs five event loops, and a long message gets two workers. Nodes were not confined, so it gives no capacity.
+
+| | 110 | 145 | 145, separate machines |
+| --- | --- | --- | --- |
+| Steal, % of a machine: half / 90% / last | 5 / 21 / 46 | 5 / 17 / 27 | 5 / 23 / 57 |
+| **Good turns**; on time | **96.3%**; 76% | **94.2%**; 59% | **86.5%**; 49% |
+| First failure: late; gaps or stalls; refused or held up, % | 2.4; 1.2; 0.1 | 4.3; 1.1; 0.3 | 6.8; 3.3; 3.3 |
+| First token, ms: half / 90% / 99% | 148 / 214 / 417 | 163 / 242 / 506 | 170 / 263 / 644 |
+| A pass, ms: round trips; link; real path; computing; waiting | 84; 6; 13; 13; 14 | 85; 6; 17; 20; 23 | 86; 18; 28; 22; 19 |
+| Pass by node: half / 90% / last | 132 / 174 / 199 | 150 / 178 / 195 | 168 / 210 / 485 |
+
+Long messages are 73% of its slowest first tokens. 23,753 histories were checked and 414 turns recomputed, without a violation. The link and the real path
+explain the 20 ms between the layouts' passes. The window at 145 also had no badly starved machine, so the 8 points are not the layout's alone.
+The fourth and fifth sets cost 239 core-hours together.
 
 ## What stands in the way of 145
 

@@ -81,7 +81,7 @@ async def test_a_drop_at_the_target_ends_its_copy_and_leaves_nothing(tmp_path, i
         assert not await copy
         await wait_for_writes(target)
         assert np.array_equal(target.pool, pool_at_drop)
-        assert target.get_usage().cache_count == 0 and not list((tmp_path / "target").iterdir())
+        assert target.get_usage().cache_count == 0 and not list(tmp_path.glob("target/*"))
 
 
 async def test_a_short_last_chunk_does_not_overtake_the_others(tmp_path, monkeypatch):
