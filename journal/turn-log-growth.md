@@ -50,7 +50,8 @@ A node that stays down left its shards one replica short until an operator ran `
 | What counts as unwritable? | A write error, gossiped as one more bit among the abstentions. | Abstaining on every shard: a long start or catch-up would lose its shards. A full disk: its shards would fill the next one. |
 | One site at a time? | No. Each shard already replaces one member at a time. | |
 
-With real logs in one process, seven sites lost two disks, healed, lost two more, and kept and continued every dialogue. That was not run under load or with node processes.
+Seven node processes ran under the audit's 12 clients, with `replace_after_s = 20` and 64 shards. Two sites were wiped, and their shards were replaced 29 s later. Two more were wiped, turns continued,
+and all four then returned on empty disks and got shards again by themselves. The audit's checker found no violation in 4,972 requests and 1,520 turns. That is one run, by the author, with a small log.
 Copies have no rate limit, so their effect on the SLO is unknown.
 
 The random schedules found an older fault. A coordinator whose first map arrived during its read planned from the unknown map, and reported a complete rebalance.
