@@ -16,3 +16,6 @@ and that branch's own text produce.
 **Tests.** `tests/api/openai/test_legacy_claims.py`.
 
 The testers and the author of the fix are models, and all labels here are model-labelled.
+
+**Open again.** Since each OpenAI request became its own dialogue, that index and the stored position are gone. `ReleasedTurnLocator` needs the parent's text, so such a retry
+gets 404 once the parent is deleted, also after an earlier replay. The branch itself stays readable. Chat completions and later releases' keys are not affected.
