@@ -51,3 +51,45 @@ stream on an overflow page, or one whose first bytes were overwritten.
 
 Of the deleted files of `tests/api/openai` and the replaced admission tests, only the tests' names.
 Nothing of the bodies of `history_races.py` and `recovery_races.py`.
+
+# Second reading, from 7a02cf0 to c884988
+
+Another model, which wrote none of these changes, read the diffs of `benchmarks/audit`, `tests/turn_log`, `tests/upgrade`, `tests/dialogues`, the spill tests,
+`test_slow_node.py`, `test_starvation.py` and `test_link_emulator.py`. No test file was deleted, and `tests/faults` is unchanged. The verdicts are model-labelled.
+"Run here" marks a variant that the reader ran once, and that is not in the suite.
+
+## Weaker
+
+| Test | Before | Now | Justified |
+| --- | --- | --- | --- |
+| `test_slow_node.py`, the audit's `shedding`, `test_starvation.py` | A node that runs 1 ms in 10 sheds its dialogues | It only fails `/health`. Shedding needs stalls of 450 ms | The promise is weaker, and `docs/guarantees.md` has said so since 6f40380. That was written after the tests had changed. Under the old throttle, only the audit continues a dialogue whose home is the starved node: the test sends a new one |
+| `test_link_emulator.py`, shared bandwidth | No frame lets a site's nodes exceed its bandwidth together | A long burst gets the node's share, and independent traffic waits as in one queue | **Not by the contract,** which shares the bandwidth. Run here: two nodes that each send 1 MB at once get 2.0 times the limit, with 10 MB 1.17 times, and with 100 MB 1.01 times. [The emulator's entry](link-emulator.md) admits it. Results need a control on the same emulator |
+| The audit's `tenants` | No `cached_tokens` in a first request | Up to its system prompt | Within a tenant, by the contract. The audit can no longer see a prefix that is shared between tenants. `test_shared_prefixes.py` and the [independent check](independent-check.md) do |
+| `test_a_stalled_write_blocks_neither_leases_nor_the_shutdown` | A thread is blocked in a system call | The job is withheld, so no thread is blocked at the shutdown | No. Run here with the write redirected to a FIFO: it passes |
+| `test_active_stream_outlives_the_silence_timeout` | The product's intervals | Both are patched, so nothing here checks that the product's keep-alive precedes its timeout | By the test's duration only |
+| `LogNode.append_payloads` | Returned as the product does | First sends the accepts of the other replicas, so its callers never fail a node while only a quorum has been sent the turn | The simulation's races save on a bare quorum |
+| `interrupt_commit_after_one_node` | One node misses the commit | All but one do | It now matches its name, and still fails without its rule. It is another case, not a stricter one |
+| `test_append_waits_for_one_round_of_many_reads` | One round | Two | No promise is involved. Its name is outdated |
+
+## As strict or stricter
+
+- The other spill tests have the same assertions, with real errors. A full disk in the middle of a file is now `EFBIG` instead of `ENOSPC`.
+- A damaged spill file leaves 256 cached tokens instead of 0, and the reply is still compared with the reference.
+- `test_mirrors.py` allows a mirror's unconfirmed prefill, and adds that it streams nothing before the log read, and gives up a wrong history.
+- `test_reply_backups.py`, `test_confirmations.py`, `test_recover_command.py` and `tests/upgrade` gained cases or lost an exemption.
+- The remaining changes follow renamed modules.
+
+Of `tests/api`, `test_transfer.py` and `tests/experts`, mostly the removed lines were read. Admission, prefill, kernel and page tests were not.
+
+## The six "Lost turns" rows of 8a7cc97
+
+Each has a passing test at c884988, and all of them were run. Rows 1 and 2 are as strict only with five replicas.
+
+| Row | Today | Compared with its expected failure |
+| --- | --- | --- |
+| 1. Clones beside their old processes | The race `clone_two_nodes_beside_their_old_processes` | It reads through the old processes, where the original appended. Run here with appends: all are refused. **The original's three replicas, and a cloned quorum, still lose turns,** as a stated limit |
+| 2. Two sites restored in place | The race `restore_two_nodes_in_place`, and `test_two_nodes_that_are_restored_into_their_directories_wait` | The race has five replicas. The test has three, but its survivor has the turn and has seen a later start of both nodes. **The original, where the survivor knew nothing, is a stated limit** |
+| 3. A copy of an abandoned history | `test_copy_from_before_a_reset_replaces_no_turn`, `test_abandoned_deletion_erases_no_turn_saved_after_a_rollback`, the race `restore_abandoned_map_at_member` | As strict. The first no longer has a reset by an earlier release, whose logs are now upgraded first |
+| 4. A backup from before an earlier recovery | `test_backup_from_before_an_earlier_recovery_erases_no_turn` | An operator must exclude the backup. It used only format 2, and the row concerned format 1. It now runs with both |
+| 5. Another cluster's log | `test_operator_chooses_between_logs_of_format_1`, `test_cluster_without_dialogues_adopts_no_foreign_log`, `test_log_of_a_cloned_cluster_replaces_no_turn` | `recover` refuses until an operator chooses. The last used only format 2, and now runs with both |
+| 6. Swapped logs after a rebalance | `test_swapped_logs_are_copied_to_their_members` | Its map had version 0, the case that already passed. It now also runs with version 1 |

@@ -329,7 +329,10 @@ async def test_cluster_without_dialogues_adopts_no_foreign_log(create_cluster):
 
 
 @pytest.mark.parametrize("clone_change", ["turn", "deletion"])
-async def test_log_of_a_cloned_cluster_replaces_no_turn(create_cluster, tmp_path, clone_change):
+@for_both_formats
+async def test_log_of_a_cloned_cluster_replaces_no_turn(
+    create_cluster, tmp_path, clone_change, format_version
+):
     cluster = await create_cluster(b"common", KEYS[:1])
     histories = {"common": await copy_logs(cluster, tmp_path / "common")}
     for label in ("saved", "clone"):
@@ -345,7 +348,7 @@ async def test_log_of_a_cloned_cluster_replaces_no_turn(create_cluster, tmp_path
         cluster.nodes, [histories["clone"][0], *histories["saved"][1:]], strict=True
     ):
         await restore_node(node, directory)
-    await convert_cluster(cluster, 2)
+    await convert_cluster(cluster, format_version)
     await upgrade_and_start(cluster)
 
     with pytest.raises(UsageError, match=f"{cluster.nodes[0].name} .1 keys.*--accept-conflicts"):
@@ -355,16 +358,19 @@ async def test_log_of_a_cloned_cluster_replaces_no_turn(create_cluster, tmp_path
     await assert_payloads(cluster, [b"common", b"saved"], KEYS[:1])
 
 
-async def test_backup_from_before_an_earlier_recovery_erases_no_turn(create_cluster, tmp_path):
+@for_both_formats
+async def test_backup_from_before_an_earlier_recovery_erases_no_turn(
+    create_cluster, tmp_path, format_version
+):
     cluster = await create_cluster(OWN_TEXT)
     copies = await copy_logs(cluster, tmp_path / "recovered")
     await start_joining_nodes(cluster.nodes)
     await cluster.wait_until_caught_up()
     await delete_at_all_replicas(cluster, KEYS)
-    await convert_cluster(cluster, 2)
+    await convert_cluster(cluster, format_version)
     for node, directory in zip(cluster.nodes[1:], copies[1:], strict=True):
         await restore_node(node, directory)
-        convert_to_earlier_format(node.config.data_dir, 2, recovery_epoch=100_000)
+        convert_to_earlier_format(node.config.data_dir, format_version, recovery_epoch=100_000)
     await upgrade_and_start(cluster)
 
     with pytest.raises(UsageError, match="--accept-conflicts"):
@@ -374,9 +380,10 @@ async def test_backup_from_before_an_earlier_recovery_erases_no_turn(create_clus
     await assert_payloads(cluster, [OWN_TEXT])
 
 
-async def test_swapped_logs_are_copied_to_their_members(create_cluster):
+@pytest.mark.parametrize("map_version", [0, 1])
+async def test_swapped_logs_are_copied_to_their_members(create_cluster, map_version):
     cluster = await create_cluster(OWN_TEXT, site_count=5)
-    await convert_cluster(cluster, 1)
+    await convert_cluster(cluster, 1, recovery_epoch=map_version)
     directories = [node.config.data_dir for node in cluster.nodes]
     moved = [path.rename(path.with_name("moved")) for path in directories]
     for source, destination in zip(moved, [*directories[2:], *directories[:2]], strict=True):
