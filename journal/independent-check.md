@@ -97,3 +97,80 @@ All nine passed, in one run each, at 0ff2589 or b0aa909.
   a tenant's fresh seeds. It also wants 503 from a draining node's `/health`, where `docs/api.md` says 200.
 
 `patches/independent-check-kit.patch` has the changes to the load script and the checker.
+
+# Second check: entry processes, shared prefixes, secrets and healing
+
+Another model, which wrote none of the code, repeated the check with the same kit. Every node had two entry processes. The contract's five promises and the
+table above still apply. These are new, from the contract, `docs/guarantees.md`, `docs/api.md`, `docs/kv-cache.md` and `docs/turn-log.md`:
+
+| Promise | New check |
+| --- | --- |
+| A prefix is shared only within a tenant and `cache_salt`, and not between secrets | Eight scopes send one system prompt twice to one node, on all three APIs. A scope's first request has no `cached_tokens`, and the second is the control |
+| A structured reply is like any other | Keyed requests with a schema, penalties or `logprobs` are broken, duplicated and replayed. Each is saved once, matches its schema, and equals the reference |
+| A client secret reaches only its end user's data | Another end user's secret, or the same name's under another tenant, names saved and running turns on every route, and claims their ids and keys. It must see, change, cancel and block nothing |
+| Deleted KV leaves every disk | Spill files are searched for the token ids of deleted messages and system prompts. The same search must find live ones |
+| A node ends with its entry process | It exits with an error, and no other node's request fails for that |
+| Lost replicas are replaced | With `replace_after_s = 8` and seven sites, two are lost and replaced, and then two more. The other three keep serving. All return, on empty disks but for one node |
+
+## Results
+
+Counts of checks are over all recordings.
+
+| Promise | Checks | Violations |
+| --- | ---: | ---: |
+| 1. Saved at a quorum, and never lost | 73,502 | 0 |
+| 2. Once, in order, and a retry returns the same reply | 305,987 | 0 |
+| 3. Replies equal the reference, also structured ones | 61,766 | 0 |
+| 4. A dialogue resumes on its saved history | 42,073 | 0 |
+| 5. Refusals are explicit, and truncate nothing | 41,220 | 0 |
+| Streams, cancellations and background turns | 232,190 | 2 |
+| Tenants, salts and conversations are isolated | 134,413 | 0 |
+| Client secrets | 9,518 | 4 |
+| Deletion, listing and erasure | 46,962 | 0 |
+| Deleted text and KV leave every disk | 9,755 | 0 |
+| Service continues | 35,011 | 18 |
+| Nodes and responses stay sound | 56,662 | 0 |
+
+Attempts include those at stopped nodes. Each recording also ends with a kill of the whole cluster. The counters are the nodes' own.
+
+| Recording | Commit | Attempts | Saved turns | Streams open at a fault | `mirror_turns` | Most `shared_bytes`, KiB | Experts and faults |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | --- |
+| 1 | 7d086dd | 7,790 | 1,250 | 98 | 36 | 0 | Remote. An entry process killed and paused, drain; two sites paused, killed and wiped |
+| 2 | 7d086dd | 9,347 | 1,570 | 34 | 55 | 1,080 | Local. An entry process killed, kill, reset, drains; two sites paused and cut off |
+| 3 | 7d086dd | 5,282 | 528 | 1 | 2 | 1,080 | Local. Two sites lost and replaced, then two more |
+| 4 | 7d086dd | 35,920 | 6,633 | 539 | 80 | 1,296 | Remote. An entry process killed, reset, drain; two sites paused and killed |
+| 5 | 7d086dd | 28,528 | 3,995 | 14 | 96 | 4,104 | Local. Partial, one-way and flapping partitions; two sites cut off, wiped, paused and on old disks; four lost in sequence |
+| 6 | c884988 | 25,766 | 4,522 | 307 | 134 | 2,808 | Remote. An entry process killed and paused, SIGTERM, drain, starvation, full, partial and flapping partitions; two sites wiped |
+| 7 | dd16ca8 | 11,742 | 2,024 | 145 | 104 | 2,592 | Remote. Two entry processes killed; two sites paused and wiped |
+
+Recording 1 had none of the new clients. Recording 4 was the overload, with about 300 clients: 4,194 attempts got `busy`. In recording 5 most faults outlasted
+`replace_after_s`, and the shard map reached version 71. A scope's second request found the prefix cached in 486 of 722 cases, so the check of the
+first requests could fail. In all, 85 requests of another secret named a running turn.
+
+The checker detected all 34 planted violations: the earlier 26, and 8 for the new checks. The first 26 were planted in recording 5, which had no `busy` to corrupt, and the rest in recording 6.
+
+No saved turn was lost, doubled, reordered or wrong. No text or cache reached another tenant, salt or end user, and no deleted text was in a log or a spill file,
+in 124,375 attempts, 20,522 saved turns and 47 faults.
+
+| Finding | Seen | State |
+| --- | --- | --- |
+| After an entry process was killed, its node took up to 24 s to exit. Meanwhile erasures, cancellations and followers at healthy nodes got 503: they ask every node for a running turn, and that node passed on its closed channel's error. | 12 requests in recordings 2, 4 and 6. Six of them fail two checks | Fixed in 26f0e5a. None in the later recordings |
+| A follower that resumes with `Last-Event-ID`, after another request has taken the index, gets that reply from the same token on, and no error. Its text then joins two replies, until `complete` gives the right one. A follower names no request. | Once, in recording 6. It fails two checks | Open |
+| A secret's `PUT` of turn 0 gets 404 for an id that the tenant has used, and 200 for an unused one. So it can tell that an id exists. | Whenever it was tried | As the contract says. Not counted |
+
+The checker or its clients were wrong three times:
+
+- It counted the error that a node logs for its killed entry process.
+- It counted four cached tokens of an edited retry as a foreign prefix. They were those of its own dialogue's stopped request.
+- In recording 5, a secret sent two different requests for one id of its own, and got 409 four times. The table includes those.
+
+## Not covered
+
+- Latency and capacity. The nodes shared two to eight CPUs with other work.
+- `backup` and `restore`, expiry and revocation of secrets, limits per end user, CORS, tools and HTTPS.
+- Real checkpoints and large experts. Contexts over 8,192 tokens, and so standby copies.
+- No counter shows that a reply backup was used, or that a mirror started before its log read. Drafts were made, but no counter shows that one had branches.
+- The reference uses the server's kernels. A structured reply is recomputed from its saved grammar, so only the check against the schema is independent of that.
+- Prefix files have no token ids, so the search cannot see them. It runs once, 30 s after the load.
+- Under load: power loss, full or damaged disks, clones, upgrades and three replicas.
+- Commits after the last recording's.
