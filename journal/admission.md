@@ -93,3 +93,29 @@ So a node also counts as busy once a tenth of its passes is spent in queues, at 
 
 It kept the good turns of an overload, but lost some at 60, where stalls alone make a pass nearly that slow. Stalls count as queueing too. Hence two corrections: the limit
 rises from 95 ms at 80% utilization to 110 ms at 50%, and queueing counts only up to twice the cost of the node's own turns.
+
+**With both, on 43 sites of two nodes** (Zen 5, 5-8% steal at the median machine), one window each. The run at 145 followed a site's loss on the same population.
+
+| Dialogues per core | Good | Good turns/s | Refused | 503 | Pass, ms | Refusal, ms: half / 90% / 99% |
+| --- | --- | --- | --- | --- | --- | --- |
+| 110 | 96.3% | 630 | 0.2% | 0 | 149 | 62 / 119 / 188 |
+| 145 | 86.5% | 738 | 3.0% | 0 | 169 | 75 / 143 / 464 |
+| 217 | 59.9% | 766 | 19.9% | 0 | 208 | 86 / 218 / 595 |
+
+Good turns per second no longer fall. There was no control, and the build has other changes too. **A refusal misses its 100 ms at p99:** it needs a relay and a quorum read,
+which already take 62 ms at the median. At 145, the turns that entered at five sites had two thirds of the refusals. Whether they would have been good is not known.
+
+**On six one-core nodes,** one run each, while other processes took 15-42% of their CPUs:
+
+| Case | Result |
+| --- | --- |
+| A surge of 3.75 times from 110 per core; clients give up after 10 s | 6.0 good turns/s before, 11.3 during, 10.5 in the second half. `busy` p99 56 ms, no 503. The small tenant: 63 of 66 good |
+| Half of the idle users within 5 s, at 100 per core (`push.toml`) | 108 of the 116 running replies stayed good. The last woken user was served 67 s after the push, and 17% of the CPU time was idle. 30-60 s after it, **74%** were good |
+| 120 per core: dialogue API; chat | 92.5%; **87.7%** good, with 2.7%; 5.4% refused, at 1.545; 1.565 CPU ms per token. Neither rebuilt a cache. 8% of the CPU time was idle, so this was over capacity |
+
+While retries fill a node up to their limit of 0.9, its load varies by more than the remaining tenth, and 5-30% of first attempts are refused. A wider step for small nodes was not tried.
+
+## Tuned constants
+
+Module-level numbers in admission, selection, moves, drains and the slow-node detection: 125 in 8a7cc97, and 66 now. Without the 11 of drains, committed load and the slow node's limiter,
+which did not change, 114 and 55. Batching, speculation and the planning of prefills are not counted.

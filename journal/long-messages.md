@@ -45,3 +45,12 @@ Rejected without building it: a larger guaranteed share. A prefill that falls be
 | Other turns good | | 97.2% | | 98.2% |
 
 None was refused. Changes 2 and 3 were measured only together.
+
+On 43 sites at 145 per core, 0.7% of the prompts were split afterwards, and 8 of those 612 failed. The build has other changes too. At 110 per core:
+
+| Message, tokens up to | 250 | 1,000 | 2,000 | 4,000 | 8,000 |
+| --- | --- | --- | --- | --- | --- |
+| Median first token, ms | 146 | 175 | 198 | 229 | 314 |
+| Over 300 ms, % | 1.5 | 3.2 | 5.8 | 15 | 56 |
+
+Messages over 1,000 tokens now cost half a point of good turns. Not tried: chunks of fewer rows, which would shorten a long pass's 12 ms of extra link time and 8 of attention.
