@@ -119,3 +119,8 @@ While retries fill a node up to their limit of 0.9, its load varies by more than
 
 Module-level numbers in admission, selection, moves, drains and the slow-node detection: 125 in 8a7cc97, and 66 now. Without the 11 of drains, committed load and the slow node's limiter,
 which did not change, 114 and 55. Batching, speculation and the planning of prefills are not counted.
+
+## Stragglers
+
+`python -m benchmarks.stragglers` ran once, on `paired-metro.toml` with one-core nodes at 120 per core, while other processes took a third of the CPUs. **That decides nothing:** the control
+was 69% good. Mild, severe, intermittent and moving stragglers, in this order on one population, were 63%, 56%, 51% and 29% good. Moving ones cost the most, and deserve a quiet run first.
