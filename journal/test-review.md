@@ -65,7 +65,7 @@ Another model, which wrote none of these changes, read the diffs of `benchmarks/
 | `test_slow_node.py`, the audit's `shedding`, `test_starvation.py` | A node that runs 1 ms in 10 sheds its dialogues | It only fails `/health`. Shedding needs stalls of 450 ms | The promise is weaker, and `docs/guarantees.md` has said so since 6f40380. That was written after the tests had changed. Under the old throttle, only the audit continues a dialogue whose home is the starved node: the test sends a new one |
 | `test_link_emulator.py`, shared bandwidth | No frame lets a site's nodes exceed its bandwidth together | A long burst gets the node's share, and independent traffic waits as in one queue | **Not by the contract,** which shares the bandwidth. Run here: two nodes that each send 1 MB at once get 2.0 times the limit, with 10 MB 1.17 times, and with 100 MB 1.01 times. [The emulator's entry](link-emulator.md) admits it. Results need a control on the same emulator |
 | The audit's `tenants` | No `cached_tokens` in a first request | Up to its system prompt | Within a tenant, by the contract. The audit can no longer see a prefix that is shared between tenants. `test_shared_prefixes.py` and the [independent check](independent-check.md) do |
-| `test_a_stalled_write_blocks_neither_leases_nor_the_shutdown` | A thread is blocked in a system call | The job is withheld, so no thread is blocked at the shutdown | No. Run here with the write redirected to a FIFO: it passes |
+| `test_a_stalled_write_blocks_neither_leases_nor_the_shutdown` | A thread is blocked in a system call | The job was withheld, so no thread was blocked at the shutdown | No. Restored: the thread now blocks on a FIFO |
 | `test_active_stream_outlives_the_silence_timeout` | The product's intervals | Both are patched, so nothing here checks that the product's keep-alive precedes its timeout | By the test's duration only |
 | `LogNode.append_payloads` | Returned as the product does | First sends the accepts of the other replicas, so its callers never fail a node while only a quorum has been sent the turn | The simulation's races save on a bare quorum |
 | `interrupt_commit_after_one_node` | One node misses the commit | All but one do | It now matches its name, and still fails without its rule. It is another case, not a stricter one |

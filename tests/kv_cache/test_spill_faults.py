@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 
 import pytest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.kv_cache import disk_queue, spill_writer
+from stickymoe.kv_cache.disk_jobs import BlockWrite
 from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.entry import CacheEntry, SpillFile
 from stickymoe.kv_cache.index import CacheIndex
@@ -17,7 +19,7 @@ from tests.support.kv_caches import (
     evict_from_memory,
     fail_writes,
     hold_reads,
-    hold_writes,
+    redirect_files,
     run_turn,
     wait_for_writes,
 )
@@ -71,9 +73,20 @@ async def test_a_stalled_read_frees_its_key_but_not_its_blocks(manager):
     assert [await run_turn(manager, key, TOKEN_IDS) for key in "012"] == [499] * 3
 
 
-async def test_a_stalled_write_blocks_neither_leases_nor_the_shutdown(manager):
+@contextlib.contextmanager
+def stall_writes(manager, fifo_path):
+    """Block the writing thread in `open`, on a FIFO that has no reader until the block ends."""
+    os.mkfifo(fifo_path)
+    try:
+        with redirect_files(manager, BlockWrite, head_path=str(fifo_path)):
+            yield
+    finally:
+        os.close(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK))
+
+
+async def test_a_stalled_write_blocks_neither_leases_nor_the_shutdown(manager, tmp_path):
     token_ids = create_tokens(48 * 256)
-    with shorten_io_timeout(), hold_writes(manager):
+    with shorten_io_timeout(), stall_writes(manager, tmp_path / "fifo"):
         await run_turn(manager, "a", token_ids)
         await wait_until(lambda: manager.acquire("b", token_ids, len(token_ids)))
         assert manager.is_disk_stalled
