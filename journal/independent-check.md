@@ -118,18 +118,18 @@ Counts of checks are over all recordings.
 
 | Promise | Checks | Violations |
 | --- | ---: | ---: |
-| 1. Saved at a quorum, and never lost | 73,502 | 0 |
-| 2. Once, in order, and a retry returns the same reply | 305,987 | 0 |
-| 3. Replies equal the reference, also structured ones | 61,766 | 0 |
-| 4. A dialogue resumes on its saved history | 42,073 | 0 |
-| 5. Refusals are explicit, and truncate nothing | 41,220 | 0 |
-| Streams, cancellations and background turns | 232,190 | 2 |
-| Tenants, salts and conversations are isolated | 134,413 | 0 |
-| Client secrets | 9,518 | 4 |
-| Deletion, listing and erasure | 46,962 | 0 |
-| Deleted text and KV leave every disk | 9,755 | 0 |
-| Service continues | 35,011 | 18 |
-| Nodes and responses stay sound | 56,662 | 0 |
+| 1. Saved at a quorum, and never lost | 82,558 | 0 |
+| 2. Once, in order, and a retry returns the same reply | 344,228 | 0 |
+| 3. Replies equal the reference, also structured ones | 69,503 | 0 |
+| 4. A dialogue resumes on its saved history | 47,321 | 0 |
+| 5. Refusals are explicit, and truncate nothing | 45,379 | 0 |
+| Streams, cancellations and background turns | 268,977 | 2 |
+| Tenants, salts and conversations are isolated | 150,312 | 0 |
+| Client secrets | 10,264 | 4 |
+| Deletion, listing and erasure | 52,183 | 0 |
+| Deleted text and KV leave every disk | 10,857 | 0 |
+| Service continues | 36,804 | 18 |
+| Nodes and responses stay sound | 62,025 | 0 |
 
 Attempts include those at stopped nodes. Each recording also ends with a kill of the whole cluster. The counters are the nodes' own.
 
@@ -142,15 +142,16 @@ Attempts include those at stopped nodes. Each recording also ends with a kill of
 | 5 | 7d086dd | 28,528 | 3,995 | 14 | 96 | 4,104 | Local. Partial, one-way and flapping partitions; two sites cut off, wiped, paused and on old disks; four lost in sequence |
 | 6 | c884988 | 25,766 | 4,522 | 307 | 134 | 2,808 | Remote. An entry process killed and paused, SIGTERM, drain, starvation, full, partial and flapping partitions; two sites wiped |
 | 7 | dd16ca8 | 11,742 | 2,024 | 145 | 104 | 2,592 | Remote. Two entry processes killed; two sites paused and wiped |
+| 8 | 0504cff | 14,652 | 2,465 | 97 | 119 | 2,376 | Remote. An entry process killed, drain; two sites killed, cut off and wiped |
 
 Recording 1 had none of the new clients. Recording 4 was the overload, with about 300 clients: 4,194 attempts got `busy`. In recording 5 most faults outlasted
-`replace_after_s`, and the shard map reached version 71. A scope's second request found the prefix cached in 486 of 722 cases, so the check of the
-first requests could fail. In all, 85 requests of another secret named a running turn.
+`replace_after_s`, and the shard map reached version 71. A scope's second request found the prefix cached in 586 of 857 cases, so the check of the
+first requests could fail. In all, 102 requests of another secret named a running turn.
 
 The checker detected all 34 planted violations: the earlier 26, and 8 for the new checks. The first 26 were planted in recording 5, which had no `busy` to corrupt, and the rest in recording 6.
 
 No saved turn was lost, doubled, reordered or wrong. No text or cache reached another tenant, salt or end user, and no deleted text was in a log or a spill file,
-in 124,375 attempts, 20,522 saved turns and 47 faults.
+in 139,027 attempts, 22,987 saved turns and 53 faults.
 
 | Finding | Seen | State |
 | --- | --- | --- |
