@@ -7,7 +7,7 @@ The log's recovery was redesigned to close every known way to lose a saved turn 
 | No known way to lose turns with five replicas | Met. The last three were [operator paths](turn-log-recovery.md#three-operator-paths-that-still-destroyed-data). Old originals that no other file exposes are a stated limit. |
 | The three reproductions of the redesign pass | Met. |
 | The `losses` and `hangs` reproductions pass | **82 of 83.** The other is a wrong 404, and loses nothing. |
-| An independent record with two failed sites shows no loss | Met [at 457414d](independent-check.md), which is before accepts went to the nearest quorum. |
+| An independent record with two failed sites shows no loss | Met, also [with accepts at the nearest quorum and with healing](independent-check.md). |
 | The log's time on the event loop does not grow | [Met](turn-log-five-replicas.md#second-version) within the noise: 3.8-4.7 ms per turn against 3.9-5.4. |
 
 ## Reproductions
