@@ -55,3 +55,8 @@ Three bursts of 16 new conversations had no failure.
 
 Sixteen unrelated prompts of 2,100 tokens on one 8-core node: 9 were refused with a stated queue of 8.2 s, and the other 7 took 4.7 s. Two errors had
 inflated that forecast: a prefill's own expert calls counted as other work, and so did replies that had just ended.
+
+## Other servers
+
+[The comparison](../docs/benchmarks.md#granite) did not alternate. Before attention by KV head and the new drafts, stickymoe's column was 3,382, 12.1, 542, 54, 50 and 1,411,
+so its prefill was faster in that run. llama.cpp's last row was stopped for lack of time.
