@@ -124,3 +124,13 @@ which did not change, 114 and 55. Batching, speculation and the planning of pref
 
 `python -m benchmarks.stragglers` ran once, on `paired-metro.toml` with one-core nodes at 120 per core, while other processes took a third of the CPUs. **That decides nothing:** the control
 was 69% good. Mild, severe, intermittent and moving stragglers, in this order on one population, were 63%, 56%, 51% and 29% good. Moving ones cost the most, and deserve a quiet run first.
+
+## Chat against the dialogue API, on a quiet machine
+
+`benchmarks.noisy_run --steal-scale 0 --dialogues-per-core 120`, one run of each side by side, on twelve one-core Zen 5 nodes with 1,463 turns. The nodes were 58% busy
+on average, and the busiest about 70%. Their capacity was not measured, so this may be under 80% of it.
+
+| API | Good | On time | Rebuilt caches | CPU ms per token |
+| --- | --- | --- | --- | --- |
+| Dialogue | 97.3% | 80.3% | 0 | 1.70 |
+| Chat completions | 97.5% | 79.4% | 0 | 1.73 |

@@ -75,3 +75,8 @@ The control did not collapse as 8a7cc97 had. It ran on another machine, and alre
 
 Each run on 86 nodes logged 7,560-7,600. Of those, 7,310 were each node's first sight of its 85 peers, and half of the nodes logged nothing else. The other 250-290 are
 about 1.5 false alarms per node in six minutes, mostly on a few nodes: the worst had 85 more. Their logs were not kept, so those are not traced. The first sight is no longer logged.
+
+## The simultaneous start, repeated
+
+With the new starvation detector and fewer pings, 172 one-core nodes on 28 idle Zen 5 cores were ready in 50 s and 1,262 core-seconds, and then kept 8.5 cores busy.
+They logged 1,538 liveness changes, which no longer include first sightings. That is one run, without a control.
