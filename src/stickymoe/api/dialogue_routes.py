@@ -28,6 +28,7 @@ from stickymoe.api.http.protocol import (
     to_error_event,
     to_service_error,
 )
+from stickymoe.api.http.request_decoding import convert_fields, decode_query, decode_request
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
 from stickymoe.api.http.response_headers import get_trace_ids
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
@@ -58,9 +59,6 @@ from stickymoe.schema import (
     TurnQuery,
     TurnRequest,
     UserQuery,
-    convert_fields,
-    decode_query,
-    decode_request,
 )
 
 DIALOGUE_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,128}")

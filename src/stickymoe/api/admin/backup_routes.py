@@ -3,6 +3,7 @@
 import msgspec
 
 from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
+from stickymoe.api.http.request_decoding import decode_request
 from stickymoe.dialogues.storage import backup_schema
 from stickymoe.dialogues.storage.backup_schema import (
     BatchFragment,
@@ -13,7 +14,6 @@ from stickymoe.dialogues.storage.backup_schema import (
 from stickymoe.dialogues.storage.backup_service import BackupService
 from stickymoe.errors import InvalidRequestError, UnavailableError
 from stickymoe.lru import LruCache
-from stickymoe.schema import decode_request
 
 MAX_INCOMPLETE_BATCH_BYTES = 64 << 20
 

@@ -6,10 +6,10 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
+from stickymoe.api.http.request_decoding import decode_request
 from stickymoe.config.topology import Topology
 from stickymoe.dialogues.migration.drain import Drainer
 from stickymoe.errors import InvalidRequestError, NotFoundError
-from stickymoe.schema import decode_request
 
 
 class LinksRequest(msgspec.Struct, forbid_unknown_fields=True):

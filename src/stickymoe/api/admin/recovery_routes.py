@@ -4,9 +4,9 @@ import asyncio
 import reprlib
 
 from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
+from stickymoe.api.http.request_decoding import decode_request
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import InvalidRequestError, UnavailableError, UsageError
-from stickymoe.schema import decode_request
 from stickymoe.turn_log.core.recovery.coordinator import Recovery
 from stickymoe.turn_log.recovery_schema import (
     FINISH_UPGRADE_PATH,

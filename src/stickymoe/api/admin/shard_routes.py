@@ -3,11 +3,12 @@
 import reprlib
 
 from stickymoe.api.admin.forwarding import AdminHandlers, AdminRequest
+from stickymoe.api.http.request_decoding import decode_request
 from stickymoe.config.topology import MIN_SITE_COUNT, Topology
 from stickymoe.errors import InvalidRequestError, UsageError
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.planning.groups import count_model_copies, partition_sites
-from stickymoe.schema import RebalanceRequest, ShardAssignment, decode_request
+from stickymoe.schema import RebalanceRequest, ShardAssignment
 from stickymoe.turn_log.service import TurnLog
 
 

@@ -6,12 +6,13 @@ from typing import Annotated, TypeVar
 from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
+from stickymoe.api.http.request_decoding import convert_fields, decode_fields
 from stickymoe.api.openai.constraints import AnyToolChoice, OutputFormat, build_request_grammar
 from stickymoe.api.openai.messages import refuse_unknown_fields
 from stickymoe.api.openai.tools import Tools, create_tools_message
 from stickymoe.errors import InvalidRequestError
 from stickymoe.model.chat_input import ChatInput, insert_tools, to_chat_input
-from stickymoe.schema import Decoding, EndUser, Message, TurnInput, convert_fields, decode_fields
+from stickymoe.schema import Decoding, EndUser, Message, TurnInput
 
 MAX_LOGIT_BIASES = 1024
 _DEFAULT_DECODING = Decoding()

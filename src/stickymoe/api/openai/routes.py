@@ -14,6 +14,7 @@ from stickymoe.api.http.protocol import (
     create_json_response,
     read_body,
 )
+from stickymoe.api.http.request_decoding import convert_fields
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY
 from stickymoe.api.http.response_headers import IS_REPLAY_KEY, get_trace_ids
 from stickymoe.api.openai.chat_completions import ChatEncoder, ChatRequest
@@ -42,7 +43,7 @@ from stickymoe.dialogues.storage.request_ids import build_public_id, get_request
 from stickymoe.dialogues.storage.user_index import build_user_keys
 from stickymoe.errors import NotFoundError, ServiceError
 from stickymoe.lru import LruCache
-from stickymoe.schema import CompleteEvent, convert_fields
+from stickymoe.schema import CompleteEvent
 
 
 class OpenAiRoutes:

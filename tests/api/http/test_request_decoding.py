@@ -5,8 +5,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from stickymoe.api.http.request_decoding import decode_query, decode_request
 from stickymoe.errors import InvalidRequestError
-from stickymoe.schema import PageQuery, TurnRequest, decode_query, decode_request
+from stickymoe.schema import PageQuery, TurnRequest
 
 
 @pytest.mark.parametrize(
