@@ -16,7 +16,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from stickymoe.client import NodeClient, TokenCallback, create_session
+from stickymoe.client import EventCursor, NodeClient, TokenCallback, create_session
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.schema import TokenEvent, TurnRequest
 
@@ -68,9 +68,11 @@ async def time_dialogue_api(
         await second.follow_turn(*key)
 
     key, request = (secrets.token_hex(8), 0), replace(request, background=True)
-    count = await read_tokens(lambda sink: first.put_turn(*key, request, sink), seen_count)
+    await read_tokens(lambda sink: first.put_turn(*key, request, sink), 1)
+    cursor = EventCursor()
+    count = await read_tokens(lambda sink: first.follow_turn(*key, sink, cursor), seen_count)
     with timings.measure("follow a background turn, to new text"):
-        count += await read_tokens(lambda sink: second.follow_turn(*key, sink, count), 1)
+        count += await read_tokens(lambda sink: second.follow_turn(*key, sink, cursor), 1)
     with timings.measure("cancel a running turn"):
         await second.cancel_turn(*key, request, count)
 

@@ -50,6 +50,10 @@ class SilenceTimeoutError(ConnectionFailedError):
     """The node sent nothing for `silence_timeout_s`."""
 
 
+class EventCursor(msgspec.Struct):
+    last_event_id: str = ""
+
+
 def create_session() -> aiohttp.ClientSession:
     """Create a session without a connection limit, to be shared by any number of clients."""
     return aiohttp.ClientSession(
@@ -97,12 +101,16 @@ class NodeClient:
         dialogue_id: str,
         index: int,
         on_token: TokenCallback | None = None,
-        last_event_id: int = 0,
+        cursor: EventCursor | None = None,
     ) -> CompleteEvent:
-        """Stream a running or saved turn, after `last_event_id` tokens."""
+        """Stream a running or saved turn after `cursor`, which advances with each token event.
+
+        Raises TurnConflictError if a different request has taken the index since.
+        """
+        cursor = cursor or EventCursor()
         path = _get_turn_path(dialogue_id, index) + "?stream=true&resumable=true"
-        async with self.open_response("GET", path, None, last_event_id) as response:
-            return await _read_events(response.content, on_token)
+        async with self.open_response("GET", path, None, cursor.last_event_id) as response:
+            return await _read_events(response.content, on_token, cursor)
 
     async def cancel_turn(
         self, dialogue_id: str, index: int, request: TurnRequest, keep_tokens: int
@@ -155,7 +163,7 @@ class NodeClient:
 
     @contextlib.asynccontextmanager
     async def open_response(
-        self, method: str, path: str, body: object, last_event_id: int = 0
+        self, method: str, path: str, body: object, last_event_id: int | str = 0
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         data = None if body is None else msgspec.json.encode(body)
         headers = self._headers | ({"Last-Event-ID": str(last_event_id)} if last_event_id else {})
@@ -238,9 +246,9 @@ class ClusterClient:
         on_retry: RetryCallback | None = None,
     ) -> CompleteEvent:
         """Stream a running or saved turn, and resume like `put_turn`."""
-        stream = _ResumedStream(on_token, on_retry)
+        stream, cursor = _ResumedStream(on_token, on_retry), EventCursor()
         event = await self._call_with_retries(
-            lambda node: node.follow_turn(dialogue_id, index, stream.add_token, stream.token_count),
+            lambda node: node.follow_turn(dialogue_id, index, stream.add_token, cursor),
             stream.report_retry,
             lambda: stream.token_count,
             has_keep_alives=True,
@@ -363,19 +371,24 @@ def _get_user_path(query: UserQuery | PageQuery) -> str:
 
 
 async def _read_events(
-    stream: aiohttp.StreamReader, on_token: TokenCallback | None
+    stream: aiohttp.StreamReader, on_token: TokenCallback | None, cursor: EventCursor | None = None
 ) -> CompleteEvent:
-    partial_line = event_name = b""
+    partial_line = event_name = event_id = b""
     while chunk := await stream.readany():
         *lines, partial_line = (partial_line + chunk).split(b"\n")
         for line in lines:
             field, _, value = line.partition(b":")
             if field == b"event":
                 event_name = value.strip()
+            elif field == b"id":
+                event_id = value
             elif field != b"data":
                 continue
-            elif event_name == b"token" and on_token is not None:
-                on_token(_token_decoder.decode(value))
+            elif event_name == b"token":
+                if cursor is not None:
+                    cursor.last_event_id = event_id.strip().decode()
+                if on_token is not None:
+                    on_token(_token_decoder.decode(value))
             elif event_name == b"complete":
                 return msgspec.json.decode(value, type=CompleteEvent)
             elif event_name == b"error":

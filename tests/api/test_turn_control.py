@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from stickymoe.client import EventCursor
 from stickymoe.errors import (
     BusyError,
     InvalidRequestError,
@@ -14,7 +15,7 @@ from stickymoe.errors import (
 )
 from stickymoe.schema import TurnRequest
 from tests.support.dialogue_cluster import verify_history
-from tests.support.event_streams import join_text, read_events
+from tests.support.event_streams import create_follower_cursor, join_text, read_events
 from tests.support.waiting import wait_until
 
 PATH = "/v1/dialogues/d/turns/0"
@@ -90,7 +91,10 @@ async def test_failed_background_turn_is_not_found(cluster):
 async def test_follower_gets_a_running_and_a_saved_turn(cluster):
     cluster.configure_engines(forced_reply=b"abEN cdEND e")
     turn, events = await start_turn(cluster, 4, stop=("END",), user="ann"), []
-    follower = asyncio.create_task(cluster.nodes[1].client.follow_turn("d", 0, events.append, 1))
+    cursor = create_follower_cursor(TurnRequest(message="hello", stop=("END",)), 1)
+    follower = asyncio.create_task(
+        cluster.nodes[1].client.follow_turn("d", 0, events.append, cursor)
+    )
     await wait_until(lambda: events or follower.done())
     assert (await read_events(cluster.nodes[2], "GET", PATH))[0] == 404
     cluster.configure_engines(token_limit=math.inf)
@@ -102,6 +106,43 @@ async def test_follower_gets_a_running_and_a_saved_turn(cluster):
     assert join_text(replay) == saved.reply and {event.id for event in replay} == {None}
     assert (await read_events(cluster.nodes[2], "GET", PATH))[1]["reply"] == saved.reply
     assert cluster.count_generations() == 1
+
+
+async def follow_until_disconnect(cluster, token_count, **fields):
+    """Return a follower's cursor and text after it and the turn's client have disconnected."""
+    turn, cursor, events = await start_turn(cluster, token_count, **fields), EventCursor(), []
+    follower = asyncio.create_task(
+        cluster.nodes[1].client.follow_turn("d", 0, events.append, cursor)
+    )
+    await wait_until(lambda: sum(event.token_count for event in events) == token_count)
+    follower.cancel()
+    await disconnect(cluster, turn)
+    await cluster.wait_until_idle()
+    return cursor, "".join(event.text for event in events)
+
+
+@pytest.mark.parametrize("fields", [{"message": "other"}, {"seed": 1}, {"system": "other"}])
+async def test_follower_does_not_resume_in_the_reply_of_another_request(cluster, fields):
+    cursor, _ = await follow_until_disconnect(cluster, 3)
+    rival, client = await start_turn(cluster, 5, **fields), cluster.nodes[2].client
+    for token_limit in (5, math.inf):
+        cluster.configure_engines(token_limit=token_limit)
+        if token_limit == math.inf:
+            await rival
+        with pytest.raises(TurnConflictError, match="Last-Event-ID"):
+            await client.follow_turn("d", 0, pytest.fail, cursor)
+    status, body = await read_events(
+        cluster.nodes[2], "GET", PATH + "?stream=true&resumable=true", last_event_id=3
+    )
+    assert status == 400 and "Last-Event-ID='3'" in body["error"]["message"]
+
+
+async def test_follower_resumes_in_the_saved_turn_of_the_same_request(cluster):
+    cursor, text = await follow_until_disconnect(cluster, 3, max_tokens=None)
+    cluster.configure_engines(token_limit=math.inf)
+    saved, events = await cluster.nodes[0].put_turn("d", 0, max_tokens=None), []
+    await cluster.nodes[2].client.follow_turn("d", 0, events.append, cursor)
+    assert text + "".join(event.text for event in events) == saved.reply
 
 
 async def test_follower_starts_no_turn_and_sees_no_other_tenant(cluster):
@@ -131,7 +172,7 @@ async def test_cancellation_saves_the_kept_tokens(cluster, keep_tokens):
         with pytest.raises(TurnConflictError, match="cancelled"):
             await turn
         with pytest.raises(TurnConflictError, match="cancelled"):
-            await client.follow_turn("d", 0, last_event_id=5)
+            await client.follow_turn("d", 0, cursor=create_follower_cursor(REQUEST, 5))
     else:
         assert (await turn).reply == saved.reply
     assert (await cluster.nodes[2].put_turn("d", 0, key="limited")).reply == saved.reply

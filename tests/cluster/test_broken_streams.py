@@ -12,6 +12,7 @@ from stickymoe.schema import TurnRequest
 from tests.support.cluster import run_cluster
 from tests.support.commands import assert_equal_to_reference
 from tests.support.configs import create_topology
+from tests.support.event_streams import create_follower_cursor
 from tests.support.waiting import wait_until
 
 DIALOGUE_COUNT, TURN_COUNT = 6, 5
@@ -65,7 +66,8 @@ class UnreliableClient:
                     break
                 if self._random.random() < 0.3:
                     with contextlib.suppress(NotFoundError):
-                        saved = await node.follow_turn(*arguments, add_event, count)
+                        cursor = create_follower_cursor(request, count)
+                        saved = await node.follow_turn(*arguments, add_event, cursor)
                 else:
                     saved = await node.put_turn(*arguments, request, add_event, count)
             except (DisconnectError, ConnectionFailedError, RetryableError):

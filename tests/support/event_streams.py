@@ -3,10 +3,14 @@
 import json
 from typing import NamedTuple
 
+from stickymoe.api.turn_stream import compute_follower_id_suffix
+from stickymoe.client import EventCursor
+from stickymoe.model.chat_input import to_chat_input
+
 
 class Event(NamedTuple):
     name: str
-    id: int | None
+    id: int | str | None
     data: dict
 
 
@@ -22,12 +26,19 @@ async def read_events(node, method, path, body=None, last_event_id=None, key="al
         blocks = (await response.text()).split("\n\n")
     fields = [dict(line.split(": ", 1) for line in block.splitlines()) for block in blocks]
     return 200, [
-        Event(
-            item.get("event"), int(item["id"]) if "id" in item else None, json.loads(item["data"])
-        )
+        Event(item.get("event"), _parse_id(item.get("id")), json.loads(item["data"]))
         for item in fields
         if item.get("data", "[DONE]") != "[DONE]"
     ]
+
+
+def _parse_id(value):
+    return int(value) if value and value.isdecimal() else value
+
+
+def create_follower_cursor(request, token_count):
+    """Return the cursor of a follower that has received `token_count` tokens of `request`."""
+    return EventCursor(f"{token_count}{compute_follower_id_suffix(to_chat_input(request))}")
 
 
 def join_text(events):

@@ -4,11 +4,9 @@ import math
 import re
 import reprlib
 import time
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
-import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -20,24 +18,27 @@ from stickymoe.api.access import (
     require_tenant_key,
     select_user,
 )
-from stickymoe.api.http.event_stream import EventStream, encode_event
 from stickymoe.api.http.protocol import (
     authenticate_caller,
     create_json_response,
     read_body,
-    to_error_event,
-    to_service_error,
 )
 from stickymoe.api.http.request_decoding import convert_fields, decode_query, decode_request
 from stickymoe.api.http.request_limiter import BUSY_MESSAGE_KEY, RESERVE_BYTES_KEY
 from stickymoe.api.http.response_headers import get_trace_ids
 from stickymoe.api.http.unstreamed_reply import send_unstreamed_reply
+from stickymoe.api.turn_stream import (
+    apply_follower_id,
+    apply_last_event_id,
+    compute_follower_id_suffix,
+    send_turn_stream,
+)
 from stickymoe.config.api_keys import Caller, KeyStore, create_client_secret
 from stickymoe.dialogues.entry.layer import EntryLayer
 from stickymoe.dialogues.keys import (
     build_dialogue_key,
 )
-from stickymoe.dialogues.messages import TextSink, TurnCall, TurnOrigin
+from stickymoe.dialogues.messages import TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import count_content_bytes
 from stickymoe.dialogues.storage.request_ids import (
@@ -52,7 +53,6 @@ from stickymoe.schema import (
     CancelRequest,
     ClientSecret,
     ClientSecretRequest,
-    CompleteEvent,
     Dialogue,
     DialogueQuery,
     PageQuery,
@@ -65,10 +65,6 @@ DIALOGUE_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,128}")
 INDEX_PATTERN = re.compile(r"[0-9]{1,18}")
 # The stored turns, their decoded strings of up to 4 bytes a character, the JSON and its buffers.
 RESPONSE_BYTES_PER_STORED_BYTE = 8
-
-_TOKEN_TEMPLATE = b'event: token\ndata: {"text":%b,"token_count":%d}\n\n'
-_TOKEN_WITH_ID_TEMPLATE = b'event: token\nid: %d\ndata: {"text":%b,"token_count":%d}\n\n'
-_encode_json = msgspec.json.Encoder().encode
 
 
 class DialogueRoutes:
@@ -99,7 +95,7 @@ class DialogueRoutes:
         body = decode_request(await read_body(request), TurnRequest)
         call = await self._create_call(request, caller, body)
         if body.stream and body.resumable:
-            call = _apply_last_event_id(request, call)
+            call = apply_last_event_id(request, call)
         run_turn = partial(
             self._service.run_turn, caller.tenant, call, busy_message=request.get(BUSY_MESSAGE_KEY)
         )
@@ -107,7 +103,7 @@ class DialogueRoutes:
             run_turn = partial(self._control.run_in_background, run_turn)
         if not body.stream:
             return await send_unstreamed_reply(request, run_turn(None))
-        return await _send_stream(request, call, run_turn)
+        return await send_turn_stream(request, call, run_turn)
 
     async def _get_turn(self, request: web.Request) -> web.StreamResponse:
         query = decode_query(request.rel_url.raw_query_string, TurnQuery)
@@ -122,10 +118,12 @@ class DialogueRoutes:
             if complete is None:
                 raise NotFoundError(f"turn {index} is not saved yet: follow it with stream=true")
             return create_json_response(complete)
+        id_suffix = ""
         if query.resumable:
-            call = _apply_last_event_id(request, call)
+            id_suffix = compute_follower_id_suffix(call.turn_input)
+            call = apply_follower_id(request, call, id_suffix)
         follow_turn = partial(self._control.follow_turn, turn._replace(call=call))
-        return await _send_stream(request, call, follow_turn)
+        return await send_turn_stream(request, call, follow_turn, id_suffix)
 
     async def _cancel_turn(self, request: web.Request) -> web.StreamResponse:
         caller = authenticate_caller(request, self._key_store)
@@ -245,37 +243,3 @@ def _get_path_parameter(request: web.Request, name: str, pattern: re.Pattern[str
     if not pattern.fullmatch(value):
         raise InvalidRequestError(f"{name}={reprlib.repr(value)} must match {pattern.pattern}")
     return value
-
-
-def _apply_last_event_id(request: web.Request, call: TurnCall) -> TurnCall:
-    value = request.headers.get("Last-Event-ID") or "0"
-    if not INDEX_PATTERN.fullmatch(value):
-        raise InvalidRequestError(f"Last-Event-ID={reprlib.repr(value)} is not a token count")
-    return replace(call, is_resumable=True, starting_after=int(value))
-
-
-async def _send_stream(
-    request: web.Request, call: TurnCall, run_turn: Callable[[TextSink], Awaitable[CompleteEvent]]
-) -> web.StreamResponse:
-    stream = EventStream(request, _create_token_encoder(call))
-    try:
-        final_event = encode_event(b"complete", await run_turn(stream.write_text))
-    except Exception as error:
-        if not stream.is_started:
-            raise
-        final_event = encode_event(b"error", to_error_event(to_service_error(error)))
-    return await stream.finish(final_event)
-
-
-def _create_token_encoder(call: TurnCall) -> Callable[[str, int], bytes]:
-    event_id = call.starting_after
-
-    def encode_without_id(text: str, token_count: int) -> bytes:
-        return _TOKEN_TEMPLATE % (_encode_json(text), token_count)
-
-    def encode_with_id(text: str, token_count: int) -> bytes:
-        nonlocal event_id
-        event_id += token_count
-        return _TOKEN_WITH_ID_TEMPLATE % (event_id, _encode_json(text), token_count)
-
-    return encode_with_id if call.is_resumable else encode_without_id
