@@ -254,6 +254,8 @@ class TurnTrace(Struct, frozen=True):
     commit_ms: float
     total_ms: float
     failed_homes: tuple[str, ...] = ()
+    node: str = ""
+    """The name of the node that was the home."""
 
 
 class CompleteEvent(Struct, frozen=True, eq=False):
