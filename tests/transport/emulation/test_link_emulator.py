@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from stickymoe.transport.emulation.link_emulator import SIBLING_DELAY_NS, schedule_frame
+from stickymoe.transport.emulation.link_emulator import schedule_frame
 from stickymoe.transport.emulation.site_link import create_link_state
 from stickymoe.transport.emulation.timer import PreciseTimer
 from stickymoe.transport.rpc.clock import ClockOffset
@@ -55,25 +55,43 @@ def test_delayed_frame_holds_back_only_its_own_connection():
     assert schedule_frame(link, 0, 0, 0) == 2 * MS
 
 
-def test_threads_share_the_bandwidth():
-    link = create_link(rtt_ms=0, bandwidth_mbps=100)
+@pytest.mark.parametrize("node_count", [1, 2, 4])
+def test_threads_and_nodes_share_the_bandwidth(node_count):
+    """Only a burst's first 4 ms get more than the node's share: 1 ms per sibling."""
+    link = create_link(node_count=node_count, rtt_ms=0, bandwidth_mbps=100)
     with ThreadPoolExecutor(4) as executor:
         deliveries = sorted(executor.map(lambda _: schedule_frame(link, 0, 1250, 0), range(5000)))
-    assert deliveries == [100_000 * (1 + index) for index in range(5000)]
-
-
-def test_a_long_burst_gets_only_the_nodes_share():
-    link = create_link(node_count=4, rtt_ms=0, bandwidth_mbps=100)
-    deliveries = [schedule_frame(link, 0, 1250, 0) for _ in range(20_000)]
-    assert deliveries[0] == 100_000
-    assert deliveries[-1] - deliveries[9999] == pytest.approx(10_000 * 100_000 * 4, rel=0.01)
-    assert deliveries[-1] > 20_000 * 100_000 * 4 - 8 * SIBLING_DELAY_NS
+    assert deliveries[40:] == [100_000 * count * node_count for count in range(41, 5001)]
+    assert deliveries[:40] == [
+        100_000 * max(count, count * node_count - 10 * (node_count - 1)) for count in range(1, 41)
+    ]
 
 
 @pytest.mark.parametrize("node_count", [2, 4])
-@pytest.mark.parametrize(("utilization", "max_ratio"), [(0.3, 1.1), (0.6, 1.2), (0.8, 2)])
-def test_delays_match_those_of_one_shared_queue(node_count, utilization, max_ratio):
-    """Near saturation they are longer, since imaginary frames follow the node's own."""
+@pytest.mark.parametrize("frame_bytes", [1000, 50_000, 1_000_000])
+@pytest.mark.parametrize("ns_per_sent_byte", [0, 8])
+def test_simultaneous_bursts_stay_within_the_bandwidth(node_count, frame_bytes, ns_per_sent_byte):
+    """Each node sends 1 MB to a link of 8 ns per byte, at once or at the link's rate."""
+    links = [create_link(node_count=node_count, rtt_ms=0) for _ in range(node_count)]
+    deliveries = np.sort([
+        schedule_frame(link, offset * ns_per_sent_byte, frame_bytes, 0)
+        for link in links
+        for offset in range(0, 1_000_000, frame_bytes)
+    ])  # fmt: skip
+    expected = 8 * frame_bytes * np.arange(1, len(deliveries) + 1)
+    assert (expected - deliveries).max() <= (node_count - 1) * MS
+    assert deliveries[-1] >= expected[-1]
+
+
+@pytest.mark.parametrize("node_count", [2, 4])
+@pytest.mark.parametrize(
+    ("utilization", "max_mean_ratio", "max_p99_ratio"),
+    [(0.3, 1.2, 1.6), (0.6, 1.5, 2.6), (0.8, 2.3, 3.5)],
+)
+def test_delays_are_no_shorter_than_in_one_shared_queue(
+    node_count, utilization, max_mean_ratio, max_p99_ratio
+):
+    """They are longer on a busy link, where a node's random bursts exceed its share."""
     rng, frame_count = np.random.default_rng(1), 60_000
     sizes = rng.lognormal(np.log(15_000), 0.8, frame_count).astype(int)
     times_ns = np.cumsum(rng.exponential(8 * sizes.mean() / utilization, frame_count)).astype(int)
@@ -83,8 +101,8 @@ def test_delays_match_those_of_one_shared_queue(node_count, utilization, max_rat
     frames = list(zip(senders.tolist(), times_ns.tolist(), sizes.tolist(), strict=True))
     expected = [schedule_frame(shared_link, now, size, 0) - now for _, now, size in frames]
     delays = [schedule_frame(links[sender], now, size, 0) - now for sender, now, size in frames]
-    for summarize in np.mean, lambda values: np.percentile(values, 99):
-        assert 0.95 < summarize(delays) / summarize(expected) < max_ratio
+    assert 1 <= np.mean(delays) / np.mean(expected) < max_mean_ratio
+    assert 1 <= np.percentile(delays, 99) / np.percentile(expected, 99) < max_p99_ratio
 
 
 async def test_timer_fires_in_order_and_never_early():

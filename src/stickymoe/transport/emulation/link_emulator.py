@@ -15,6 +15,10 @@ from stickymoe.native.struct import Struct
 PACKET_BYTES = 1500
 SIBLING_DELAY_NS = 50_000_000
 """The mean time from a frame to the imaginary frames that it causes. Far above a queue's wait."""
+BURST_CREDIT_NS = 1_000_000
+"""A frame may leave this much earlier, per sibling, than this node's share of the link allows."""
+MAX_CREDITED_BACKLOG_NS = 4_000_000
+"""A frame behind a longer serialization time of this node's own frames has no such credit."""
 
 
 class LinkState(Struct):
@@ -22,7 +26,8 @@ class LinkState(Struct):
 
     The local site's `sender_count` nodes share one queue, but cannot see each other's frames. So
     each node fills its own copy of the queue with imaginary frames, as if every sibling sent as
-    much as it does, at independent times (journal/link-emulator.md).
+    much as it does, at independent times. Siblings may instead send at the same times, so a burst
+    is also limited to the node's equal share of the bandwidth (journal/link-emulator.md).
     """
 
     is_emulated: bool
@@ -33,6 +38,9 @@ class LinkState(Struct):
     sender_count: int
     loss_probability: float
     busy_until_ns: int
+    """The time up to which this node's frames occupy its share."""
+    queue_end_ns: int
+    """The time up to which they and the imaginary frames occupy the whole link."""
     sibling_time_ns: int
     """The time up to which imaginary frames have been queued."""
     sibling_work_ns: float
@@ -63,7 +71,7 @@ def _queue_sibling_frames(link: LinkState, end_ns: int) -> None:
         time_ns -= int(mean_interval_ns * np.log(1 - _draw_uniform(link)))
         if time_ns >= end_ns:
             break
-        link.busy_until_ns = max(link.busy_until_ns, time_ns) + int(frame_ns)
+        link.queue_end_ns = max(link.queue_end_ns, time_ns) + int(frame_ns)
         link.sibling_work_ns -= frame_ns
     link.sibling_time_ns = max(link.sibling_time_ns, end_ns)
 
@@ -75,6 +83,15 @@ def _add_sibling_work(link: LinkState, serialization_ns: int) -> None:
         link.sibling_work_ns += work_ns
         weight = work_ns / link.sibling_work_ns
         link.sibling_frame_ns += weight * (serialization_ns - link.sibling_frame_ns)
+
+
+@inline_kernel
+def _reserve_share(link: LinkState, now_ns: int, serialization_ns: int) -> int:
+    """Return the earliest time at which this node's share lets the frame leave."""
+    link.busy_until_ns = max(now_ns, link.busy_until_ns) + serialization_ns * link.sender_count
+    if link.busy_until_ns - now_ns > MAX_CREDITED_BACKLOG_NS * link.sender_count:
+        return link.busy_until_ns
+    return link.busy_until_ns - BURST_CREDIT_NS * (link.sender_count - 1)
 
 
 @kernel
@@ -89,13 +106,12 @@ def schedule_frame(link: LinkState, now_ns: int, byte_count: int, previous_deliv
     serialization_ns = int(np.ceil(byte_count * link.ns_per_byte))
     packet_count = (byte_count + PACKET_BYTES - 1) // PACKET_BYTES
     acquire_lock(link.lock)
-    # A long backlog also admits later imaginary frames, so that no burst gets the whole link.
-    _queue_sibling_frames(link, max(now_ns, link.busy_until_ns - SIBLING_DELAY_NS))
-    start_ns = max(now_ns, link.busy_until_ns)
-    link.busy_until_ns = start_ns + serialization_ns
+    _queue_sibling_frames(link, now_ns)
+    link.queue_end_ns = max(now_ns, link.queue_end_ns) + serialization_ns
     _add_sibling_work(link, serialization_ns)
+    departure_ns = max(link.queue_end_ns, _reserve_share(link, now_ns, serialization_ns))
     delay_ns = (link.rtt_ns + 1) // 2 + int(_draw_uniform(link) * link.jitter_ns)
     if _draw_uniform(link) >= (1.0 - link.loss_probability) ** packet_count:
         delay_ns += 2 * link.rtt_ns
     release_lock(link.lock)
-    return max(start_ns + serialization_ns + delay_ns, previous_delivery_ns)
+    return max(departure_ns + delay_ns, previous_delivery_ns)
