@@ -1,4 +1,4 @@
-"""Closed-loop streams on bare connections, so that one process can read 20,000 events a second."""
+"""Open-loop turns on bare connections, so that one process can read 20,000 events a second."""
 
 import asyncio
 import json
@@ -6,11 +6,15 @@ import random
 import re
 import ssl
 import time
-from collections import Counter
+from collections import Counter, defaultdict
+from dataclasses import dataclass
 
+from stickymoe.config.node_config import NodeConfig
 from stickymoe.slo import compute_slowest_tenth_gap
 
-CONTEXT_TOKENS, MESSAGE_TOKENS = 5200, 200
+CONTEXT_TOKENS, MESSAGE_TOKENS = 1500, 200
+TURNS_PER_DIALOGUE = 12
+TOKEN_GAP_S = 0.09
 
 _TOKEN_COUNT_PATTERN = re.compile(rb'"token_count":(\d+)')
 
@@ -25,7 +29,7 @@ class TurnConnection(asyncio.Protocol):
     async def put_turn(self, dialogue_id, index, message_tokens, reply_tokens):
         """Return whether the turn was saved."""
         message = "".join(random.choices("abcdefgh ", k=message_tokens))
-        body = json.dumps({"message": message, "max_tokens": reply_tokens})
+        body = json.dumps({"message": message, "max_tokens": reply_tokens, "ignore_eos": True})
         self._times_s, self._is_saved, start_s = [], False, time.monotonic()
         self._ended = asyncio.Event()
         self.transport.write(
@@ -74,21 +78,65 @@ async def open_connection(config, results):
     return connection
 
 
-async def create_dialogue(home, dialogue_id):
-    connection = await open_connection(home, Results())
-    while not await connection.put_turn(dialogue_id, 0, CONTEXT_TOKENS, 1):
-        await asyncio.sleep(1)
-    connection.transport.close()
+@dataclass
+class Dialogue:
+    name: str
+    entry: NodeConfig
+    index: int = 0
 
 
-async def run_stream(entry, dialogue_id, ramp_s, reply_tokens, results):
-    """The first reply has a random length, so that turns end at evenly spread times."""
-    delay_s = random.uniform(0, ramp_s)
-    await asyncio.sleep(delay_s)
-    connection = await open_connection(entry, results)
-    index, token_count = 1, random.randint(2, reply_tokens) + int(10 * (ramp_s - delay_s))
-    while True:
-        if await connection.put_turn(dialogue_id, index, MESSAGE_TOKENS, token_count):
-            index, token_count = index + 1, reply_tokens
-        else:
+class Population:
+    """Dialogues with Poisson arrivals of turns. `draw_nodes` returns an entry node and a home."""
+
+    def __init__(self, turns_per_s, reply_tokens, draw_nodes, dialogue_ids):
+        self.results = Results()
+        self._turns_per_s, self._reply_tokens = turns_per_s, reply_tokens
+        self._draw_nodes, self._dialogue_ids = draw_nodes, dialogue_ids
+        self._idle_dialogues = []
+        self._idle_connections = defaultdict(list)
+
+    async def add_dialogue(self, message_tokens=CONTEXT_TOKENS, reply_tokens=1):
+        """Its first turn enters at its home, which the `nearest` policy then selects."""
+        entry, home = self._draw_nodes()
+        dialogue = Dialogue(next(self._dialogue_ids), entry)
+        while not await self._send_turn(home, dialogue, message_tokens, reply_tokens):
             await asyncio.sleep(1)
+        self._idle_dialogues.append(dialogue)
+
+    async def send_turns(self, ramp_s):
+        """The streams of a steady state start within `ramp_s`, with the rest of their replies."""
+        async with asyncio.TaskGroup() as tasks:
+            stream_count = self._turns_per_s * self._reply_tokens * TOKEN_GAP_S
+            for _ in range(round(stream_count)):
+                delay_s = random.uniform(0, ramp_s)
+                token_count = random.randint(1, self._reply_tokens) - round(delay_s / TOKEN_GAP_S)
+                if token_count > 1:
+                    tasks.create_task(self._continue_dialogue(token_count, delay_s))
+            due_s = time.monotonic()
+            while True:
+                due_s += random.expovariate(self._turns_per_s)
+                await asyncio.sleep(due_s - time.monotonic())
+                if random.randrange(TURNS_PER_DIALOGUE):
+                    tasks.create_task(self._continue_dialogue(self._reply_tokens))
+                else:
+                    tasks.create_task(self.add_dialogue(MESSAGE_TOKENS, self._reply_tokens))
+
+    async def _continue_dialogue(self, reply_tokens, delay_s=0):
+        await asyncio.sleep(delay_s)
+        if not self._idle_dialogues:
+            return await self.add_dialogue(MESSAGE_TOKENS, reply_tokens)
+        dialogue = self._idle_dialogues.pop(random.randrange(len(self._idle_dialogues)))
+        if await self._send_turn(dialogue.entry, dialogue, MESSAGE_TOKENS, reply_tokens):
+            self._idle_dialogues.append(dialogue)
+
+    async def _send_turn(self, entry, dialogue, *token_counts):
+        connections = self._idle_connections[entry.name]
+        while connections and connections[-1].transport.is_closing():
+            connections.pop()
+        connection = (
+            connections.pop() if connections else await open_connection(entry, self.results)
+        )
+        is_saved = await connection.put_turn(dialogue.name, dialogue.index, *token_counts)
+        dialogue.index += is_saved
+        connections.append(connection)
+        return is_saved
