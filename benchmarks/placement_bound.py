@@ -1,6 +1,6 @@
 """Lower bounds on the round trips of batches that call every expert, against the planner's.
 
-    python -m benchmarks.placement_bound        # needs scipy
+    python -m benchmarks.placement_bound [SCENARIO]       # needs scipy
 
 In each layer a home waits for the least radius within which all experts are held. A *pattern*
 gives every home a radius. It is feasible if each expert has a set of holders that intersects every
@@ -9,6 +9,7 @@ number of experts of each holder set.
 """
 
 import itertools
+import sys
 
 import numpy as np
 from scipy.optimize import LinearConstraint, milp
@@ -71,7 +72,7 @@ def format_floors(floors_ms):
 
 
 def main():
-    topology = load_scenario("two-metros")
+    topology = load_scenario(sys.argv[1] if sys.argv[1:] else "dunmere")
     for group in partition_sites(topology, MODEL_CONFIG):
         homes = [site for site in group if site.kind == "edge"]
         rtts_ms = np.array(

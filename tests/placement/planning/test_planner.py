@@ -233,3 +233,35 @@ def test_the_nearest_link_is_not_loaded_beyond_its_capacity():
     shares = np.array([compute_shares(placement, POPULARITY, row) for row in problem.delays_s])
     rates = (1 - (1 - shares) ** 2).sum(1) * problem.row_rates[:, None]
     assert (rates * problem.request_row_s + rates.T * problem.response_row_s).max() < 0.85
+
+
+def follow_traffic(network, current, move_count=THOROUGH_MOVE_COUNT, popularity=POPULARITY):
+    problem = network.create_problem(popularity, has_backup=True)
+    target = replan_placement(problem, "latency", current, move_count)
+    return run_transition(problem, current, target)
+
+
+def count_sent_rows(network, placement):
+    forecasts = (compute_forecast(network, placement, POPULARITY, home) for home in range(5))
+    return np.mean([forecast.sent_rows_per_token for forecast in forecasts])
+
+
+# The least mean round trips per pass are from `python -m benchmarks.placement_bound`.
+@pytest.mark.parametrize(
+    ("metro", "min_wait_ms"), list(enumerate([79.2, 86.4, 67.2, 84.0, 88.8, 81.6, 86.4, 76.8]))
+)
+def test_a_metro_reaches_its_best_layout_with_traffic_and_after_an_outage(metro, min_wait_ms):
+    topology, sites = load_scenario("dunmere"), list(range(5 * metro, 5 * metro + 5))
+    network = create_network(topology, sites)
+    prior_problem = network.create_problem(create_prior_popularity(MODEL_CONFIG), has_backup=True)
+    initial = plan_placement(prior_problem, "latency")
+    settled = follow_traffic(network, initial)[-1]
+    repaired = follow_traffic(create_network(topology, sites[1:]), settled[1:], move_count=0)[-1]
+    steps = follow_traffic(network, np.concatenate([initial[:1], repaired]))
+    assert len(steps) <= 12
+    rtts_ms = np.floor(1000 * network.rtts_s)[:, :, None, None]
+    for placement in settled, steps[-1]:
+        assert np.where(placement, rtts_ms, np.inf).min(1).max(2).sum(1).mean() < 1.04 * min_wait_ms
+        assert count_sent_rows(network, placement) < 0.93 * count_sent_rows(network, initial)
+    shifted_popularity = 0.8 * POPULARITY + 0.2 * create_skewed_popularity(seed=1)
+    assert len(follow_traffic(network, settled, QUICK_MOVE_COUNT, shifted_popularity)) == 1

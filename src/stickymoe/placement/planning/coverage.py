@@ -4,6 +4,7 @@ from collections import deque
 
 import numpy as np
 
+from stickymoe.config.policies import PlacementPolicy
 from stickymoe.placement.planning.problem import (
     BoolArray,
     FloatArray,
@@ -12,6 +13,22 @@ from stickymoe.placement.planning.problem import (
     PlacementProblem,
     release_gil,
 )
+
+
+def construct_placement(
+    problem: PlacementProblem, policy: PlacementPolicy, current: Placement
+) -> Placement:
+    """Return a placement with the most experts that fit, which keeps what it can of `current`."""
+    chunk_size = problem.shape[2] if policy == "latency" else 1
+    placement = cover_experts(problem, current, chunk_size)
+    if policy == "latency":
+        placement = complete_layers(problem, placement, current)
+    placement = add_replicas(problem, placement, current, ~problem.is_central)
+    lacks_copies = problem.needs_second_copy and placement.sum(0).min() < 2
+    # Otherwise central spare slots stay empty: the search fills them better.
+    if policy == "eplb" or lacks_copies or current.any():
+        placement = add_replicas(problem, placement, current, problem.is_central)
+    return placement
 
 
 def cover_experts(problem: PlacementProblem, current: Placement, chunk_size: int) -> Placement:

@@ -20,14 +20,16 @@ from stickymoe.placement.planning.problem import COHORT_ROW_COUNT, PREFILL_ROW_C
 SHARE_SCALE = 2**30
 
 _DECODE_WEIGHT, _LOADED_DECODE_WEIGHT, _PREFILL_WEIGHT = 0.15, 0.6, 0.25
-# The cost of each site that a cohort calls in a layer: a frame's CPU time and exposure to jitter.
-_FRAME_COST_S = 0.0003
+# The cost of each site that a cohort calls in a layer: a frame's CPU time and exposure to stalls.
+_FRAME_COST_S = 0.0007
+# Each sent row adds to the transfer time of a frame. A loaded 8-core home sends this many at once.
+_FRAME_ROW_COUNT = 128
 # A link is an M/D/1 queue of bursts with this many rows, continued linearly above this utilization.
 _BURST_ROW_COUNT = 512
 _MAX_LINK_UTILIZATION = 0.9
 # Fractions of the latency cost: per unit of load variance, and per expert loaded or not replicated.
-_IMBALANCE_PENALTY = 0.1
-_LOAD_PENALTY = 4e-5
+_IMBALANCE_PENALTY = 0.2
+_LOAD_PENALTY = 1e-5
 _SINGLE_COPY_PENALTY = 0.05
 
 
@@ -186,7 +188,7 @@ def _compute_queue_s(
 
 @inline_kernel
 def _compute_link_cost(objective: Objective, home: int) -> float:
-    """Return the cost of a pass's frames: their CPU time, and their waits in both directions."""
+    """Return the cost of a pass's frames: their stalls, transfer times and waits in queues."""
     offset, cost_s = home * objective.site_count, 0.0
     for site in range(objective.site_count):
         frames = objective.total_sent_frames[offset + objective.ranks[offset + site]]
@@ -200,6 +202,8 @@ def _compute_link_cost(objective: Objective, home: int) -> float:
             queue_s = _compute_queue_s(own_rate, request_s, peer_rate, response_s)
             queue_s += _compute_queue_s(peer_rate, request_s, own_rate, response_s)
             cost_s += frames / SHARE_SCALE * (_FRAME_COST_S + queue_s)
+            rows = objective.total_sent_rows[offset + objective.ranks[offset + site]] / SHARE_SCALE
+            cost_s += rows * _FRAME_ROW_COUNT * (request_s + response_s)
     return cost_s
 
 

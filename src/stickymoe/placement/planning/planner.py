@@ -7,16 +7,15 @@ from stickymoe.config.topology import Topology
 from stickymoe.model.config import ModelConfig
 from stickymoe.placement.planning.coverage import (
     add_replicas,
-    complete_layers,
-    cover_experts,
+    construct_placement,
     replace_replicas,
 )
 from stickymoe.placement.planning.groups import Group
+from stickymoe.placement.planning.layout import plan_layout
 from stickymoe.placement.planning.network import Network
 from stickymoe.placement.planning.problem import BoolArray, FloatArray, Placement, PlacementProblem
 from stickymoe.placement.planning.search import optimize_placement
 
-_INITIAL_MOVE_COUNT = 300_000
 THOROUGH_MOVE_COUNT = 150_000
 QUICK_MOVE_COUNT = 20_000
 # Hysteresis: the fraction of the cost that a new placement must save.
@@ -53,10 +52,10 @@ def prepare_planner() -> None:
 def plan_placement(problem: PlacementProblem, policy: PlacementPolicy) -> Placement:
     """Return a placement for empty sites. Equal arguments give equal results on every node."""
     empty = np.zeros(problem.shape, bool)
-    placement = _construct_placement(problem, policy, empty)
     if policy != "latency":
-        return placement
-    placement, _ = optimize_placement(problem, placement, ~empty, _INITIAL_MOVE_COUNT)
+        return construct_placement(problem, policy, empty)
+    layout = plan_layout(problem)
+    placement, _ = optimize_placement(problem, layout, layout, QUICK_MOVE_COUNT)
     return add_replicas(problem, placement, empty, np.ones_like(problem.is_central))
 
 
@@ -77,7 +76,7 @@ def replan_placement(
         return current
     _, current_cost = optimize_placement(problem, current, current, 0)
     max_cost = current_cost * (1 - _MIN_IMPROVEMENT)
-    target = _construct_placement(problem, policy, current)
+    target = construct_placement(problem, policy, current)
     _, cost = optimize_placement(problem, target, current, 0)
     restores_central_copies = _covers_more(target[problem.is_central], current[problem.is_central])
     if _covers_more(target, current) or (restores_central_copies and cost < max_cost):
@@ -88,7 +87,10 @@ def replan_placement(
         # Each central slot holds an only copy, so no step toward another placement is possible.
         return _update_distant_sites(problem, current)
     if policy == "latency":
-        initial = target if cost < current_cost else current
+        initial = min(
+            (current, target, plan_layout(problem)),
+            key=lambda placement: optimize_placement(problem, placement, current, 0)[1],
+        )
         target, cost = optimize_placement(problem, initial, current, move_count, seed)
         target = add_replicas(problem, target, current, np.ones_like(problem.is_central))
         is_better = cost < max_cost
@@ -120,18 +122,3 @@ def _reduces_remote_calls(
 
 def _covers_more(target: Placement, current: Placement) -> bool:
     return bool(target.any(0).sum() > current.any(0).sum())
-
-
-def _construct_placement(
-    problem: PlacementProblem, policy: PlacementPolicy, current: Placement
-) -> Placement:
-    chunk_size = problem.shape[2] if policy == "latency" else 1
-    placement = cover_experts(problem, current, chunk_size)
-    if policy == "latency":
-        placement = complete_layers(problem, placement, current)
-    placement = add_replicas(problem, placement, current, ~problem.is_central)
-    lacks_copies = problem.needs_second_copy and placement.sum(0).min() < 2
-    # Otherwise central spare slots stay empty: the search fills them better.
-    if policy == "eplb" or lacks_copies or current.any():
-        placement = add_replicas(problem, placement, current, problem.is_central)
-    return placement

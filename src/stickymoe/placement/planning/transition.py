@@ -69,7 +69,8 @@ class _Step:
             if free_slots <= 0 or free_layer_slots[layer] <= 0:
                 victim_layer = layer
                 if free_layer_slots[layer] > 0 and not victims[layer] and any(victims):
-                    victim_layer = victims.index(max(victims, key=len))
+                    # A layer's replicas shorten a cohort's wait only while all of them remain.
+                    victim_layer = victims.index(min(filter(None, victims), key=len))
                 if not victims[victim_layer]:
                     continue
                 held[victim_layer, victims[victim_layer].pop()] = False
