@@ -254,6 +254,7 @@ def test_a_metro_reaches_its_best_layout_with_traffic_and_after_an_outage(metro,
     topology, sites = load_scenario("dunmere"), list(range(5 * metro, 5 * metro + 5))
     network = create_network(topology, sites)
     prior_problem = network.create_problem(create_prior_popularity(MODEL_CONFIG), has_backup=True)
+    assert prior_problem.is_central.all()
     initial = plan_placement(prior_problem, "latency")
     settled = follow_traffic(network, initial)[-1]
     repaired = follow_traffic(create_network(topology, sites[1:]), settled[1:], move_count=0)[-1]

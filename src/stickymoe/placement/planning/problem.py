@@ -55,13 +55,19 @@ class PlacementProblem:
     def is_central(self) -> BoolArray:
         """Which sites may hold an only copy. Others only add replicas.
 
-        They have a neighbor within about the median delay, or are no farther from such sites than
-        those are from each other. If the main zone holds the model, that neighbor must be one of
-        its sites.
+        They have a neighbor within about the median delay. If those cannot hold the model and the
+        main zone can, its sites count too. So does a site that is no farther from the central ones
+        than they are from each other. If the main zone holds the model, only sites near it count.
         """
         median_s = np.median(np.sort(self.delays_s)[:, len(self.slot_limits) // 2])
         is_main = self.is_in_main_zone
         is_central = self._get_nearest_delays_s() <= (median_s * _CENTRAL_DELAY_RATIO or np.inf)
+        if (
+            self._count_whole_layers(is_central)
+            < self.shape[1]
+            == self._count_whole_layers(is_main)
+        ):
+            is_central |= is_main
         is_central |= (
             self.delays_s[is_central].max(0) <= self.delays_s[is_central][:, is_central].max()
         )
