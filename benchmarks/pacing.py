@@ -162,6 +162,7 @@ def main():
         (0.17, 0.005, 0.004),
         (0.2, 0.006, 0.006),
         (0.24, 0.008, 0.006),
+        (0.3, 0.008, 0.006),
     ):
         for name, pace_reply in {"home": pace_at_home, "entry": pace_at_entry}.items():
             results = judge_replies(pace_reply, Conditions(*values), options.replies)

@@ -77,7 +77,25 @@ Mean / p99 delay in ms at 1 Gbit/s, for 200,000 Poisson arrivals of log-normal s
 
 I expected it within 35% everywhere. Near saturation its tail is nearly twice as long, probably because the imaginary frames follow the node's own bursts.
 
+## Simultaneous bursts
+
+Imaginary frames arrive late, so siblings whose bursts began together each saw a free link: two nodes exceeded its bandwidth by 100% for 1 MB each. Parallel prefill
+and the end of a shared stall cause such bursts. **A node cannot tell a lone burst from a simultaneous one,** so any local rule that bounds the second slows the first.
+
+A frame now also waits for its node's equal share, less a credit per sibling. Mean / p99 in ms, for four nodes and the traffic above, in a Numba copy of the rule:
+
+| Utilization | One shared queue | Credit of 0.25 ms | 0.5 ms | **1 ms** | 1 ms, but none behind an own frame |
+| --- | --- | --- | --- | --- | --- |
+| 0.3 | 0.23 / 1.1 | 0.48 / 3.8 | 0.34 / 3.1 | 0.26 / 1.6 | 0.41 / 3.9 |
+| 0.6 | 0.40 / 2.0 | 1.08 / 7.1 | 0.81 / 6.4 | 0.56 / 4.8 | 1.57 / 10.3 |
+| 0.8 | 0.81 / 3.8 | 2.68 / 14.4 | 2.26 / 13.6 | 1.71 / 12.1 | 4.46 / 20.4 |
+
+The last column alone passes the test of fixed shares literally, and is as far from the contract's link as they were. The product has the credit of 1 ms, and drops it
+behind 4 ms of own frames, so that bursts of 0.5 MB or more at 1 Gbit/s get exactly the bandwidth. It gives 0.26 / 1.7, 0.58 / 4.9 and 1.78 / 12.4 with four nodes, and
+0.25 / 1.4, 0.49 / 3.0 and 1.20 / 6.5 with two. Fixed shares were themselves lenient to a single large frame, which left at the full rate.
+
+Not built: siblings that tell each other of their frames. The real path between machines is slower than the queue's wait.
+
 ## Limits
 
-Over more than about 0.1 s a node gets only its share, so a lone sender gets less than on a real link. A quiet node does not see a busy sibling's frames.
-Nodes that all start a burst at the same moment each see a free link for that time, and together exceed its bandwidth.
+A lone sender's long burst gets less than on a real link. A quiet node does not see a busy sibling's frames. Simultaneous bursts under 4 ms arrive up to 1 ms early per sibling.

@@ -78,16 +78,26 @@ No run had a violation. The CPU time per token did not fall measurably: these sm
 
 **The cost.** The median gap was 63-125 ms, and is now 112; a fast reply has several tokens per event. Text in mid-reply is about 12 tokens behind the model.
 
-## An empty buffer and the on-time deadline
+## The on-time deadline, and stalled entry nodes
 
-The deadline bounds the next release only while the buffer holds a token. One that arrives just after it ran empty still waits 125 ms,
-and can be late by that. [patches/pacer-deadline.patch](patches/pacer-deadline.patch) always applies the deadline. With
-`python -m benchmarks.pacing --replies 1500`, before and after:
+The deadline once bounded the next release only while the buffer held a token, so one that arrived at an empty buffer could be made 25 ms late. Always applying it raised
+slow gaps from 2.7% to 3.4% at passes of 170 ms. **The cause was at the home:** it drained its model of the buffer at 115 ms, while an on-time reply drains at 100, so it
+drafted too little for replies whose buffer was in fact empty.
 
-| Pass, ms | Slow gaps | On time |
-| --- | --- | --- |
-| 150 | 1.1%, 1.3% | 53%, 64% |
-| 170 | 3.3%, 3.9% | 29%, 38% |
-| 200 | 14.2%, 15.1% | 8%, 13% |
+A Numba copy of the model had the present draft sizes, and the fitted stalls of `cpu_steal.py` at the entry node and the client. Cells are percent with slow gaps / on time,
+of 6,000 replies; the last column weights seven conditions like a run on 43 sites:
 
-Applying it only from the fourth or seventh token on gained and cost less. It is not adopted, since it costs good turns.
+| Rule | 170 ms, 6% steal | 170 ms, 20% | 170 ms, 40% | 210 ms, 6% | 280 ms, 6% | Weighted |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.6 / 48 | 3.0 / 18 | 94 / 0 | 2.8 / 13 | 18 / 0 | 5.5 / 37 |
+| The deadline always applies, 10 ms earlier | 1.2 / 63 | 3.4 / 34 | 94 / 1 | 3.7 / 22 | 18 / 1 | 6.1 / 49 |
+| Instead up to 50 ms earlier, by the buffer; 100 ms gaps from 8 tokens | 1.2 / 64 | 3.2 / 47 | 93 / 4 | 3.6 / 22 | 19 / 1 | 6.0 / 52 |
+| + the home drains at 110 ms | 0.9 / 68 | 2.4 / 52 | 92 / 5 | 3.9 / 25 | 17 / 1 | 5.6 / 56 |
+| 10 ms earlier, 100 ms gaps, and the home at 104 ms | 0.7 / 73 | 1.9 / 40 | 93 / 2 | 3.1 / 31 | 17 / 2 | 5.4 / 58 |
+
+The product has the third rule, and 105 ms. **The cost** is about 4% more draft rows, 0.7 more urgent passes per turn, and 8% more writes to clients. It was not run on a cluster.
+
+- **No pace helps an entry node that loses 40% of its time.** Even gaps of 62-100 ms left 85% slow. Only sending its clients to another node does.
+- Wrong guess: that the home's batches caused the empty buffers. Reserves of four and six tokens changed nothing.
+- Giving up the deadline once a reply's gaps near the limit, a gap of 137 ms, and holding 16 tokens each gained nothing.
+- Holding the first token until 200 ms gained 0.4 points, and until 230 ms 0.7. It is still not built: it delays the user to improve a figure.

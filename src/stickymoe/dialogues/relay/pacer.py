@@ -15,10 +15,13 @@ from stickymoe.ticks import MAX_BUFFERED_TOKENS, TICK_NS, get_tick_phase_ns
 SLOT_NS = TICK_NS // 5
 """Releases are rounded to slots, so that one wakeup serves many streams."""
 
-_NORMAL_GAP_SLOTS, _SLOW_GAP_SLOTS, _MIN_GAP_SLOTS = 9, 10, 5
-_LOW_BUFFER_TOKENS = 4
+_GAP_SLOTS = (10, 10, 10, 10, 10, 9, 9, 9, 8)
+"""By the count of tokens that remain buffered. The last value applies to any higher count."""
+_MIN_GAP_SLOTS = 5
 _CLIENT_DELAY_NS = 20_000_000
 """Allowed for the client's round trip, which counts toward each token's on-time deadline."""
+_MAX_DEADLINE_MARGIN_SLOTS = 4
+"""Against a late timer, a token leaves one slot early for each token that is buffered behind it."""
 _ON_TIME_INTERVAL_SLOTS = round(ON_TIME_TOKEN_INTERVAL_S * 1e9 / SLOT_NS)
 
 
@@ -42,8 +45,7 @@ class ReleaseSchedule:
         excess_count = buffered_count - MAX_BUFFERED_TOKENS
         release_count = 1 + excess_count // 2 if excess_count > 0 else 1
         remaining_count = buffered_count - release_count
-        is_low = remaining_count <= _LOW_BUFFER_TOKENS
-        self.next_slot = slot + (_SLOW_GAP_SLOTS if is_low else _NORMAL_GAP_SLOTS)
+        self.next_slot = slot + _GAP_SLOTS[min(remaining_count, len(_GAP_SLOTS) - 1)]
         if self._deadline_slot is not None:
             self._keep_on_time(slot, release_count, remaining_count)
         return release_count
@@ -55,8 +57,10 @@ class ReleaseSchedule:
             self._deadline_slot = None
             return
         self._deadline_slot += release_count * _ON_TIME_INTERVAL_SLOTS
-        if remaining_count:
-            self.next_slot = min(self.next_slot, max(self._deadline_slot, slot + _MIN_GAP_SLOTS))
+        due_slot = self._deadline_slot - min(
+            max(remaining_count - 1, 0), _MAX_DEADLINE_MARGIN_SLOTS
+        )
+        self.next_slot = min(self.next_slot, max(due_slot, slot + _MIN_GAP_SLOTS))
 
 
 class SlotTimer:
