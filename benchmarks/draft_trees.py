@@ -47,7 +47,7 @@ class SpeculativeBackend(FastBackend):
         for start in range(cached_count, len(context), MAX_BATCH_ROWS):
             self._run_chunk(np.array(context[start : start + MAX_BATCH_ROWS]), start)
         draft, table = (
-            self._pool.acquire_draft(0, cache_key, sampling.max_tokens),
+            self._pool.acquire_draft(0, cache_key, np.array(context), sampling.max_tokens),
             self._drafter.table,
         )
         decoder, rows, states = self._decoder, self._tree_rows, get_pointer(self._tree_states)
@@ -60,6 +60,7 @@ class SpeculativeBackend(FastBackend):
             learn_from_rows(table, decoder, self._workspace, draft, rows, len(tokens) + 1, states)
             draft_from_table(table, decoder, draft, last_row, max_length - 2, self._threshold)
         self.counts.update(tokens=sampling.max_tokens)
+        self._pool.release_draft(0, sampling.max_tokens)
 
     def _compute_row(self, row_index, token_id, position, sampling):
         self._run_chunk(np.array([token_id]), position)

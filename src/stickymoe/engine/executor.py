@@ -186,7 +186,9 @@ class Executor:
             length=prompt_length,
             released_length=prompt_length,
             release_ns=0,
-            draft=self.drafts.acquire_draft(index, request.cache_key, sampling.max_tokens),
+            draft=self.drafts.acquire_draft(
+                index, request.cache_key, context_ids, sampling.max_tokens
+            ),
             kv_lengths=sequence.kv_lengths,
             **schedule._asdict(),
         )
@@ -258,6 +260,7 @@ class Executor:
                 sequence.used_peers = sequence.state.used_peers
                 del self._running[index]
                 self._sampler_thread.tasks.pop(index, None)
+                self.drafts.release_draft(index, length - sequence.prompt_length)
                 self._free_indices.append(index)
                 sequence.status.set_result(status)
             if len(token_ids):

@@ -6,6 +6,8 @@ import numba
 import numpy as np
 
 from stickymoe.engine.integrity.crash_record import delete_kernels_after_crash
+from stickymoe.engine.speculation.context_regression import add_outer_product, sum_weighted_rows
+from stickymoe.engine.speculation.logit_table import LogitTable, Residuals, extract_residuals
 from stickymoe.engine.step_loop.control import (
     abort_sequence,
     add_sequence,
@@ -48,6 +50,7 @@ def prepare_engine(model: Model) -> PackedModel:
     delete_kernels_after_crash()
     integers = get_pointer(np.zeros(1, np.int64))
     data = get_pointer(np.zeros(1, np.uint8))
+    floats, factors = get_pointer(np.zeros(1, np.float32)), get_pointer(np.zeros(1))
     entry_points: dict[Any, tuple[object, ...]] = {
         run_worker: (Scheduler(), Worker()),
         add_sequence: (Scheduler(), Sequence()),
@@ -60,7 +63,10 @@ def prepare_engine(model: Model) -> PackedModel:
         collect_updates: (Scheduler(), integers),
         collect_sampler_sequences: (Scheduler(), integers),
         return_sampled_sequence: (Scheduler(), Sequence(), True),
-        select_token: (Decoder(), Row(), get_pointer(np.zeros(1, np.float32))),
+        select_token: (Decoder(), Row(), floats),
+        sum_weighted_rows: (floats, 0, factors, floats),
+        add_outer_product: (floats, 0, factors, floats),
+        extract_residuals: (LogitTable(), Residuals(), 0.0, floats),
         attach_channel: (Exchange(), Channel()),
         detach_channel: (Exchange(), Channel()),
         register_reader: (Poller(), 0, 0),

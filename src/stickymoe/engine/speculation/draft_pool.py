@@ -3,7 +3,13 @@
 from collections import defaultdict
 
 import numpy as np
+from numpy.typing import NDArray
 
+from stickymoe.engine.speculation.context_regression import (
+    ContextRegression,
+    Features,
+    compute_features,
+)
 from stickymoe.engine.speculation.drafting import MAX_DRAFT_TOKENS, Draft, Drafter, DraftToken
 from stickymoe.engine.speculation.logit_table import Residuals, create_residuals, get_residual_bytes
 from stickymoe.kernels.structs import Decoder
@@ -18,16 +24,30 @@ class DraftPool:
         self._table_size, self._decoder = drafter.table.size, decoder
         self._residuals = LruCache[Residuals](core_count * RESIDUAL_BYTES_PER_CORE)
         self._drafts: defaultdict[int, Draft] = defaultdict(self._create_draft)
+        self._regression = ContextRegression(drafter.table)
+        self._features: dict[int, Features] = {}
 
-    def acquire_draft(self, sequence_index: int, cache_key: str, max_tokens: int) -> Draft:
-        """Return an empty draft, which is valid until the next call with `sequence_index`."""
+    def acquire_draft(
+        self, sequence_index: int, cache_key: str, context_ids: NDArray[np.int32], max_tokens: int
+    ) -> Draft:
+        """Return an empty draft, which is valid until `release_draft`."""
         draft = self._drafts[sequence_index]
         draft.token_count = 0
         if size := self._table_size:
             draft.residuals = residuals = self._residuals.get(cache_key) or create_residuals(size)
+            residuals.context_logits = draft.context_logits
             if max_tokens:  # A prefill segment for another home must not evict a dialogue.
                 self._residuals.put(cache_key, residuals, get_residual_bytes(size))
+                features = self._features[sequence_index] = compute_features(context_ids)
+                self._regression.predict_residuals(features, residuals)
         return draft
+
+    def release_draft(self, sequence_index: int, token_count: int) -> None:
+        """Learn from the `token_count` tokens of a sequence that has left the workers."""
+        features = self._features.pop(sequence_index, None)
+        if features is not None and token_count > 1:
+            residuals = self._drafts[sequence_index].residuals
+            self._regression.learn_residuals(features, residuals, token_count)
 
     def drop_residuals(self, cache_key: str) -> None:
         self._residuals.discard(cache_key)
@@ -42,6 +62,7 @@ class DraftPool:
         return Draft(
             tokens=allocate_array(DraftToken, MAX_DRAFT_TOKENS),
             scores=np.empty(self._table_size, np.float32),
+            context_logits=np.zeros((self._table_size, self._table_size), np.float32),
             # Prompt lookup never branches, so its KV is in the right slots.
             kv_records=np.empty(shape if self._table_size else 0, np.uint8),
         )

@@ -60,6 +60,8 @@ class Draft(Struct):
     token_count: int
     accepted_count: int
     residuals: Residuals
+    context_logits: Pointer[np.float32]
+    """The memory of `residuals.context_logits`."""
     computed_rows: Pointer[Row]
     """The last pass's rows. A rejected one predicts a later row of its token and position."""
     computed_row_count: int

@@ -1,10 +1,10 @@
 """Predicts a row's logits from its input token (journal/draft-prediction.md).
 
-The prediction is a sum of three terms, all learned online: the node's mean logits after that token,
-the dialogue's mean residual over all tokens, and its residual after that token. The last is a
-Kalman filter whose state drifts as the context grows. Logits are restricted to the candidates: the
-tokens whose `logit_bias` is finite. A prediction never changes a reply, so workers update the
-node's means without a lock.
+The prediction is a sum of four terms, all learned online: the node's mean logits after that token,
+the `context_regression`, the dialogue's mean residual over all tokens, and its residual after that
+token. The last is a Kalman filter whose state drifts as the context grows. Logits are restricted to
+the candidates: the tokens whose `logit_bias` is finite. A prediction never changes a reply, so
+workers update the node's means without a lock.
 """
 
 import math
@@ -20,9 +20,12 @@ from stickymoe.native.compiler import inline_kernel, kernel
 from stickymoe.native.pointer import Pointer
 from stickymoe.native.struct import Struct, allocate_array
 
-_MAX_TABLE_VOCAB_SIZE = 1024
+_MAX_TABLE_VOCAB_SIZE = 320
 _MAX_MEAN_SAMPLES = 1024
-_PRIOR_DIALOGUE_SAMPLES, _MAX_DIALOGUE_SAMPLES = 6, 200
+_PRIOR_DIALOGUE_SAMPLES, _MAX_DIALOGUE_SAMPLES = 12, 200
+_PRIOR_NOISE_VARIANCE = 1.7
+_RESIDUAL_VARIANCE = 0.6
+"""The prior variance of a token's residual, in `noise_variance`s."""
 _DRIFT_POSITIONS = 2000.0
 """The distance at which the correlation of a token's residuals falls to 1 / e."""
 _RESIDUAL_STEP = 2.0**-8
@@ -53,12 +56,14 @@ class TokenFilter(Struct):
 class Residuals(Struct):
     """How one dialogue's logits differ from `mean_logits`."""
 
+    context_logits: Pointer[np.float32]
+    """By [token, candidate]. Valid only during a reply, whose draft owns the memory."""
     common_logits: Pointer[np.float32]
     token_logits: Pointer[np.int16]
     filters: Pointer[TokenFilter]
     sample_count: int
     noise_variance: float
-    """The variance of a logit around its exact residual; also the prior variance of the latter."""
+    """The variance of a logit around its exact residual."""
 
 
 def create_logit_table(decoder: Decoder) -> LogitTable:
@@ -87,7 +92,7 @@ def create_residuals(table_size: int) -> Residuals:
         token_logits=np.zeros((table_size, table_size), np.int16),
         filters=allocate_array(TokenFilter, table_size),
         sample_count=_PRIOR_DIALOGUE_SAMPLES,
-        noise_variance=1.0,
+        noise_variance=_PRIOR_NOISE_VARIANCE,
     )
 
 
@@ -99,7 +104,7 @@ def get_residual_bytes(table_size: int) -> int:
 def _advance_filter(token_filter: TokenFilter, position: int) -> tuple[float, float]:
     """Return the decay of the estimate until `position`, and its error in `noise_variance`s."""
     decay = math.exp(-abs(position - int(token_filter.position)) / _DRIFT_POSITIONS)
-    return decay, 1 - float(token_filter.explained_variance) * decay * decay
+    return decay, _RESIDUAL_VARIANCE * (1 - float(token_filter.explained_variance) * decay * decay)
 
 
 @inline_kernel
@@ -116,6 +121,7 @@ def predict_logits(
     offset = index * table.size
     for start in range(0, table.size, LANES):
         values = load_vector(table.mean_logits + (offset + start), LANES)
+        values += load_vector(residuals.context_logits + (offset + start), LANES)
         values += load_vector(residuals.common_logits + start, LANES)
         values += _load_residuals(residuals.token_logits + (offset + start), decay)
         store_vector(logits + start, values)
@@ -132,15 +138,17 @@ def record_logits(
         return  # Rows that differ only in their ancestors are not independent samples.
     decay, variance = _advance_filter(token_filter, position)
     token_gain = variance / (1 + variance)
-    token_filter.position, token_filter.explained_variance = position, 1 - token_gain
+    token_filter.position, token_filter.explained_variance = position, 1 - token_gain / _RESIDUAL_VARIANCE
     table.sample_counts[index] = min(table.sample_counts[index] + 1, _MAX_MEAN_SAMPLES)
     residuals.sample_count = min(residuals.sample_count + 1, _MAX_DIALOGUE_SAMPLES)
     mean_gain, common_gain = 1 / table.sample_counts[index], 1 / residuals.sample_count
     mean_logits = table.mean_logits + index * table.size
     token_logits = residuals.token_logits + index * table.size
+    context_logits = residuals.context_logits + index * table.size
     square_sums = fill_tile(np.int64(0), 1, LANES)
     for start in range(0, table.size, LANES):
-        actual, means = load_vector(logits + start, LANES), load_vector(mean_logits + start, LANES)
+        actual = load_vector(logits + start, LANES) - load_vector(context_logits + start, LANES)
+        means = load_vector(mean_logits + start, LANES)
         means += (actual - means) * mean_gain
         common = load_vector(residuals.common_logits + start, LANES)
         specific = _load_residuals(token_logits + start, decay)
@@ -155,3 +163,18 @@ def record_logits(
     residuals.noise_variance += common_gain * (
         noise_variance / table.size - residuals.noise_variance
     )
+
+
+@kernel
+def extract_residuals(
+    table: LogitTable, residuals: Residuals, fraction: float, totals: Pointer[np.float32]
+) -> None:
+    """Write the filters' estimates to `totals` by [token, candidate], and reduce by `fraction`."""
+    common_logits, token_logits = residuals.common_logits, residuals.token_logits
+    for offset in range(0, table.size * table.size, table.size):
+        for index in range(table.size):
+            steps = token_logits[offset + index]
+            totals[offset + index] = common_logits[index] + steps * _RESIDUAL_STEP
+            token_logits[offset + index] = np.int16(steps * (1 - fraction))
+    for index in range(table.size):
+        common_logits[index] *= 1 - fraction
