@@ -13,6 +13,7 @@ from stickymoe.bench.load.topics import Topic, compute_zipf_weights
 from stickymoe.engine.speculation.draft_pool import DraftPool
 from stickymoe.engine.speculation.drafting import (
     MAX_DRAFT_TOKENS,
+    choose_thresholds,
     create_drafter,
     draft_from_table,
     learn_from_rows,
@@ -24,7 +25,6 @@ from stickymoe.model.sampling import SamplingParams
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
 
-WARMUP_DIALOGUES = 2
 PROBABILITY_BINS = (0.05, 0.1, 0.2, 0.3, 0.5, 0.7, 0.9)
 
 
@@ -33,7 +33,8 @@ class SpeculativeBackend(FastBackend):
 
     def __init__(self, model, threshold):
         super().__init__(model)
-        self._threshold, self._drafter = threshold, create_drafter(self._decoder)
+        self._drafter = create_drafter(self._decoder)
+        self._drafter.min_probability = threshold
         self._pool = DraftPool(self._drafter, self._decoder, 1)
         self._tree_rows = allocate_array(Row, MAX_DRAFT_TOKENS + 1)
         self._tree_states = np.zeros((MAX_DRAFT_TOKENS + 1, self.config.hidden_size), np.float32)
@@ -50,6 +51,7 @@ class SpeculativeBackend(FastBackend):
             self._pool.acquire_draft(0, cache_key, np.array(context), sampling.max_tokens),
             self._drafter.table,
         )
+        choose_thresholds(self._drafter, draft, 0, np.inf)
         decoder, rows, states = self._decoder, self._tree_rows, get_pointer(self._tree_states)
         max_length = len(context) + sampling.max_tokens
         while len(context) < max_length:
@@ -58,7 +60,7 @@ class SpeculativeBackend(FastBackend):
             self.counts.update(passes=1, drafts=len(tokens))
             draft.token_count = 0
             learn_from_rows(table, decoder, self._workspace, draft, rows, len(tokens) + 1, states)
-            draft_from_table(table, decoder, draft, last_row, max_length - 2, self._threshold)
+            draft_from_table(table, decoder, draft, last_row, max_length - 2)
         self.counts.update(tokens=sampling.max_tokens)
         self._pool.release_draft(0, sampling.max_tokens)
 
@@ -91,12 +93,12 @@ def draw_length(rng, mean, sigma, maximum):
 
 
 def run_dialogue(backend, tokenizer, index, options):
-    """Run five turns of the standard workload after a history of up to 6,000 tokens."""
+    """Run `options.turns` turns of the standard workload after a history of up to 6,000 tokens."""
     rng = np.random.default_rng([options.seed, index])
     topic = Topic(options.seed, int(rng.choice(16, p=compute_zipf_weights(16, 1))))
     context = tokenizer.encode_text(topic.generate_text(rng.integers(6000), rng)).tolist()
     cached_count = 0
-    for _ in range(5):
+    for _ in range(options.turns):
         message = topic.generate_text(draw_length(rng, 200, 1.7, 8000), rng)
         context += tokenizer.encode_prompt(message, None, False).tolist()
         reply_length, seed = draw_length(rng, 350, 0.8, 2000), int(rng.integers(2**32))
@@ -118,14 +120,16 @@ def main():
     parser.add_argument("--model", default="synthetic-small")
     parser.add_argument("--thresholds", nargs="+", type=float, default=[0.6, 0.4, 0.25, 0.13, 0.05])
     parser.add_argument("--dialogues", type=int, default=10)
+    parser.add_argument("--warmup-dialogues", type=int, default=2, help="not counted")
+    parser.add_argument("--turns", type=int, default=5)
     parser.add_argument("--temperature", type=float, default=1.0)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     model = load_model(options.model)
     for threshold in options.thresholds:
         backend = SpeculativeBackend(model, threshold)
-        for index in range(WARMUP_DIALOGUES + options.dialogues):
-            if index == WARMUP_DIALOGUES:
+        for index in range(options.warmup_dialogues + options.dialogues):
+            if index == options.warmup_dialogues:
                 backend.counts, backend.outcomes = Counter(), []
             run_dialogue(backend, model.tokenizer, index, options)
         counts = backend.counts

@@ -1,6 +1,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from stickymoe.engine.load_control.batching_policy import BatchingParameters
@@ -8,7 +9,12 @@ from stickymoe.engine.load_control.speculation_policy import (
     SpeculationParameters,
     choose_speculation,
 )
-from stickymoe.engine.speculation.drafting import Drafter, choose_threshold
+from stickymoe.engine.speculation.drafting import (
+    MAX_DRAFT_TOKENS,
+    Draft,
+    Drafter,
+    choose_thresholds,
+)
 from stickymoe.model.synthetic import SYNTHETIC_MODELS
 from tests.support.configs import create_topology
 from tests.support.engines import (
@@ -175,17 +181,28 @@ def test_long_passes_do_not_raise_the_threshold_if_paced_or_always(fields):
 
 def test_refill_drafts_end_with_the_headroom():
     options = [choose_parameters(decode_utilization=0.8, headroom=value) for value in (1, 0.5, 0)]
-    refills = [option.min_refill_probability for option in options]
-    assert refills[0] < refills[1] < refills[2] == pytest.approx(options[2].min_probability)
+    assert options[0].refill_value > options[1].refill_value > options[2].refill_value == 0
     assert choose_parameters(headroom=0) == options[2]  # A full link counts like full workers.
 
 
-def test_threshold_falls_with_the_required_tokens_as_far_as_the_cost_of_a_row_allows():
-    drafter = Drafter(min_probability=0.35, min_refill_probability=0.05)
-    thresholds = [choose_threshold(drafter, 5800, count) for count in (0.0, 1.5, 2.5, 3.0, 9.0)]
-    assert 0.35 == thresholds[0] == thresholds[1] > thresholds[2] > thresholds[3] > thresholds[4]
-    assert choose_threshold(drafter, 100, 9.0) < thresholds[4] == pytest.approx(0.05)
-    assert thresholds[4] < choose_threshold(drafter, 30_000, 9.0) < 0.35
+def get_thresholds(position, spare_count):
+    thresholds = np.zeros(MAX_DRAFT_TOKENS + 1)
+    drafter = Drafter(min_probability=0.25, refill_value=16.0)
+    choose_thresholds(drafter, Draft(thresholds=thresholds), position, spare_count)
+    return thresholds
+
+
+def test_thresholds_are_lowest_for_the_tokens_that_a_low_buffer_needs_first():
+    thresholds = get_thresholds(5800, 0.0)
+    assert thresholds[0] == pytest.approx(0.05)
+    assert (np.diff(thresholds) > 0).all()
+    assert get_thresholds(5800, 3.0)[0] == pytest.approx(thresholds[3])
+    assert get_thresholds(5800, -2.0)[:4] == pytest.approx([0.05, 0.05, 0.05, thresholds[1]])
+    assert get_thresholds(5800, np.inf) == pytest.approx(0.25)
+
+
+def test_a_low_buffer_lowers_the_thresholds_of_a_long_context_less():
+    assert get_thresholds(100, 0.0)[0] < 0.05 < get_thresholds(30_000, 0.0)[0] < 0.25
 
 
 def test_a_row_of_a_large_model_must_repay_only_its_share_of_the_cohorts_pass():

@@ -8,7 +8,7 @@ from stickymoe.engine.step_loop.pacing import (
     BATCH_INTERVAL_NS,
     choose_buffer_ns,
     collect_updates,
-    count_required_tokens,
+    count_spare_tokens,
     is_pass_urgent,
     mark_updated,
 )
@@ -106,31 +106,30 @@ def test_only_a_busy_or_slow_home_is_paced(running_count, pass_s, was_paced, exp
     assert (choose_buffer_ns(running_count, pass_s, was_paced) > 0) == expected
 
 
-def count_tokens_for_pass(pass_tokens, held_count, buffer_ns=BUFFER_NS):
+def count_tokens_after_pass(pass_tokens, held_count, buffer_ns=BUFFER_NS):
     scheduler = create_scheduler(buffer_ns)
     scheduler.drafter = Drafter(pass_ns=pass_tokens * MEAN_RELEASE_GAP_NS)
     sequence = Sequence(released_length=99, underflow_ns=(held_count - 1) * MEAN_RELEASE_GAP_NS)
-    return count_required_tokens(scheduler, sequence, 100)
+    return count_spare_tokens(scheduler, sequence, 100)
 
 
 @pytest.mark.parametrize("pass_tokens", [1, 2, 3])
-def test_a_pass_replaces_the_tokens_that_leave_during_it_and_refills_a_low_buffer(pass_tokens):
-    assert count_tokens_for_pass(pass_tokens, 9 + pass_tokens) == pytest.approx(pass_tokens)
-    assert count_tokens_for_pass(pass_tokens, 1) > pass_tokens + 1
+def test_spare_tokens_exclude_those_that_leave_during_the_pass(pass_tokens):
+    assert count_tokens_after_pass(pass_tokens, 2) == pytest.approx(2 - pass_tokens)
 
 
-def test_a_reply_without_a_buffer_requires_no_draft():
-    assert count_tokens_for_pass(3, 1, buffer_ns=0) == 0
+def test_a_reply_without_a_buffer_needs_no_refill():
+    assert count_tokens_after_pass(3, 1, buffer_ns=0) == np.inf
 
 
 @pytest.mark.parametrize(
     ("length", "held_count", "cohort_count", "waiting_count", "expected"),
     [
-        (5, 3, 0, 0, True),
+        (5, 2, 0, 0, True),
         (5, 4, 0, 0, False),
-        (7, 3, 4, 8, True),
-        (8, 3, 4, 8, False),
-        (100, 3, 3, 7, True),
+        (7, 2, 4, 8, True),
+        (8, 2, 4, 8, False),
+        (100, 2, 3, 7, True),
         (100, 4, 0, 0, False),
         (100, 0, 4, 0, False),
         (100, 0, 0, 8, False),

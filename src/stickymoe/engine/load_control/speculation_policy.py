@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from stickymoe.config.policies import SpeculationPolicy
 from stickymoe.engine.load_control.costs import estimate_draft_row_s
 from stickymoe.engine.load_control.load_monitor import LoadMonitor
@@ -17,7 +19,7 @@ _CONGESTED_DELAY_S = 0.08
 _IDLE_PROBABILITY = 0.09
 _BREAK_EVEN_PROBABILITY = 0.35
 """A less probable draft row in a large cohort costs more CPU time than it saves."""
-_MIN_REFILL_RATIO = 0.5
+_IDLE_REFILL_VALUE, _BUSY_REFILL_VALUE = 36.0, 8.0
 _MOSTLY_LOCAL_PROBABILITY = 0.5
 _SATURATED_WAIT_FRACTION = 0.7
 
@@ -28,7 +30,7 @@ class SpeculationParameters(NamedTuple):
     is_enabled: bool
     min_probability: float = 1.0
     min_probability_per_position: float = 0.0
-    min_refill_probability: float = 1.0
+    refill_value: float = 0.0
     pass_ns: int = 0
 
 
@@ -58,7 +60,9 @@ def choose_speculation(
         _BUSY_UTILIZATION - _IDLE_UTILIZATION
     )
     load = max(load, 1 - headroom)
-    refill_probability = _interpolate_probability(load) * _MIN_REFILL_RATIO**headroom
+    refill_value = headroom * float(
+        np.interp(load, (0, 1), (_IDLE_REFILL_VALUE, _BUSY_REFILL_VALUE))
+    )
     if forecast is not None and is_paced:
         load = max(load, (monitor.expert_wait_s - forecast.cohort_token_gap_s) / _CONGESTED_DELAY_S)
     if policy == "auto" and not is_paced:
@@ -66,15 +70,15 @@ def choose_speculation(
     probability = _interpolate_probability(load)
     row_s, position_s = estimate_draft_row_s(config)
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
-        probability = refill_probability = _IDLE_PROBABILITY
+        probability, refill_value = _IDLE_PROBABILITY, 0.0
         row_s, position_s = _estimate_cohort_rows_s(config, monitor)
     elif forecast is not None and _do_rows_add_waits(monitor, forecast):
-        probability = refill_probability = _MOSTLY_LOCAL_PROBABILITY
+        probability, refill_value = _MOSTLY_LOCAL_PROBABILITY, 0.0
     return SpeculationParameters(
         is_enabled=True,
         min_probability=probability + row_s / monitor.pass_s,
         min_probability_per_position=position_s / monitor.pass_s,
-        min_refill_probability=refill_probability + row_s / monitor.pass_s,
+        refill_value=refill_value,
         pass_ns=pass_ns,
     )
 

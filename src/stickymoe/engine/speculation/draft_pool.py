@@ -61,6 +61,7 @@ class DraftPool:
         shape = (MAX_DRAFT_TOKENS, self._decoder.num_layers, self._decoder.kv_row_bytes)
         return Draft(
             tokens=allocate_array(DraftToken, MAX_DRAFT_TOKENS),
+            thresholds=np.ones(MAX_DRAFT_TOKENS + 1),
             scores=np.empty(self._table_size, np.float32),
             context_logits=np.zeros((self._table_size, self._table_size), np.float32),
             # Prompt lookup never branches, so its KV is in the right slots.

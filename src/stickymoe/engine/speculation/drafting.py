@@ -38,8 +38,8 @@ _SCORE_SCALE = 2.2
 _MIN_VARIANCE = 1e-6
 _REJECTED_ROW_VARIANCE = 0.4
 """The error of logits that were computed with wrong ancestors, in `noise_variance`s."""
-_TOKENS_PER_NAT = 0.82
-"""A tree with the threshold p has about this times ln(1 / p) accepted tokens, and 0.63 / p rows."""
+_REFILL_DECAY_TOKENS = 2.2
+"""Each so many spare tokens in the jitter buffer divide the refill value of the next by e."""
 _ROW_COST_POSITIONS = 3000
 """A row's cost besides attention, as the context length whose attention costs the same."""
 _MEAN_POSITION = 5800
@@ -58,6 +58,8 @@ class Draft(Struct):
     tokens: Pointer[DraftToken]
     """A tree in preorder: a token's parent is the nearest earlier one with a lower position."""
     token_count: int
+    thresholds: Pointer[np.float64]
+    """By depth, from 0: the probability above which a token gets a row."""
     accepted_count: int
     residuals: Residuals
     context_logits: Pointer[np.float32]
@@ -78,8 +80,8 @@ class Drafter(Struct):
     is_enabled: bool
     min_probability: float
     min_probability_per_position: float
-    min_refill_probability: float
-    """Replaces `min_probability` at `_MEAN_POSITION` if a reply needs more tokens per pass."""
+    refill_value: float
+    """What a token that keeps a jitter buffer from underflow adds to 1 / `min_probability`."""
     pass_ns: int
 
 
@@ -88,17 +90,18 @@ def create_drafter(decoder: Decoder) -> Drafter:
 
 
 @kernel
-def choose_threshold(drafter: Drafter, position: int, required_token_count: float) -> float:
-    """Return the probability that earns a row, in a pass that should yield `required_token_count`.
+def choose_thresholds(drafter: Drafter, draft: Draft, position: int, spare_count: float) -> None:
+    """Write `draft.thresholds` for a jitter buffer with `spare_count` tokens left after the pass.
 
-    The more a row at `position` costs, the less the threshold may fall (journal/draft-sizes.md).
+    A row's probability times its token's value must exceed its cost. A token is worth more the
+    fewer precede it in the buffer, so a low buffer gets a wide tree (journal/draft-sizes.md).
     """
     row_cost = (position + _ROW_COST_POSITIONS) / (_MEAN_POSITION + _ROW_COST_POSITIONS)
-    probability = math.exp((1 - required_token_count) / _TOKENS_PER_NAT)
-    probability = max(probability, drafter.min_refill_probability * math.sqrt(row_cost))
-    return (
-        min(probability, drafter.min_probability) + position * drafter.min_probability_per_position
-    )
+    refill_value = drafter.refill_value / math.sqrt(row_cost)
+    for depth in range(MAX_DRAFT_TOKENS + 1):
+        urgency = math.exp(-max(spare_count + depth, 0.0) / _REFILL_DECAY_TOKENS)
+        probability = 1 / (1 / drafter.min_probability + refill_value * urgency)
+        draft.thresholds[depth] = probability + position * drafter.min_probability_per_position
 
 
 @kernel
@@ -169,17 +172,17 @@ def draft_from_table(
     draft: Draft,
     row: Row,
     max_position: int,
-    min_probability: float,
 ) -> None:
     """Append to the empty `draft` the probable continuations of the token that `row` sampled.
 
-    `draft.computed_rows` must be current. The stack of the depth-first search grows downward
-    from the end of `draft.tokens`.
+    `draft.computed_rows` and `draft.thresholds` must be current. The stack of the depth-first
+    search grows downward from the end of `draft.tokens`.
     """
     masses, stack_top = cast_pointer(draft.scores, np.int32), MAX_DRAFT_TOKENS
     token_id, position, probability = row.sampled_token_id, row.position + 1, 1.0
     while True:
-        if position < max_position:
+        min_probability = draft.thresholds[position - row.position - 1]
+        if position < max_position and probability > min_probability:
             scale = probability / _score_successors(table, decoder, draft, row, token_id, position)
             for index in range(table.size):
                 if scale * masses[index] > min_probability and stack_top > draft.token_count:

@@ -138,7 +138,10 @@ def record_logits(
         return  # Rows that differ only in their ancestors are not independent samples.
     decay, variance = _advance_filter(token_filter, position)
     token_gain = variance / (1 + variance)
-    token_filter.position, token_filter.explained_variance = position, 1 - token_gain / _RESIDUAL_VARIANCE
+    token_filter.position, token_filter.explained_variance = (
+        position,
+        1 - token_gain / _RESIDUAL_VARIANCE,
+    )
     table.sample_counts[index] = min(table.sample_counts[index] + 1, _MAX_MEAN_SAMPLES)
     residuals.sample_count = min(residuals.sample_count + 1, _MAX_DIALOGUE_SAMPLES)
     mean_gain, common_gain = 1 / table.sample_counts[index], 1 / residuals.sample_count

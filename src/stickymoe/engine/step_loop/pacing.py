@@ -20,9 +20,7 @@ BATCH_INTERVAL_NS = 4 * TICK_NS
 BATCH_RESERVE_NS, TICK_RESERVE_NS = 2 * MEAN_RELEASE_GAP_NS, MEAN_RELEASE_GAP_NS // 2
 """Tokens wait for a batch, or else a tick, only if the jitter buffer outlasts it by this much."""
 _BUFFER_NS = MAX_BUFFERED_TOKENS * MEAN_RELEASE_GAP_NS
-_URGENT_SPARE_TOKENS, _TARGET_SPARE_TOKENS = 1.2, 9
-_REFILL_FRACTION = 0.2
-"""The part of a buffer's shortfall that one pass should make up (journal/draft-sizes.md)."""
+_URGENT_SPARE_TOKENS = 1.0
 # An urgent pass sends nearly a cohort's frames, and under overload every buffer is low. So only the
 # first tokens of a reply get one without a limit (journal/batching.md).
 _STARTING_TOKEN_COUNT = 8
@@ -49,26 +47,22 @@ def _count_held_tokens(scheduler: Scheduler, sequence: Sequence, length: int) ->
 
 
 @kernel
-def _count_spare_tokens(scheduler: Scheduler, sequence: Sequence, length: int) -> float:
-    """Estimate how many of those the buffer will still hold after a pass. It may be negative."""
+def count_spare_tokens(scheduler: Scheduler, sequence: Sequence, length: int) -> float:
+    """Estimate how many of those the buffer will still hold after a pass. It may be negative.
+
+    A reply that is not paced has no buffer to refill, so its count is infinite.
+    """
+    if scheduler.buffer_ns == 0:
+        return np.inf
     drained_count = scheduler.drafter.pass_ns / MEAN_RELEASE_GAP_NS
     return _count_held_tokens(scheduler, sequence, length) - drained_count
 
 
 @kernel
-def count_required_tokens(scheduler: Scheduler, sequence: Sequence, length: int) -> float:
-    """Return the tokens that the pass after `length` should yield, to keep the reply's pace."""
-    if scheduler.buffer_ns == 0:
-        return 0.0
-    shortfall = _TARGET_SPARE_TOKENS - _count_spare_tokens(scheduler, sequence, length)
-    return scheduler.drafter.pass_ns / MEAN_RELEASE_GAP_NS + _REFILL_FRACTION * shortfall
-
-
-@kernel
 def is_pass_urgent(scheduler: Scheduler, sequence: Sequence, length: int) -> bool:
     """Whether a reply, at `length`, gets a pass ahead of the cohorts to fill its buffer."""
-    is_paced = scheduler.buffer_ns > 0 and scheduler.max_cohort_count > 1
-    if not is_paced or _count_spare_tokens(scheduler, sequence, length) >= _URGENT_SPARE_TOKENS:
+    is_low = count_spare_tokens(scheduler, sequence, length) < _URGENT_SPARE_TOKENS
+    if not is_low or scheduler.max_cohort_count <= 1:
         return False
     return length - sequence.prompt_length < _STARTING_TOKEN_COUNT or (
         scheduler.urgent_cohort_count < scheduler.max_urgent_cohort_count

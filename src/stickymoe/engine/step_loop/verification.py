@@ -7,21 +7,18 @@ Rejected rows leave KV only beyond the sequence's length.
 """
 
 from stickymoe.engine.speculation.drafting import (
-    choose_threshold,
+    choose_thresholds,
     draft_from_table,
     learn_from_rows,
 )
 from stickymoe.engine.speculation.prompt_lookup import draft_from_prompt
-from stickymoe.engine.step_loop.pacing import count_required_tokens
+from stickymoe.engine.step_loop.pacing import count_spare_tokens
 from stickymoe.engine.step_loop.state import Batch, Scheduler, Sequence, Worker
 from stickymoe.kernels.kv_blocks import get_kv_records, write_row_kv
 from stickymoe.kernels.structs import Row
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import copy_elements
 from stickymoe.native.pointer import Pointer
-
-_FIRST_PASS_TOKENS = 3.1
-"""A larger first draft would delay the first token by more than it saves in gaps."""
 
 
 @kernel
@@ -93,21 +90,15 @@ def _accept_rows(scheduler: Scheduler, batch: Batch, first_row: int, end_row: in
 
 
 @kernel
-def _choose_threshold(scheduler: Scheduler, sequence: Sequence, position: int) -> float:
-    """`position` is that of the row which sampled the sequence's last token."""
-    required_count = count_required_tokens(scheduler, sequence, position + 2)
-    return choose_threshold(scheduler.drafter, position, required_count)
-
-
-@kernel
 def _write_draft(scheduler: Scheduler, worker: Worker, sequence: Sequence, row: Row) -> None:
     decoder, drafter, draft = scheduler.decoder, scheduler.drafter, sequence.draft
-    threshold = _choose_threshold(scheduler, sequence, row.position)
+    spare_count = count_spare_tokens(scheduler, sequence, row.position + 2)
+    choose_thresholds(drafter, draft, row.position, spare_count)
     max_position = sequence.max_length - 2  # The row at this position samples the last token.
     if drafter.table.size:
-        draft_from_table(drafter.table, decoder, draft, row, max_position, threshold)
+        draft_from_table(drafter.table, decoder, draft, row, max_position)
     else:
-        token_ids, position = sequence.token_ids, row.position + 1
+        token_ids, position, threshold = sequence.token_ids, row.position + 1, draft.thresholds[0]
         draft_from_prompt(worker.workspace, draft, token_ids, position, max_position, threshold)
 
 
@@ -118,11 +109,9 @@ def write_first_draft(scheduler: Scheduler, sequence: Sequence) -> None:
     if drafter.is_enabled and drafter.table.size and not sequence.has_sampler:
         row = sequence.row_template[0]  # Each copy of it overwrites both fields.
         row.position, row.sampled_token_id = position - 1, sequence.token_ids[position]
-        threshold = choose_threshold(drafter, position, _FIRST_PASS_TOKENS)
+        choose_thresholds(drafter, draft, position, 0.0)
         draft.computed_row_count = 0
-        draft_from_table(
-            drafter.table, scheduler.decoder, draft, row, sequence.max_length - 2, threshold
-        )
+        draft_from_table(drafter.table, scheduler.decoder, draft, row, sequence.max_length - 2)
 
 
 @kernel
