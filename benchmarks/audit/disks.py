@@ -19,6 +19,7 @@ from stickymoe.turn_log.core.shard_map import ShardMap
 from stickymoe.turn_log.core.store import DamagedEntriesError
 from stickymoe.turn_log.data_directory import CORRUPT_FILE_NAME, LOG_FILE_NAME
 from stickymoe.turn_log.log_identity import LogIdentity
+from stickymoe.turn_log.service import REVOCATION_PREFIX
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
@@ -101,7 +102,8 @@ def _read_dialogue(store: SqliteStore, dialogue_key: str, disk: SiteDisk) -> Non
     except (CorruptLogError, DamagedEntriesError):
         disk.damaged_keys.add(dialogue_key)
         return
-    for index, entry in enumerate(entries):
+    turn_entries = (entry for entry in entries if not entry.payload.startswith(REVOCATION_PREFIX))
+    for index, entry in enumerate(turn_entries):
         if entry.payload:
             record = decode_record(entry.payload)
             disk.turns.add((dialogue_key, index, record.reply, record.state_digest))

@@ -158,6 +158,22 @@ async def test_secret_works_at_every_node_and_the_tenant_reaches_its_dialogues(c
     assert await list_ids(tenant, "ann") == []
 
 
+async def test_tenant_must_name_the_end_user_to_delete_a_chosen_id(cluster, secrets):
+    node, tenant = cluster.nodes[0], cluster.nodes[2].client
+    for key in secrets.ann, secrets.ben:
+        await node.put_turn("d", 0, key=key)
+    with pytest.raises(InvalidRequestError, match=r"id='d'.*\?user="):
+        await tenant.delete_dialogue("d")
+    await node.connect("bob").delete_dialogue("d")
+    assert (await node.send_json("DELETE", "/v1/dialogues/d?user=ann")).status == 204
+    assert await list_ids(tenant, "ann") == []
+
+    await node.put_turn("d", 0)
+    for _ in range(2):
+        await tenant.delete_dialogue("d")
+    assert len((await node.connect(secrets.ben).get_dialogue("d")).turns) == 1
+
+
 async def test_secret_follows_and_cancels_its_running_turn(cluster, secrets):
     node, other = cluster.nodes[:2]
     cluster.configure_engines(token_limit=3)

@@ -17,13 +17,14 @@ from stickymoe.cluster.backup_file import BackupReader, create_backup_file
 from stickymoe.config.cluster_file import load_cluster_file
 from stickymoe.dialogues.storage import backup_service
 from stickymoe.dialogues.storage.backup_schema import BackupHeader, SavedDialogue
-from stickymoe.errors import NotFoundError, UnavailableError, UsageError
-from stickymoe.schema import PageQuery, TurnRequest
+from stickymoe.errors import InvalidRequestError, NotFoundError, UnavailableError, UsageError
+from stickymoe.schema import ClientSecretRequest, PageQuery, TurnRequest
 from stickymoe.turn_log.core import key_pages, ranges
 from stickymoe.turn_log.core.messages import HeadPage
 from stickymoe.turn_log.core.records import PURGED_HEAD, Head
 from stickymoe.turn_log.core.shard_map import get_bucket
 from stickymoe.turn_log.service import DialogueLog
+from tests.api.openai.test_shared_keys import KEY, stop_request
 from tests.dialogues.erasure.test_retention import expire_turns_before
 from tests.support.cluster import TIMEOUT_S, run_cluster
 from tests.support.commands import assert_equal_to_reference, assert_usage_error, run_command
@@ -166,6 +167,24 @@ async def test_tombstones_end_users_and_idempotency_keys_are_restored(start_clus
     await save_backup(target, path)
     remaining_keys = {key for key, payloads in read_backup(path).items() if payloads}
     assert len(remaining_keys) == 2 and "bob/d0" in remaining_keys
+
+
+async def test_revocations_and_the_markers_of_chosen_ids_are_restored(start_cluster, path):
+    source = await start_cluster()
+    node = source.nodes[0]
+    secret = await node.client.create_client_secret(ClientSecretRequest("ann"))
+    await node.put_turn("d", 0, key=secret.value)
+    await node.client.delete_dialogue(await stop_request(source))
+    await save_backup(source, path)
+
+    target = await start_cluster()
+    await restore_backup(target, path)
+
+    with pytest.raises(InvalidRequestError, match="client secret"):
+        await target.nodes[0].client.delete_dialogue("d")
+    with pytest.raises(openai.NotFoundError):
+        await stop_request(target)
+    await TurnSender("chat", False).send(target.nodes[0], build_messages("hello"), headers=KEY)
 
 
 async def test_backup_is_complete_with_a_site_down_and_fails_with_two(

@@ -4,7 +4,6 @@ A secret creates each dialogue under a private id, which is the id that it sent 
 derived from its end user. So it can never occupy an id that another will use.
 """
 
-import re
 import reprlib
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -15,6 +14,7 @@ from stickymoe.dialogues.entry.service import DialogueService
 from stickymoe.dialogues.entry.turn_control import TurnControl
 from stickymoe.dialogues.keys import build_dialogue_key
 from stickymoe.dialogues.storage.key_aliases import is_alias
+from stickymoe.dialogues.storage.private_ids import build_private_prefix
 from stickymoe.dialogues.storage.records import collect_user_keys
 from stickymoe.dialogues.storage.request_ids import parse_public_id
 from stickymoe.dialogues.storage.user_index import build_user_keys
@@ -25,9 +25,6 @@ from stickymoe.errors import (
     TurnOutOfOrderError,
     UnauthorizedError,
 )
-
-_PREFIX_DIGITS = 24
-PRIVATE_ID_PATTERN = re.compile(rf"u[0-9a-f]{{{_PREFIX_DIGITS}}}-[A-Za-z0-9_-]{{1,128}}")
 
 
 def require_tenant_key(caller: Caller) -> None:
@@ -50,7 +47,7 @@ def get_user_key(caller: Caller) -> str:
 
 
 def get_private_prefix(caller: Caller) -> str:
-    return "" if caller.user is None else f"u{get_user_key(caller)[-_PREFIX_DIGITS:]}-"
+    return "" if caller.user is None else build_private_prefix(get_user_key(caller))
 
 
 def check_owner(caller: Caller, payloads: Sequence[bytes], user_keys: Iterable[str] = ()) -> None:

@@ -11,7 +11,6 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from stickymoe.api.access import (
-    PRIVATE_ID_PATTERN,
     DialogueAccess,
     check_owner,
     get_private_prefix,
@@ -39,6 +38,7 @@ from stickymoe.dialogues.keys import (
     build_dialogue_key,
 )
 from stickymoe.dialogues.messages import TurnCall, TurnOrigin
+from stickymoe.dialogues.storage.private_ids import PRIVATE_ID_PATTERN
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import count_content_bytes
 from stickymoe.dialogues.storage.request_ids import (

@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import AsyncIterator, Collection
+from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -57,6 +58,7 @@ from stickymoe.turn_log.tombstone_sweeper import TombstoneSweeper
 from stickymoe.turn_log.watch_server import WatchServer
 
 MAX_DIALOGUE_BYTES = 16 << 20
+REVOCATION_PREFIX = b"\xc1revoked:"
 OPERATION_TIMEOUT_S = 5.0
 HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
@@ -70,6 +72,10 @@ class HistoryToken(NamedTuple):
     length: int
     digest: bytes
     recovery_version: int
+
+
+def _is_revocation(entry: Entry) -> bool:
+    return entry.payload.startswith(REVOCATION_PREFIX)
 
 
 class DialogueLog:
@@ -91,7 +97,14 @@ class DialogueLog:
 
         The list only grows, until a deletion or a recovery empties it.
         """
-        return [entry.payload for entry in self._get_snapshot().entries]
+        entries = self._get_snapshot().entries
+        return [entry.payload for entry in entries[len(self.revoked_labels) :]]
+
+    @property
+    def revoked_labels(self) -> list[str]:
+        """Those of `revoke`. Their entries precede all payloads, and have no index."""
+        entries = takewhile(_is_revocation, self._get_snapshot().entries)
+        return [entry.payload.removeprefix(REVOCATION_PREFIX).decode() for entry in entries]
 
     @property
     def is_deleted(self) -> bool:
@@ -131,20 +144,25 @@ class DialogueLog:
         """
         return await self._update_view(self._proposer.take_over)
 
-    async def append(self, index: int, payload: bytes) -> bool:
+    async def append(self, index: int, payload: bytes, labels: Collection[str] = ()) -> bool:
         """Decide slot `index` (at most `len(payloads)`). Returns whether it holds `payload`.
 
+        If one of `labels` is revoked, it returns False and may leave the slot free.
         After an error or a cancellation, `payload` may still be decided later.
         """
-        if not payload:
-            raise ValueError("payload is empty, which is reserved for the tombstone")
+        if not payload or payload.startswith(REVOCATION_PREFIX):
+            raise ValueError("payload is empty, like a tombstone, or begins like a revocation")
         byte_count = len(payload) + sum(map(len, self.payloads[:index]))
         if byte_count > MAX_DIALOGUE_BYTES or index >= MAX_ENTRY_COUNT - 1:
             raise RequestTooLargeError(
                 f"a dialogue of {index + 1} turns and {byte_count} bytes exceeds the limit of "
                 f"{MAX_ENTRY_COUNT - 1} turns or {MAX_DIALOGUE_BYTES} bytes"
             )
-        return await self._decide_slot(index, payload)
+        return await self._decide_index(index, payload, labels)
+
+    async def revoke(self, label: str) -> None:
+        """Refuse every `append` with `label`, unless the log gets a payload first."""
+        await self._decide_index(0, REVOCATION_PREFIX + label.encode(), [label])
 
     async def delete(self) -> None:
         """Decide a tombstone and purge the payloads, also if the log is empty."""
@@ -152,8 +170,16 @@ class DialogueLog:
 
     async def delete_if_length(self, length: int) -> bool:
         """Delete the log unless slot `length` gets a payload first. Returns `is_deleted`."""
-        await self._decide_slot(length, TOMBSTONE)
+        await self._decide_index(length, TOMBSTONE, ())
         return self.is_deleted
+
+    async def _decide_index(self, index: int, payload: bytes, labels: Collection[str]) -> bool:
+        """A revocation that wins the slot moves index 0 to the next one."""
+        while set(revoked_labels := self.revoked_labels).isdisjoint(labels):
+            is_own = await self._decide_slot(len(revoked_labels) + index, payload)
+            if len(self.revoked_labels) <= len(revoked_labels):
+                return is_own
+        return False
 
     async def _decide_slot(self, index: int, payload: bytes) -> bool:
         entries = self._get_snapshot().entries
@@ -332,7 +358,7 @@ class TurnLog:
         while page := await self._worker.list_last_entries(after_id):
             after_id, page_s = page[-1][0], time.monotonic() - start_s
             for _, key, entries in page:
-                if entries and not key.startswith(SHARD_MAP_KEY):
+                if entries and not (key.startswith(SHARD_MAP_KEY) or _is_revocation(entries[-1])):
                     yield key, entries[-1].payload
             await asyncio.sleep(min(SCAN_PAGE_INTERVAL_S, page_s))
             start_s = time.monotonic()

@@ -27,7 +27,12 @@ async def test_key_replays_its_turn_until_that_is_deleted(cluster):
     await convert_claim(cluster.nodes[0], saved.dialogue_id)
     for node in cluster.nodes:
         assert await SENDER.send(node, HELLO, headers=KEY) == saved
-    for fields in ({"messages": build_messages("other")}, {"user": "ben"}, {"seed": 1}):
+    for fields in (
+        {"messages": build_messages("other")},
+        {"user": "ben"},
+        {"seed": 1},
+        {"max_tokens": None},
+    ):
         with pytest.raises(openai.ConflictError):
             await SENDER.send(node, headers=KEY, **{"messages": HELLO} | fields)
     await node.client.delete_dialogue(saved.dialogue_id)

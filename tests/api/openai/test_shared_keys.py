@@ -8,9 +8,10 @@ import openai
 import pytest
 
 from stickymoe.dialogues.storage.request_ids import parse_public_id
-from stickymoe.errors import NotFoundError, UnavailableError
+from stickymoe.errors import NotFoundError
 from stickymoe.schema import PageQuery
 from stickymoe.turn_log.service import DialogueLog
+from tests.support.dialogue_cluster import verify_history
 from tests.support.openai_clients import MODEL_NAME, TurnSender, build_messages, create_client
 from tests.support.waiting import wait_until
 
@@ -119,7 +120,7 @@ async def test_deletion_stops_a_request_at_a_former_home(cluster, monkeypatch):
         await client.get_dialogue((await other_request).dialogue_id)
 
 
-async def test_deletion_waits_for_the_append_of_a_former_home(cluster, monkeypatch):
+async def test_deletion_precedes_a_delayed_append_of_a_former_home(cluster, monkeypatch):
     client, append = cluster.nodes[2].client, DialogueLog.append
     is_appending, may_append = asyncio.Event(), asyncio.Event()
 
@@ -130,55 +131,101 @@ async def test_deletion_waits_for_the_append_of_a_former_home(cluster, monkeypat
 
     async with run_at_two_homes(cluster, monkeypatch) as (stream, other_request):
         monkeypatch.setattr(DialogueLog, "append", append_later)
+        monkeypatch.setattr(cluster.nodes[0].dialogues.home, "purge", lambda _key: None)
         cluster.nodes[0].engine.token_limit = math.inf
         await is_appending.wait()
-        home = cluster.nodes[0].dialogues.home
-        get_running_turn = home.get_running_turn
-        monkeypatch.setattr(
-            home, "get_running_turn", lambda key: may_append.set() or get_running_turn(key)
-        )
         public_id = stream.response.headers["X-Dialogue-Id"]
         await client.delete_dialogue(public_id)
         may_append.set()
-        await wait_until(lambda: not home.running_turn_count)
+        with pytest.raises(openai.APIError, match="deleted"):
+            [event async for event in stream]
         with pytest.raises(NotFoundError):
             await client.get_dialogue(public_id)
         cluster.configure_engines(token_limit=math.inf)
-        await asyncio.gather(other_request, return_exceptions=True)
+        await client.get_dialogue((await other_request).dialogue_id)
 
 
-async def test_deletion_is_refused_while_a_former_home_is_unreachable(cluster, monkeypatch):
-    client = cluster.nodes[2].client
+async def test_unreachable_former_home_neither_delays_a_deletion_nor_saves_the_turn(
+    cluster, monkeypatch
+):
+    client, former_home = cluster.nodes[2].client, cluster.nodes[0]
     async with run_at_two_homes(cluster, monkeypatch) as (stream, other_request):
         public_id = stream.response.headers["X-Dialogue-Id"]
-        cluster.nodes[0].set_isolated(True)
-        with pytest.raises(UnavailableError, match="Idempotency-Key"):
-            await client.delete_dialogue(public_id)
-        cluster.nodes[1].engine.token_limit = math.inf
-        saved = await other_request
+        former_home.set_isolated(True)
         await client.delete_dialogue(public_id)
-        await client.get_dialogue(saved.dialogue_id)
+        former_home.set_isolated(False)
+        await cluster.wait_until_converged()
+        former_home.engine.token_limit = math.inf
+        with pytest.raises(openai.APIError, match="deleted"):
+            [event async for event in stream]
+        await wait_until(lambda: not former_home.engine.caches)
+        cluster.configure_engines(token_limit=math.inf)
+        await client.get_dialogue((await other_request).dialogue_id)
 
 
-async def test_erasure_does_not_stop_the_running_turn_of_another_end_user(cluster):
-    client = cluster.nodes[0].client
-    await stop_request(cluster, user="ann")
+async def prepare_deletion(cluster, is_erasure):
+    """Stop a request of ann, and return a function that deletes its id or erases her."""
+    public_id, client = await stop_request(cluster, user="ann"), cluster.nodes[2].client
+    return lambda: (
+        client.erase_dialogues("ann") if is_erasure else client.delete_dialogue(public_id)
+    )
+
+
+async def check_stopped_request_is_deleted(cluster):
+    with pytest.raises(openai.NotFoundError):
+        await stop_request(cluster, user="ann")
+
+
+@pytest.mark.parametrize("is_erasure", [False, True])
+async def test_deletion_does_not_stop_the_running_turn_of_another_request(cluster, is_erasure):
+    delete = await prepare_deletion(cluster, is_erasure)
     task = await start_request(cluster, user="ben")
-    with pytest.raises(UnavailableError, match="Idempotency-Key"):
-        await client.erase_dialogues("ann")
+    await delete()
     cluster.configure_engines(token_limit=math.inf)
     saved = await task
-    await client.erase_dialogues("ann")
-    await client.get_dialogue(saved.dialogue_id)
+    await delete()
+    await cluster.nodes[0].client.get_dialogue(saved.dialogue_id)
+    await check_stopped_request_is_deleted(cluster)
 
 
-async def test_deleted_id_of_a_stopped_request_is_never_saved(cluster):
-    await cluster.nodes[1].client.delete_dialogue(await stop_request(cluster))
+@pytest.mark.parametrize("is_erasure", [False, True])
+async def test_deleted_request_is_not_saved_after_the_other_one_stops(cluster, is_erasure):
+    delete = await prepare_deletion(cluster, is_erasure)
+    task = await start_request(cluster, user="ben")
+    await delete()
+    task.cancel()
+    await cluster.wait_until_idle()
+    await check_stopped_request_is_deleted(cluster)
+
+
+@pytest.mark.parametrize("is_erasure", [False, True])
+async def test_deleting_a_stopped_request_leaves_its_key_to_another(cluster, sender, is_erasure):
+    delete, node = await prepare_deletion(cluster, is_erasure), cluster.nodes[1]
+    await delete()
+    assert not any(item.engine.caches for item in cluster.nodes)
+    await check_stopped_request_is_deleted(cluster)
+    fields = {"headers": KEY, "user": "ben" if is_erasure else "ann"}
+    saved = await sender.send(node, HELLO, **fields)
+    assert await sender.send(cluster.nodes[0], HELLO, **fields) == saved
+    await node.put_turn(saved.dialogue_id, 1)
+    await verify_history(node, saved.dialogue_id, 2)
+
+
+async def test_later_turn_of_an_erased_end_user_is_erased_again(cluster):
+    delete, node = await prepare_deletion(cluster, is_erasure=True), cluster.nodes[1]
+    await delete()
+    saved = await TurnSender("chat", is_streamed=False).send(node, HELLO, headers=KEY)
+    await node.put_turn(saved.dialogue_id, 1, user="ann")
+    await delete()
+    with pytest.raises(NotFoundError):
+        await node.client.get_dialogue(saved.dialogue_id)
+
+
+async def test_deleted_previous_response_leaves_the_key_to_another_request(cluster):
+    node, sender = cluster.nodes[1], TurnSender("responses", is_streamed=False)
+    first = await sender.send(node, "first")
+    await stop_request(cluster, extra_body={"previous_response_id": first.id})
+    await node.client.delete_dialogue(first.dialogue_id)
     with pytest.raises(openai.NotFoundError):
-        await stop_request(cluster)
-
-
-@pytest.mark.xfail(strict=True, raises=openai.NotFoundError, reason="the tombstone covers the key")
-async def test_deleting_a_stopped_id_leaves_its_key_to_another_request(cluster):
-    await cluster.nodes[1].client.delete_dialogue(await stop_request(cluster))
-    await TurnSender("chat", is_streamed=False).send(cluster.nodes[0], HELLO, headers=KEY)
+        await stop_request(cluster, extra_body={"previous_response_id": first.id})
+    await sender.send(node, HELLO, headers=KEY)

@@ -2,9 +2,11 @@
 
 import asyncio
 
+import openai
 import pytest
 
 from stickymoe.errors import NotFoundError, UnavailableError
+from tests.api.openai.test_shared_keys import stop_request
 from tests.support.disks import DiskLimits
 from tests.support.waiting import wait_until
 
@@ -13,10 +15,11 @@ NEGATIVE_RETENTION_S = -1000  # Expires every dialogue.
 
 @pytest.fixture
 async def full_cluster(cluster, monkeypatch, caplog):
-    """Holds the dialogues d0 and d1 of one end user."""
+    """Holds the dialogues d0 and d1 of one end user, and a stopped keyed request of "stopped"."""
     node = cluster.nodes[0]
     for dialogue_id in ("d0", "d1"):
         await node.put_turn(dialogue_id, 0, user="end user")
+    await stop_request(cluster, user="stopped")
     limits = DiskLimits(monkeypatch)
     limits.capacities = {node.config.data_dir: 0 for node in cluster.nodes}
     await node.client.delete_dialogue("unknown")  # Its checkpoint frees the preallocated pages.
@@ -42,6 +45,12 @@ async def test_retention_deletes_idle_dialogues(full_cluster):
 async def test_end_user_is_erased(full_cluster):
     await full_cluster.nodes[0].client.erase_dialogues("end user")
     await assert_dialogues_are_deleted(full_cluster)
+
+
+async def test_end_user_with_a_stopped_keyed_request_is_erased(full_cluster):
+    await full_cluster.nodes[1].client.erase_dialogues("stopped")
+    with pytest.raises(openai.NotFoundError):
+        await stop_request(full_cluster, user="stopped")
 
 
 @pytest.mark.xfail(

@@ -151,14 +151,21 @@ class ChatService:
         payloads = _select_payloads(view.payloads, position, request_tag)
         messages = await asyncio.to_thread(self._codec.list_messages, payloads)
         user_keys = call.user_keys if alias.position else ()  # 4ef07f7 ignored `user`.
-        if not _is_released_request(call, user_keys, decode_record(payloads[-1]), messages[:-1]):
+        record = decode_record(payloads[-1])
+        if not _is_released_request(self._codec, call, user_keys, record, messages[:-1]):
             raise _create_key_conflict(call)
         call.position, call.request_tag = position, request_tag
-        return decode_record(payloads[-1]).to_complete_event(position.turn_index, view.saved_on)
+        return record.to_complete_event(position.turn_index, view.saved_on)
 
     async def _find_released_turn(self, call: ChatCall, alias: KeyAlias) -> Position | None:
         read_log = partial(self._dialogues.read_view, call.tenant)
-        locator = ReleasedTurnLocator(call.tenant.name, call.idempotency_key, self._codec, read_log)
+        locator = ReleasedTurnLocator(
+            call.tenant.name,
+            call.idempotency_key,
+            self._codec,
+            read_log,
+            self._dialogues.list_indexed_ids,
+        )
         previous, _, length = call.previous or (None, "", 0)
         return await locator.find_position(call.turn_input, previous, length, alias.request_digest)
 
@@ -234,23 +241,24 @@ def _select_payloads(payloads: list[bytes], position: Position, request_tag: str
 
 
 def _is_released_request(
-    call: ChatCall, user_keys: tuple[str, ...], record: TurnRecord, context: list[Message]
+    codec: HistoryCodec,
+    call: ChatCall,
+    user_keys: tuple[str, ...],
+    record: TurnRecord,
+    context: list[Message],
 ) -> bool:
     """Return whether `call` repeats the request that a release saved as `record` on `context`."""
     sent, saved = call.turn_input, record.turn_input
-    resolved = replace(
-        sent,
-        messages=saved.messages,
-        max_tokens=sent.max_tokens or saved.max_tokens,
-        seed=saved.seed if call.needs_fresh_seed else sent.seed,
-        response_fields=None,
-    )
+    seed = saved.seed if call.needs_fresh_seed else sent.seed
+    sampling = replace(sent, messages=saved.messages, seed=seed)
+    if not codec.is_duplicate(sampling, saved, record.usage.prompt_tokens, record.context_limit):
+        return False
     sent_texts, saved_texts = _list_texts(sent.messages), _list_texts(context)
     if call.previous is not None:  # The rest of `context`, and its end users, were inherited.
         sent_texts = [text for text in sent_texts if text[0] != "system"]
         saved_texts = saved_texts[-len(sent_texts) :]
         user_keys = user_keys or record.origin.user_keys
-    return (resolved, sent_texts, user_keys) == (saved, saved_texts, record.origin.user_keys)
+    return (sent_texts, user_keys) == (saved_texts, record.origin.user_keys)
 
 
 def _list_texts(messages: Sequence[Message]) -> list[tuple[str, str]]:

@@ -31,7 +31,7 @@ class NodeHandlers:
     ) -> None:
         self._home = home
         self._balancer = balancer
-        self._deleter = deleter
+        self._finder = deleter.finder
         end_users = EndUserService(home, deleter)
         self.table = table = HandlerTable()
         table.register_stream(RUN_TURN, turn_server.serve_local_turn)
@@ -40,7 +40,10 @@ class NodeHandlers:
         table.register(node_methods.FIND_TURN, lambda request: self._find_turn(*request))
         table.register(node_methods.COUNT_PROMPT_TOKENS, home.count_prompt_tokens)
         table.register(node_methods.CONVERT_CLAIM, rebuilder.ensure_converted)
-        table.register(node_methods.DELETE_DIALOGUE, lambda request: self._delete(*request))
+        table.register(
+            node_methods.DELETE_DIALOGUE, lambda request: deleter.delete_public_id(*request)
+        )
+        table.register(node_methods.LIST_INDEXED_IDS, self._list_indexed_ids)
         table.register(
             node_methods.LIST_USER_DIALOGUES, lambda request: end_users.list_dialogues(*request)
         )
@@ -62,16 +65,18 @@ class NodeHandlers:
         view = self._home.open_view(key)
         await view.read()
         if index == len(view.payloads) and view.home is not None:
-            if (call := await self._deleter.finder.fetch_call(key, view)) is not None:
+            if (call := await self._finder.fetch_call(key, view)) is not None:
                 return FoundTurn(call, None)
             await view.read()  # The turn may have been saved meanwhile.
         return _find_saved_turn(view, key, index)
 
-    async def _delete(self, key: DialogueKey, request_tag: str | None) -> None:
-        if request_tag is None:
-            await self._deleter.delete(key)
-        else:
-            await self._deleter.delete_request(key, request_tag)
+    async def _list_indexed_ids(self, index_key: str) -> list[str]:
+        return [
+            dialogue_id
+            async for buckets in self._home.user_index.read_buckets(index_key)
+            for bucket in buckets
+            for dialogue_id in bucket.list_dialogue_ids()
+        ]
 
     async def _has_expert_coverage(self, node: str) -> bool:
         return self._balancer.has_expert_coverage(node)

@@ -52,10 +52,11 @@ READ_SAVED_TURN = Method("node.read_saved_turn", TurnCall, cast(type[Saved | Non
 FIND_TURN = Method("node.find_turn", tuple[DialogueKey, int], FoundTurn)
 COUNT_PROMPT_TOKENS = Method("node.count_prompt_tokens", ChatInput, int)
 CONVERT_CLAIM: Method[str, None] = Method("node.convert_claim", str, type(None))
-DELETE_DIALOGUE: Method[tuple[DialogueKey, str | None], None] = Method(
-    "node.delete_dialogue", tuple[DialogueKey, str | None], type(None)
+DELETE_DIALOGUE: Method[tuple[str, str], None] = Method(
+    "node.delete_dialogue", tuple[str, str], type(None)
 )
-"""With a request tag, deletes the dialogue only if that request is its turn 0."""
+"""Takes a tenant's name and a public id."""
+LIST_INDEXED_IDS = Method("node.list_indexed_ids", str, list[str])
 LIST_USER_DIALOGUES = Method(
     "node.list_user_dialogues", tuple[Tenant, PageQuery, bool], DialoguePage
 )

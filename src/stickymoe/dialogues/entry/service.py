@@ -16,7 +16,6 @@ from stickymoe.dialogues.entry.tenant_usage import TenantUsageTable
 from stickymoe.dialogues.entry.turn_limiter import TurnLimiter
 from stickymoe.dialogues.entry.turn_statistics import TurnStatistics
 from stickymoe.dialogues.keys import (
-    DialogueKey,
     build_dialogue_key,
 )
 from stickymoe.dialogues.messages import TextSink, TurnCall
@@ -112,6 +111,10 @@ class DialogueService:
         """See `IndexRebuilder.ensure_converted`."""
         await self._node.call(node_methods.CONVERT_CLAIM, claim_key)
 
+    async def list_indexed_ids(self, index_key: str) -> list[str]:
+        """Return every id in a trie of `UserIndex`, also those of deleted dialogues."""
+        return await self._node.call(node_methods.LIST_INDEXED_IDS, index_key)
+
     async def list_user_dialogues(
         self, tenant: Tenant, query: PageQuery, is_exclusive: bool
     ) -> DialoguePage:
@@ -138,16 +141,14 @@ class DialogueService:
         return await asyncio.to_thread(list, turns)
 
     async def delete_dialogue(self, tenant: Tenant, public_id: str) -> None:
-        dialogue_id, request_tag = parse_public_id(public_id)
-        key = build_dialogue_key(tenant.name, dialogue_id)
         # A client's disconnect must not separate the tombstone from the purge.
-        if (error := await asyncio.shield(self._try_delete(key, request_tag))) is not None:
+        if (error := await asyncio.shield(self._try_delete(tenant, public_id))) is not None:
             raise error
 
-    async def _try_delete(self, key: DialogueKey, request_tag: str | None) -> ServiceError | None:
+    async def _try_delete(self, tenant: Tenant, public_id: str) -> ServiceError | None:
         """Return an expected error, since the caller may leave without retrieving it."""
         try:
-            await self._node.call(node_methods.DELETE_DIALOGUE, (key, request_tag))
+            await self._node.call(node_methods.DELETE_DIALOGUE, (tenant.name, public_id))
         except ServiceError as error:
             return error
         return None

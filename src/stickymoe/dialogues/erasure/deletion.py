@@ -9,30 +9,29 @@ from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.home.turn_finder import RunningTurnFinder
 from stickymoe.dialogues.keys import (
     DialogueKey,
+    build_dialogue_key,
     parse_dialogue_key,
     parse_dialogue_keys,
 )
 from stickymoe.dialogues.storage.key_aliases import has_first_turn
-from stickymoe.dialogues.storage.request_ids import get_request_tag
-from stickymoe.errors import RetryableError, UnavailableError
+from stickymoe.dialogues.storage.request_ids import parse_public_id
+from stickymoe.dialogues.storage.revocations import list_labels, revoke_label
+from stickymoe.errors import InvalidRequestError, RetryableError
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.service import TurnLog
+from stickymoe.turn_log.service import DialogueLog, TurnLog
 from stickymoe.turn_log.watch_client import WatchClient
 
 FENCE_CHECK_INTERVAL_S = 1.0
 DISCARD_TIMEOUT_S = 1.0
-STOP_TIMEOUT_S = 3.0
 
 
-class _KeyedRequest(NamedTuple):
+class _Revocation(NamedTuple):
     key: DialogueKey
-    request_tag: str
+    label: str
 
 
-STOP_REQUEST: Method[_KeyedRequest, None] = Method(
-    "dialogues.stop_request", _KeyedRequest, type(None)
-)
+STOP_REQUEST: Method[_Revocation, None] = Method("dialogues.stop_request", _Revocation, type(None))
 DISCARD_PAUSED_TURN: Method[DialogueKey, None] = Method(
     "dialogues.discard_paused_turn", DialogueKey, type(None)
 )
@@ -55,56 +54,50 @@ class DialogueDeleter:
                 await self._transport.call(home, DISCARD_PAUSED_TURN, key, DISCARD_TIMEOUT_S)
 
     async def delete(self, key: DialogueKey) -> None:
-        view = self._home.open_view(key)
-        if not view.is_deleted:
-            await view.delete()
+        await self._home.open_view(key).delete()
 
-    async def delete_request(self, key: DialogueKey, request_tag: str) -> None:
-        """Like `delete`, but leaves turn 0 to another request that is saved or running there."""
+    async def delete_public_id(self, tenant_name: str, public_id: str) -> None:
+        """The id of a keyed request leaves turn 0 to any other request with that key."""
+        dialogue_id, request_tag = parse_public_id(public_id)
+        key = build_dialogue_key(tenant_name, dialogue_id)
         view = self._home.open_view(key)
         await view.read()
-        if not view.payloads:
-            call = await self.finder.fetch_call(key, view)
-            if call is None or get_request_tag(call.origin.request_id) == request_tag:
-                await view.delete_if_length(0)
-            else:
-                is_stopped = await self._stop_at_all_nodes(_KeyedRequest(key, request_tag))
-                await view.read()
-                if not (is_stopped or view.payloads or view.is_deleted):
-                    raise UnavailableError(
-                        "another request is running with the same Idempotency-Key, and an "
-                        "unreachable node may still run this one: retry after it ends"
-                    )
-        if has_first_turn(view.payloads, request_tag):
+        is_unused = not (view.payloads or view.is_deleted or view.home)
+        if is_unused and await self._home.user_index.is_chosen_id(tenant_name, public_id):
+            raise InvalidRequestError(
+                f"id={public_id!r} was chosen by a client secret, and is private to its end user: "
+                "add `?user=NAME`, or use the id from that end user's listing"
+            )
+        if request_tag is not None:
+            await self.revoke_requests(key, view, request_tag)
+            if not has_first_turn(view.payloads, request_tag):
+                return
+        if not view.is_deleted:
             await self.delete(key)
 
-    async def _stop_at_all_nodes(self, request: _KeyedRequest) -> bool:
-        """Return whether every node has confirmed. The log does not name a former home."""
+    async def revoke_requests(self, key: DialogueKey, view: DialogueLog, label: str) -> None:
+        """End the requests with `label`, unless `view`, which was just read, gets a turn 0."""
+        if view.payloads:
+            return
+        await revoke_label(key, view, label)
+        if view.home is not None and label in view.revoked_labels and not view.payloads:
+            # The log does not name a former home.
+            request, nodes = _Revocation(key, label), self._transport.config.nodes
+            await asyncio.gather(*(self._stop_at_node(node.name, request) for node in nodes))
 
-        async def stop_at_node(node: str) -> bool:
-            try:
-                if node == self._transport.config.name:
-                    await self._stop_request(node, request)
-                else:
-                    await self._transport.call(node, STOP_REQUEST, request, STOP_TIMEOUT_S)
-            except RetryableError:
-                return False
-            return True
+    async def _stop_at_node(self, node: str, request: _Revocation) -> None:
+        """A node that does not answer cannot save the turn, and learns that from the log."""
+        if node == self._transport.config.name:
+            return await self._stop_request(node, request)
+        with contextlib.suppress(RetryableError):
+            await self._transport.call(node, STOP_REQUEST, request, DISCARD_TIMEOUT_S)
 
-        nodes = self._transport.config.nodes
-        return all(await asyncio.gather(*(stop_at_node(node.name) for node in nodes)))
-
-    async def _stop_request(self, _peer: str, request: _KeyedRequest) -> None:
+    async def _stop_request(self, _peer: str, request: _Revocation) -> None:
         turn = self._home.get_running_turn(request.key)
-        if turn is None or get_request_tag(turn.call.origin.request_id) != request.request_tag:
-            return
-        if not turn.has_result:
+        if turn is not None and request.label in list_labels(turn.call):
             self._home.purge(request.key)
-            return
-        # An append cannot be withdrawn, and may still be decided after an error.
-        await asyncio.wait([turn.outcome])
-        if turn.outcome.cancelled() or turn.outcome.exception() is not None:
-            raise UnavailableError("the request may have been saved")
+        else:
+            self._home.discard_paused_turn(request.key)
 
     async def _discard_paused_turn(self, _peer: str, key: DialogueKey) -> None:
         self._home.discard_paused_turn(key)

@@ -157,21 +157,15 @@ class EndUserService:
         key = build_dialogue_key(tenant.name, dialogue_id)
         view = self._home.open_view(key)
         await view.read()
-        if not view.payloads and OPENAI_DIALOGUE_ID_PATTERN.fullmatch(dialogue_id):
-            call = await self._deleter.finder.fetch_call(key, view)
-            if call is not None and user_key not in call.origin.user_keys:
-                # Until it is saved, an attempt of `user_key` at a former home can win the slot.
-                raise UnavailableError(
-                    "another end user's request is running with an Idempotency-Key that this "
-                    "end user has sent: retry after it ends"
-                )
+        if OPENAI_DIALOGUE_ID_PATTERN.fullmatch(dialogue_id):
             # A running request may hold a copy of erased turns.
-            await view.delete_if_length(0)
+            await self._deleter.revoke_requests(key, view, user_key)
         if not view.is_deleted and user_key not in collect_user_keys(view.payloads):
             if view.home is not None:
                 await self._deleter.discard_paused_turn(key, view.home)
             return False
-        await self._deleter.delete(key)
+        if not view.is_deleted:
+            await self._deleter.delete(key)
         return True
 
 

@@ -11,8 +11,10 @@ from stickymoe.dialogues.keys import (
     build_dialogue_key,
     get_tenant_name,
 )
+from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import decode_record
+from stickymoe.dialogues.storage.revocations import is_keyed_log, is_revoked
 from stickymoe.errors import (
     RetryableError,
 )
@@ -60,22 +62,28 @@ class AbortedTurns:
             else None,
         }
         is_erasable = turn.is_indexed or not origin.user_keys
-        release = self._release_unless_home(key, list(filter(None, sources)), is_erasable)
+        release = self._release_unless_home(
+            turn.call.remove_messages(), list(filter(None, sources)), is_erasable
+        )
         self._release_tasks[key] = self._tasks.spawn_task(release)
 
-    async def _wait_for_deletion(self, keys: list[DialogueKey]) -> None:
+    async def _wait_for_deletion(self, call: TurnCall, source_keys: list[DialogueKey]) -> None:
+        """No watch reports a revocation, or that another request has taken `call`'s key."""
         while True:
-            for view in map(self._state.open_view, keys):
+            for key in [*source_keys, *filter(is_keyed_log, [call.key])]:
+                view = self._state.open_view(key)
                 with contextlib.suppress(RetryableError):
                     await view.read()
-                if view.is_deleted:
+                is_ended = key == call.key and (view.payloads or is_revoked(call, view))
+                if view.is_deleted or is_ended:
                     return
             await asyncio.sleep(SOURCE_CHECK_INTERVAL_S)
 
     async def _release_unless_home(
-        self, key: DialogueKey, source_keys: list[DialogueKey], may_keep_cache: bool
+        self, call: TurnCall, source_keys: list[DialogueKey], may_keep_cache: bool
     ) -> None:
         """The cache holds the text of `source_keys`, whose deletion no watch reports."""
+        key = call.key
         await asyncio.sleep(RELEASE_DELAY_S)
         view = self._state.open_view(key)
         with contextlib.suppress(RetryableError):
@@ -84,7 +92,7 @@ class AbortedTurns:
         if is_unsaved and may_keep_cache:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(UNSAVED_CACHE_TTL_S - RELEASE_DELAY_S):
-                    await self._wait_for_deletion(source_keys)
+                    await self._wait_for_deletion(call, source_keys)
         while self._state.has_running_turn(key):
             await self._state.wait_for_turn(key)
         view = self._state.get_retained_view(key) or view

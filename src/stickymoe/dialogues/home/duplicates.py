@@ -6,7 +6,8 @@ from stickymoe.dialogues.home.turn_steps import Running
 from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import HistoryCodec, decode_record
-from stickymoe.errors import TurnConflictError
+from stickymoe.dialogues.storage.revocations import is_revoked
+from stickymoe.errors import NotFoundError, TurnConflictError
 from stickymoe.turn_log.service import DialogueLog
 
 
@@ -27,7 +28,9 @@ def classify_running_turn(codec: HistoryCodec, call: TurnCall, turn: RunningTurn
 
 
 def find_saved_turn(codec: HistoryCodec, call: TurnCall, view: DialogueLog) -> Saved | None:
-    """Return the saved turn at `call.index`, if any. Raises TurnConflictError if it differs."""
+    """Return the saved turn at `call.index`, if any. Raises if it differs or `call` is revoked."""
+    if is_revoked(call, view):
+        raise NotFoundError("the request was deleted")
     payloads = view.payloads
     if call.index >= len(payloads):
         return None

@@ -29,6 +29,7 @@ from stickymoe.dialogues.messages import Redirect, TurnCall
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import HistoryCodec, count_context_tokens
+from stickymoe.dialogues.storage.revocations import is_revoked, revoke_call
 from stickymoe.dialogues.storage.user_index import UserIndex
 from stickymoe.engine.interface import GenerationRequest, InferenceEngine
 from stickymoe.errors import (
@@ -155,7 +156,7 @@ class Home(HomeState):
                 case Step.REPLAY:
                     return self._find_saved_turn(call, view)
                 case Step.TOMBSTONE:
-                    await view.delete_if_length(0)
+                    await revoke_call(call, view)
                 case Step.JOIN:
                     return await self._running[call.key].join(call, request.sink)
                 case Step.WAIT:
@@ -215,7 +216,7 @@ class Home(HomeState):
             progress=progress,
             running=running,
             turn_count=max(len(payloads), call.index if is_presumed else 0),
-            is_deleted=view.is_deleted,
+            is_deleted=view.is_deleted or is_revoked(call, view),
             has_full_replica=view.has_full_replica,
             is_home=is_home,
             is_replacing_home=is_presumed,
@@ -303,7 +304,7 @@ class Home(HomeState):
             call.key, len(turn.request.prompt_token_ids), prefix=turn.request.shared_prefix
         )
         await self.saver.stream_and_save(turn, view, history)
-        if not view.is_deleted:
+        if view.payloads:
             self._retain_view(call.key, view)
             digest = self.add_checkpoint(call.key, view)
             self.hints.announce_home(digest, is_lookup_likely=bool(call.origin.request_id))

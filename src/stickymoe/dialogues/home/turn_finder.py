@@ -16,6 +16,7 @@ from stickymoe.dialogues.events import TurnOutcome
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.keys import DialogueKey
 from stickymoe.dialogues.messages import Redirect, TurnCall
+from stickymoe.dialogues.storage.revocations import is_revoked
 from stickymoe.errors import UnavailableError
 from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.rpc.methods import Method, PeerUnavailableError
@@ -77,10 +78,10 @@ class RunningTurnFinder:
             return None
         query = _TurnQuery(key, len(view.payloads))
         report = await self._fetch_report(view.home, query)
-        if report.running_call is not None or not report.may_be_moving:
-            return report.running_call
-        calls = await self._fetch_all_calls(query, excluded_node=view.home)
-        return _select_longest_call([report.routed_call, *calls])
+        calls = [report.running_call]
+        if report.running_call is None and report.may_be_moving:
+            calls = [report.routed_call, *await self._fetch_all_calls(query, view.home)]
+        return _select_longest_call(call for call in calls if call and not is_revoked(call, view))
 
     async def add_sent_tokens(self, call: TurnCall) -> TurnCall:
         """Return `call` with the most tokens of its reply that any reachable node has."""

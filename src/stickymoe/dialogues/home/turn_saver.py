@@ -12,6 +12,7 @@ from stickymoe.dialogues.keys import (
 from stickymoe.dialogues.storage.busy_errors import report_busy_as_unavailable
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.records import HistoryCodec, collect_user_keys, encode_record
+from stickymoe.dialogues.storage.revocations import list_labels, revoke_call
 from stickymoe.dialogues.storage.turn_record import TurnRecord
 from stickymoe.dialogues.storage.user_index import UserIndex
 from stickymoe.engine.interface import GenerationResult
@@ -50,7 +51,7 @@ class TurnSaver:
         if not view.is_deleted:  # A deletion at this node empties the shared view.
             view.check_history(history)
         with report_busy_as_unavailable():
-            await view.append(turn.call.index, encode_record(record))
+            await view.append(turn.call.index, encode_record(record), list_labels(turn.call))
         record_phases("turn_commit", total_ns=time.monotonic_ns() - commit_start_ns)
 
     async def _stream_and_index(
@@ -81,8 +82,8 @@ class TurnSaver:
         source_key = build_dialogue_key(get_tenant_name(call.key), call.origin.source_id)
         source = self._turn_log.open_dialogue(source_key)
         await source.read()
-        # The tombstone also stops an attempt at another home, unless that has saved the turn.
-        if source.is_deleted and await view.delete_if_length(0):
+        # This also stops an attempt at another home, unless that has saved the turn.
+        if source.is_deleted and await revoke_call(call, view):
             raise NotFoundError("the dialogue was deleted")
 
     async def _create_record(

@@ -10,10 +10,11 @@ FINISH_RESTORE_PATH = "/admin/restore/finish"
 
 
 class SavedDialogue(msgspec.Struct, frozen=True, array_like=True):
-    """Also a record of the backup file. Without `payloads`, it is a tombstone."""
+    """Also a record of the backup file. With only a `key`, it is a tombstone."""
 
     key: str
     payloads: list[bytes]
+    revoked_labels: list[str] = []
 
     @property
     def byte_count(self) -> int:

@@ -20,7 +20,7 @@ from stickymoe.dialogues.storage.backup_schema import (
 )
 from stickymoe.dialogues.storage.index_rebuild import RebuildProgress
 from stickymoe.dialogues.storage.key_aliases import ReleasedPosition, is_alias
-from stickymoe.dialogues.storage.records import collect_user_keys
+from stickymoe.dialogues.storage.released_branches import list_index_keys
 from stickymoe.dialogues.storage.restore_marker import RestoreMarker
 from stickymoe.dialogues.storage.user_index import UserIndex
 from stickymoe.errors import InvalidRequestError, TurnConflictError, UnavailableError
@@ -71,8 +71,10 @@ class BackupService:
             if parse_dialogue_key(key) is None:
                 is_saved = _is_released_position(view.payloads)
             else:
-                is_saved = bool(view.payloads) or view.is_deleted or is_purged
-            return SavedDialogue(key, view.payloads) if is_saved else None
+                is_saved = bool(
+                    view.payloads or view.revoked_labels or view.is_deleted or is_purged
+                )
+            return SavedDialogue(key, view.payloads, view.revoked_labels) if is_saved else None
 
         def add_dialogue(_key: str, dialogue: SavedDialogue | None) -> None:
             if dialogue is not None:
@@ -117,8 +119,10 @@ class BackupService:
         """Keep a client's later turns, and its deletion."""
         view, payloads = self._turn_log.open_dialogue(dialogue.key), dialogue.payloads
         if (key := parse_dialogue_key(dialogue.key)) is not None and not is_alias(payloads):
-            await self._user_index.add_dialogue(collect_user_keys(payloads), key)
-        is_equal = bool(payloads) or await view.delete_if_length(0)
+            await self._user_index.add_dialogue(list_index_keys(key, payloads), key)
+        for label in dialogue.revoked_labels:
+            await view.revoke(label)
+        is_equal = bool(payloads or dialogue.revoked_labels) or await view.delete_if_length(0)
         for index, payload in enumerate(payloads):
             is_equal = is_equal and await view.append(index, payload)
         if not (is_equal or view.is_deleted):

@@ -7,7 +7,7 @@ nodes process every shard's keys, and record the finished shards in the log.
 import asyncio
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager
 
 import msgspec
@@ -19,7 +19,7 @@ from stickymoe.dialogues.keys import (
 from stickymoe.dialogues.storage.contended_append import propose_entry
 from stickymoe.dialogues.storage.key_aliases import convert_claim, is_alias
 from stickymoe.dialogues.storage.record_keys import build_record_key
-from stickymoe.dialogues.storage.records import collect_user_keys
+from stickymoe.dialogues.storage.released_branches import list_index_keys
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure, run_pipelined
 from stickymoe.turn_log.service import OPERATION_TIMEOUT_S, TurnLog
@@ -74,7 +74,7 @@ class IndexRebuilder:
         self,
         name: str,
         turn_log: TurnLog,
-        add_dialogue: Callable[[Iterable[str], DialogueKey], Awaitable[None]],
+        add_dialogue: Callable[[Collection[str], DialogueKey], Awaitable[None]],
     ) -> None:
         self._name = name
         self._turn_log = turn_log
@@ -125,7 +125,7 @@ class IndexRebuilder:
         view = self._turn_log.open_dialogue(key)
         await view.read()
         if not is_alias(view.payloads):
-            await self._add_dialogue(collect_user_keys(view.payloads), key)
+            await self._add_dialogue(list_index_keys(key, view.payloads), key)
 
 
 @asynccontextmanager

@@ -6,7 +6,7 @@ key and the request's text, so no upgrade can find it: only a retry has both.
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Protocol
 
 import msgspec
@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from stickymoe.dialogues.storage.key_aliases import ReleasedPosition
 from stickymoe.dialogues.storage.record_keys import compute_digest
 from stickymoe.dialogues.storage.records import HistoryCodec, decode_record
+from stickymoe.dialogues.storage.released_branches import build_branch_key
 from stickymoe.dialogues.storage.request_ids import Position
 from stickymoe.errors import NotFoundError
-from stickymoe.model.chat_input import PARAGRAPH_SEPARATOR, ChatInput, to_turn
+from stickymoe.model.chat_input import ChatInput, to_turn
 from stickymoe.schema import Exchange, Message, Turn
 
 _DEFAULT_MAX_TOKENS = 256
@@ -34,7 +35,10 @@ class LogContent(Protocol):
 
 
 class ReleasedTurnLocator:
-    """`read_log` takes the part of a log's name that follows `tenant_name`."""
+    """`read_log` takes the part of a log's name that follows `tenant_name`.
+
+    `list_ids` takes a name from `build_branch_key`.
+    """
 
     def __init__(
         self,
@@ -42,11 +46,13 @@ class ReleasedTurnLocator:
         idempotency_key: bytes,
         codec: HistoryCodec,
         read_log: Callable[[str], Awaitable[LogContent]],
+        list_ids: Callable[[str], Awaitable[list[str]]],
     ) -> None:
         self._tenant_name = tenant_name
         self._idempotency_key = idempotency_key
         self._codec = codec
         self._read_log = read_log
+        self._list_ids = list_ids
 
     async def find_position(
         self,
@@ -66,17 +72,39 @@ class ReleasedTurnLocator:
             return None
         if previous is None:
             previous, branches = await self._list_history_branches(request)
-        else:
-            branches = await self._list_response_branches(request, previous, replaced_length)
-        for branch in branches:
-            if (position := await self._find_branch(branch)) is not None:
+            for branch in branches:
+                if (position := await self._find_branch(branch)) is not None:
+                    return position
+        elif replaced_length is not None or request.history:  # The release always branched.
+            previous = None
+        if previous is not None and await self._is_appended(request, previous):
+            return Position(previous.dialogue_id, previous.turn_index + 1)
+        if (position := await self._find_indexed_branch(request)) is None:
+            raise NotFoundError("the turn of this Idempotency-Key was deleted, or never saved")
+        return position
+
+    async def _is_appended(self, request: Turn, previous: Position) -> bool:
+        saved = await self._read_input(Position(previous.dialogue_id, previous.turn_index + 1))
+        if saved is None or (context := await self._read_context(previous)) is None:
+            return False
+        if (saved.max_tokens or 0) < _DEFAULT_MAX_TOKENS == request.max_tokens:
+            # That is the default within the remaining context, unless the request has branched.
+            branch = await self._read_log(next(self._derive_ids(_copy_context(context, request))))
+            if not (branch.payloads or branch.is_deleted):
+                saved = replace(saved, max_tokens=_DEFAULT_MAX_TOKENS)
+        return _copy_context(request, saved) == request
+
+    async def _read_input(self, position: Position) -> Turn | None:
+        payloads = (await self._read_log(position.dialogue_id)).payloads[position.turn_index :]
+        return to_turn(decode_record(payloads[0]).turn_input) if payloads else None
+
+    async def _find_indexed_branch(self, request: Turn) -> Position | None:
+        """The dialogue that a branch has copied may be deleted, so it supplies its own context."""
+        for dialogue_id in await self._list_ids(build_branch_key(self._tenant_name, request)):
+            saved = await self._read_input(position := Position(dialogue_id, 0))
+            if saved and dialogue_id in self._derive_ids(_copy_context(saved, request)):
                 return position
-        if previous is not None and replaced_length is None:
-            position = Position(previous.dialogue_id, previous.turn_index + 1)
-            payloads = (await self._read_log(position.dialogue_id)).payloads[position.turn_index :]
-            if payloads and _has_equal_input(request, payloads[0]):
-                return position
-        raise NotFoundError("the turn of this Idempotency-Key was deleted, or never saved")
+        return None
 
     async def _list_history_branches(self, request: Turn) -> tuple[Position | None, list[Turn]]:
         """Return the turn that ends the history, and `request` with each known set of token ids."""
@@ -88,19 +116,6 @@ class ReleasedTurnLocator:
                     replace(request, history=(*(saved.history or ()), *history[count:]))
                 )
         return last_turn, branches
-
-    async def _list_response_branches(
-        self, request: Turn, previous: Position, replaced_length: int | None
-    ) -> list[Turn]:
-        if (saved := await self._read_context(previous)) is None:
-            return []
-        system = saved.system
-        if replaced_length is not None:
-            remainder = (system or "")[replaced_length:] or None
-            texts = [text for text in (request.system, remainder) if text is not None]
-            system = PARAGRAPH_SEPARATOR.join(texts) if texts else None
-        history = (*(saved.history or ()), *(request.history or ()))
-        return [replace(request, system=system, history=history)]
 
     async def _find_last_turn(
         self, system: str | None, history: Sequence[Exchange]
@@ -123,13 +138,17 @@ class ReleasedTurnLocator:
         return to_turn(ChatInput((*messages, Message("user", ""))))
 
     async def _find_branch(self, branch: Turn) -> Position | None:
+        for dialogue_id in self._derive_ids(branch):
+            if not (log := await self._read_log(dialogue_id)).is_deleted:
+                return Position(dialogue_id, 0) if log.payloads else None
+        return None
+
+    def _derive_ids(self, branch: Turn) -> Iterator[str]:
         """A retry after a deletion got the digest of the deleted id."""
         dialogue_id = compute_digest(self._tenant_name, self._idempotency_key, _list_fields(branch))
         for _ in range(_MAX_DERIVED_IDS):
-            if not (log := await self._read_log(dialogue_id)).is_deleted:
-                return Position(dialogue_id, 0) if log.payloads else None
+            yield dialogue_id
             dialogue_id = compute_digest(dialogue_id)
-        return None
 
 
 def _list_fields(request: Turn) -> dict[str, object]:
@@ -145,9 +164,5 @@ def _hash_request(request: Turn, previous: Position | None, replaced_length: int
     return compute_digest(_list_fields(request), fields)
 
 
-def _has_equal_input(request: Turn, payload: bytes) -> bool:
-    """The release saved `max_tokens` after limiting its default to the remaining context."""
-    saved = to_turn(decode_record(payload).turn_input)
-    if request.max_tokens == _DEFAULT_MAX_TOKENS >= (saved.max_tokens or 0):
-        saved = replace(saved, max_tokens=_DEFAULT_MAX_TOKENS)
-    return replace(saved, system=request.system, history=request.history) == request
+def _copy_context(source: Turn, target: Turn) -> Turn:
+    return replace(target, system=source.system, history=source.history)

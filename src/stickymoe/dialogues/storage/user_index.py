@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import copy
 import itertools
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -20,6 +20,11 @@ from stickymoe.dialogues.keys import (
 )
 from stickymoe.dialogues.storage.contended_append import propose_entry
 from stickymoe.dialogues.storage.index_rebuild import RebuildProgress
+from stickymoe.dialogues.storage.private_ids import (
+    PRIVATE_ID_PATTERN,
+    build_marker_key,
+    list_marker_keys,
+)
 from stickymoe.dialogues.storage.record_keys import build_record_key, compute_digest
 from stickymoe.errors import RetryableError, UnavailableError
 from stickymoe.lru import LruCache
@@ -85,10 +90,22 @@ class UserIndex:
         self._peers = transport, membership
         transport.register(INSERT_ID, self._serve_insertion)
 
-    async def add_dialogue(self, user_keys: Iterable[str], dialogue_key: DialogueKey) -> None:
+    async def add_dialogue(self, user_keys: Collection[str], dialogue_key: DialogueKey) -> None:
         """Idempotent. A turn may be saved only after this returns."""
         dialogue_id = get_dialogue_id(dialogue_key)
-        await asyncio.gather(*(self._insert_id(user_key, dialogue_id) for user_key in user_keys))
+        await asyncio.gather(
+            *map(self._write_marker, list_marker_keys(user_keys, dialogue_key)),
+            *(self._insert_id(user_key, dialogue_id) for user_key in user_keys),
+        )
+
+    async def is_chosen_id(self, tenant_name: str, public_id: str) -> bool:
+        """Return whether any client secret has sent a first turn to `public_id`."""
+        if PRIVATE_ID_PATTERN.fullmatch(public_id):  # No secret may affect another's ids.
+            return False
+        await RebuildProgress(self._turn_log).wait_until_complete()
+        marker = self._turn_log.open_dialogue(build_marker_key(tenant_name, public_id))
+        await marker.read()
+        return bool(marker.payloads)
 
     async def read_buckets(
         self, user_key: str, start_path: str = ""
@@ -115,6 +132,12 @@ class UserIndex:
                 and bucket.path >= start_path[:-1][: len(bucket.path)]
             )
             yield buckets
+
+    async def _write_marker(self, marker_key: str) -> None:
+        marker = self._turn_log.open_dialogue(marker_key)
+        await marker.read()  # Many end users may choose one id, and a read preempts no writer.
+        if not marker.payloads:
+            await propose_entry(marker, 0, True)
 
     async def _insert_id(self, user_key: str, dialogue_id: str) -> None:
         remaining_hash = int(compute_digest(dialogue_id), 16)
