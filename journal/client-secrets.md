@@ -11,6 +11,8 @@ read, and ends when that key is revoked. The cost: `api-keys.json` can now creat
 | **A prefix per end user** | Chosen. The tenant needs the listed id, or `?user=`. Each request of a secret reads one or two logs first |
 | That, and an index from the bare id to its claimants | Every tenant's `DELETE` would depend on a read and on the index, and two claimants are ambiguous |
 
+A tenant's `DELETE` of the bare id is [refused](request-revocation.md#an-id-that-a-client-secret-chose).
+
 A secret may continue a dialogue that the tenant began for its end user. So it may only ask for an index whose predecessors are saved: otherwise it could
 wait for another end user's running turn, and get a reply that depends on it.
 

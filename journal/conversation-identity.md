@@ -71,7 +71,7 @@ Its checks were adapted together with the code, so they are no independent recor
 | The id of a keyed request | The key's log, plus a tag of the request that reads and deletions check | The log's name alone: a stopped request's id reached the next request with its key. The end user in the name: no 409 across users, and no help without `user`. A claim in a second log: a second shard and an append per request |
 | Released keys | The rebuild after `recover` writes an alias under the derived id. Until it ends, a request converts its own key | 503 until the rebuild ends, or a hook in `upgrade`, which sees one node's shards |
 
-4ef07f7 stored only a request's digest under its key, and found the turn through the history index. Those keys get 409.
+4ef07f7 stored only a request's digest under its key, and found the turn through the history index. A retry [repeats that derivation](bugs/legacy-branch-retry.md).
 
 ## Wrong guesses
 

@@ -20,7 +20,7 @@ replies were all ASCII in a sample of 1,800 tokens, so the benchmarks' gaps do n
 
 **Deleting a keyed request that another has displaced.** A tombstone would end the other request, so the deletion tells every node to stop the deleted one, waits for an
 append that has begun, and reads the log again. If a node does not answer and the slot is still free, it gets 503. Leaving the key to other requests after a deletion
-needs a tombstone per request, in a second log that each retry reads, and is not built.
+needs a tombstone per request. [Revocations](request-revocation.md) have since replaced this.
 
 **Keys of 4ef07f7.** An upgrade cannot convert them: the position is a hash of the key itself, and the log has only the key's hash. A retry has the key, so it
 repeats that release's derivation. Only an alias without a position takes that path.

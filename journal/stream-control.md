@@ -21,6 +21,9 @@ token. It would have had the last token's id, so resuming there either repeats o
 pending text until the next one or the end arrives. The first version held that token's whole batch, which hid a follower's backlog.
 With `ignore_eos`, only token `max_tokens` is held. One case remains: a stream that is cancelled exactly at such a token gets the extra event.
 
+**A follower's event id names the request.** With a count alone, a follower that resumed after another request had taken the index joined two replies. A response header with a query
+parameter would have kept the ids numeric, but SSE libraries resend only `Last-Event-ID`. The digest omits `max_tokens`, which only the saved turn has resolved.
+
 **Usage on every chunk** needs the prompt's length before the home reports it. The entry node tokenizes the prompt again, for those
 requests only. A new event would have crossed the relay, the reply stream and every sink.
 
