@@ -21,11 +21,11 @@ At b6744f6 it again took about 200 s, and samples every 5 s showed proportional 
 until it had its peers' 265 MiB. No failed pass was logged. The storage thread was busy for 45% of the time, while the node also served clients.
 `catching_up_shards` stayed at 512 for the first 135 s, because a shard counts until both of its sources are merged. `file_bytes` shows the progress.
 
-**Rejected.** Priority at all times: periodic repair would then take storage time from
-the votes of an overloaded voter.
+**Rejected at first.** Priority at all times: periodic repair would then take storage time from
+the votes of an overloaded voter. It was [adopted](slow-disk-keeps-text.md) once repair had a CPU limit.
 
 **Cost.** During a catch-up, votes at both ends can wait for one step per peer in each batch.
 
 **Test.** In `tests/turn_log/test_open_limits.py`, `test_sync_step_is_not_refused_behind_a_full_queue_of_votes`,
 `test_source_serves_only_a_catch_up_before_its_queued_votes` and
-`test_sync_step_precedes_queued_votes_only_during_catch_up`.
+`test_sync_step_precedes_queued_votes`.

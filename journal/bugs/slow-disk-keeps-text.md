@@ -1,4 +1,4 @@
-# A replica with a slow disk kept deleted text for minutes (partly open)
+# A replica with a slow disk kept deleted text for minutes
 
 **Found by** a tester of the core, a model. The fix is a model's too, and the labels are model-labelled.
 
@@ -11,9 +11,9 @@ requests are delayed messages. No text remained at the first check, after 32 s.
 
 **Cost.** At a replica with a backlog, votes wait for the purges.
 
-**Still open.** Such a replica erased after 50 to 64 s if it had missed the purge, since repair waits behind the votes, and after 30 to
-60 s in a burst of 4,000 deletions. Priority for repair was [rejected](catch-up-under-overload.md) untried.
+**The rest.** Such a replica erased after 50 to 64 s if it had missed the purge, since repair waited behind the votes, and after 30 to
+60 s in a burst of 4,000 deletions, at 128 purges per commit. Repair now has a [CPU limit](../turn-log-growth.md), so it always goes first.
+A purge is never refused, and up to 2,048 share a batch.
 
-**Test.** `tests/turn_log/test_open_limits.py::test_purge_precedes_a_full_queue_of_votes`.
-`test_repair_of_a_missed_purge_does_not_wait_behind_queued_votes` and `test_purge_is_not_refused_behind_a_full_queue_of_purges`
-are expected to fail.
+**Test.** In `tests/turn_log/test_open_limits.py`: `test_purge_precedes_a_full_queue_of_votes`, `test_backlog_of_purges_shares_few_commits`,
+`test_repair_of_a_missed_purge_does_not_wait_behind_queued_votes` and `test_purge_is_not_refused_behind_a_full_queue_of_purges`.

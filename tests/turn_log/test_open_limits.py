@@ -312,7 +312,7 @@ async def test_sync_step_is_not_refused_behind_a_full_queue_of_votes(cluster):
 
 
 @pytest.mark.parametrize("is_catching_up", [True, False])
-async def test_sync_step_precedes_queued_votes_only_during_catch_up(cluster, is_catching_up):
+async def test_sync_step_precedes_queued_votes(cluster, is_catching_up):
     node, peer, _ = cluster.get_replicas(KEY)
     if is_catching_up:
         await peer.stop()
@@ -325,7 +325,7 @@ async def test_sync_step_precedes_queued_votes_only_during_catch_up(cluster, is_
 
     *_, earlier_batch_count = await asyncio.gather(*votes, sync_step)
 
-    assert (earlier_batch_count <= 1) == is_catching_up
+    assert earlier_batch_count <= 1
 
 
 async def test_purge_precedes_a_full_queue_of_votes(cluster):
@@ -359,7 +359,6 @@ async def test_source_serves_only_a_catch_up_before_its_queued_votes(
     assert is_served == is_catching_up
 
 
-@expect_failure("slow-disk-keeps-text")
 async def test_repair_of_a_missed_purge_does_not_wait_behind_queued_votes(cluster):
     node = cluster.get_replicas(KEY)[0]
     environment = node.log._environment
@@ -372,7 +371,6 @@ async def test_repair_of_a_missed_purge_does_not_wait_behind_queued_votes(cluste
     assert last_vote.head.is_purged
 
 
-@expect_failure("slow-disk-keeps-text")
 async def test_purge_is_not_refused_behind_a_full_queue_of_purges(cluster):
     node = cluster.get_replicas(KEY)[0]
     requests = [Purge(KEY)] * (2 * MAX_QUEUED_JOBS + 1)
@@ -381,3 +379,19 @@ async def test_purge_is_not_refused_behind_a_full_queue_of_purges(cluster):
     *_, outcome = await asyncio.gather(*calls, return_exceptions=True)
 
     assert not isinstance(outcome, UnavailableError), outcome
+
+
+async def test_backlog_of_purges_shares_few_commits(cluster):
+    node, purge_count = cluster.get_replicas(KEY)[0], 8 * MAX_BATCH_JOBS
+    environment, queue = node.log._environment, node.log._worker.queue
+    batch_counts = set()
+
+    def record_batch(_outcome):
+        batch_counts.add(queue.batch_count)
+
+    for _ in range(purge_count):
+        environment.submit_local_request(Purge(KEY), record_batch)
+    initial_batch_count = queue.batch_count
+    await environment.call(node.name, Purge(KEY))
+
+    assert max(batch_counts) - initial_batch_count <= 2

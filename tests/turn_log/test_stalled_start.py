@@ -41,10 +41,10 @@ async def test_start_on_an_empty_disk_does_not_wait_for_the_whole_catch_up(clust
     await peers[0].append_payloads("key", [b"payload"])
     may_copy = asyncio.Event()
 
-    async def sync_slowly(environment, peer):
+    async def sync_slowly(environment, peer, run_merge):
         await exchange_maps(environment, peer)
         await may_copy.wait()
-        await sync_from_peer(environment, peer)
+        await sync_from_peer(environment, peer, run_merge)
 
     await node.wipe_disk()
     monkeypatch.setattr(synchronizer, "sync_from_peer", sync_slowly)

@@ -17,6 +17,8 @@ from stickymoe.turn_log.core.replica import Replica
 MAX_QUEUED_JOBS = 4096
 MAX_QUEUE_DELAY_S = 2.0
 MAX_BATCH_JOBS = 128
+# A batch with an erasure takes several fsyncs, so a backlog of purges shares them.
+MAX_URGENT_BATCH_JOBS = 2048
 # A busy event loop enqueues many batches in the time that it takes to submit one.
 BATCH_TIME_PER_LOOP_DELAY = 4
 MAX_SUBMISSION_TIME_S = 1.0
@@ -28,15 +30,18 @@ StartFunction = Callable[[Callable[[], list[Any]], OutcomeCallback[list[Any]]], 
 
 class JobKind(enum.Enum):
     INTERNAL = enum.auto()
-    """Its caller bounds the number of such jobs. It precedes requests during a catch-up."""
+    """Its caller bounds the number of such jobs. It precedes all other jobs."""
     REQUEST = enum.auto()
     """Refused if the queue is full or late."""
     ADMITTED = enum.auto()
     """Ends work that an earlier request has begun, so it has twice the limit."""
     URGENT = enum.auto()
-    """Like ADMITTED, and precedes all other jobs."""
+    """Precedes the other requests, and is never refused."""
     DEFERRED = enum.auto()
     """Like ADMITTED, but nobody waits for it. It waits up to MAX_DEFERRAL_S for another's batch."""
+
+
+_PRIORITY_KINDS = (JobKind.INTERNAL, JobKind.URGENT)
 
 
 class _QueuedJob(NamedTuple):
@@ -54,14 +59,12 @@ class JobQueue:
         name: str,
         start_function: StartFunction,
         run_batch: Callable[[list[Job]], list[Any]],
-        is_catching_up: Callable[[], bool],
     ) -> None:
         self.batch_count = 0
         self.batch_time_s = 0.0
         self._name = name
         self._start_function = start_function
         self._run_batch = run_batch
-        self._is_catching_up = is_catching_up
         self._jobs: list[_QueuedJob] = []
         self._is_draining = False
         self._deferral_timer: asyncio.TimerHandle | None = None
@@ -77,7 +80,7 @@ class JobQueue:
             is_late = bool(jobs) and now_s - jobs[0].enqueued_s > MAX_QUEUE_DELAY_S
             is_full = is_late or len(jobs) >= MAX_QUEUED_JOBS
         else:
-            is_full = kind is not JobKind.INTERNAL and len(jobs) >= 2 * MAX_QUEUED_JOBS
+            is_full = len(jobs) >= 2 * MAX_QUEUED_JOBS and kind not in _PRIORITY_KINDS
         if is_full:
             raise LogQueueError(f"{self._name} has {len(jobs)} queued turn log requests")
         jobs.append(_QueuedJob(job, on_outcome, kind, now_s))
@@ -103,24 +106,28 @@ class JobQueue:
         if self._deferral_timer is not None:
             self._deferral_timer.cancel()
             self._deferral_timer = None
-        self._jobs.sort(key=lambda queued: queued.kind is not JobKind.URGENT)
-        if self._is_catching_up():
+        self._jobs.sort(key=lambda queued: queued.kind not in _PRIORITY_KINDS)
+        first_batch_size = MAX_BATCH_JOBS
+        if len(self._jobs) > MAX_BATCH_JOBS:
             self._jobs.sort(key=lambda queued: queued.kind is not JobKind.INTERNAL)
+            urgent_count = sum(queued.kind in _PRIORITY_KINDS for queued in self._jobs)
+            first_batch_size = min(max(urgent_count, MAX_BATCH_JOBS), MAX_URGENT_BATCH_JOBS)
         jobs, idle_time_s = [queued.job for queued in self._jobs], self._read_idle_time_s()
         self._start_function(
-            partial(self._run_batches, jobs, self._time_limit_s),
+            partial(self._run_batches, jobs, first_batch_size, self._time_limit_s),
             partial(self._finish_jobs, len(jobs), idle_time_s),
         )
 
     def _read_idle_time_s(self) -> float:
         return time.monotonic() - self.batch_time_s
 
-    def _run_batches(self, jobs: list[Job], time_limit_s: float) -> list[Any]:
+    def _run_batches(self, jobs: list[Job], batch_size: int, time_limit_s: float) -> list[Any]:
         """Return the outcomes of the first batch, and of those that start within `time_limit_s`."""
-        deadline_s, outcomes = time.monotonic() + time_limit_s, []
-        for offset in range(0, len(jobs), MAX_BATCH_JOBS):
+        deadline_s, outcomes = time.monotonic() + time_limit_s, list[Any]()
+        while (offset := len(outcomes)) < len(jobs):
             start_s = time.monotonic()
-            outcomes += self._run_batch(jobs[offset : offset + MAX_BATCH_JOBS])
+            outcomes += self._run_batch(jobs[offset : offset + batch_size])
+            batch_size = MAX_BATCH_JOBS
             self.batch_count += 1
             self.batch_time_s += time.monotonic() - start_s
             if time.monotonic() >= deadline_s:

@@ -18,6 +18,7 @@ from stickymoe.transport.transport import Transport
 from stickymoe.turn_log.core.ranges import PAGE_ERASE_COUNT
 from stickymoe.turn_log.core.records import EMPTY_HEAD, Record
 from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.job_pacer import JobPacer
 from stickymoe.turn_log.node_environment import CALL_TIMEOUT_S, NodeEnvironment
 from stickymoe.turn_log.replica_worker import create_incarnation
 from stickymoe.turn_log.sqlite_store import SqliteStore
@@ -80,6 +81,7 @@ class MovedShardEraser:
         self.has_moved_shards = False
         self._environment = environment
         self._transport = transport
+        self._pacer = JobPacer(environment)
         transport.register(LIST_STORED_PURGES, self._serve_stored_purges)
 
     async def erase_periodically(self) -> None:
@@ -99,7 +101,7 @@ class MovedShardEraser:
         tasks += (environment.tasks.spawn_task(self._read_stored_purges(node)) for node in members)
         try:
             while self.has_moved_shards and environment.shard_map.version == map_version:
-                self.has_moved_shards = await environment.run_on_replica(Replica.erase_moved_shards)
+                self.has_moved_shards = await self._pacer.run_job(Replica.erase_moved_shards)
         finally:
             for task in tasks:
                 task.cancel()

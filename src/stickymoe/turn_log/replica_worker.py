@@ -72,12 +72,7 @@ class ReplicaWorker:
         self._log_file = log_file
         self._thread = DiskThread("turn-log")
         self._thread.detects_stalls = False  # Opening a large file can take minutes.
-        self.queue = JobQueue(
-            name,
-            self._start_on_thread,
-            self._collect_outcomes,
-            lambda: self.status.catching_up_shards > 0,
-        )
+        self.queue = JobQueue(name, self._start_on_thread, self._collect_outcomes)
         self._is_closed = self._is_drained = False
         self._captured_status = self.status
         self._purged_keys: deque[str] = deque()
@@ -309,7 +304,8 @@ class ReplicaWorker:
         except Exception as error:
             if len(jobs) == 1:
                 return [error]
-        return [outcome for job in jobs for outcome in self._collect_outcomes([job])]
+        middle = len(jobs) // 2  # Few transactions isolate one failing job of a large batch.
+        return self._collect_outcomes(jobs[:middle]) + self._collect_outcomes(jobs[middle:])
 
     def _run_transaction(self, jobs: list[Callable[[Replica], ResultT]]) -> list[ResultT]:
         """Damage fails only the transactions that read it. `Scrubber` repairs the file."""

@@ -14,6 +14,7 @@ from stickymoe.turn_log.core.catch_up import sync_from_peer
 from stickymoe.turn_log.core.mark_exchange import survey_nodes
 from stickymoe.turn_log.core.messages import GetProgress
 from stickymoe.turn_log.core.replica import Replica
+from stickymoe.turn_log.job_pacer import JobPacer
 from stickymoe.turn_log.node_environment import NodeEnvironment
 from stickymoe.turn_log.replica_worker import ReplicaStatus, ReplicaWorker
 
@@ -53,6 +54,7 @@ class Synchronizer:
         self._surveyed_incarnation = 0
         self._environment = environment
         self._worker = worker
+        self._pacer = JobPacer(environment)
         self._list_other_nodes = list_other_nodes
         self._pending: dict[str, _PendingSync] = {}
         self._seen_incarnations: dict[str, int] = {}
@@ -207,7 +209,7 @@ class Synchronizer:
         async with contain_failure("sync turn log", backoff_s=0):
             try:
                 await self._survey_nodes()
-                await sync_from_peer(self._environment, peer)
+                await sync_from_peer(self._environment, peer, self._pacer.run_job)
             except UnavailableError as error:
                 return error.message
             return None

@@ -8,7 +8,7 @@ from xxhash import xxh3_64_intdigest
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core import divergence
-from stickymoe.turn_log.core.environment import Environment
+from stickymoe.turn_log.core.environment import Environment, JobRunner
 from stickymoe.turn_log.core.mark_exchange import exchange_maps, exchange_marks, exchange_marks_with
 from stickymoe.turn_log.core.messages import (
     Fetch,
@@ -31,9 +31,12 @@ MAX_REGISTER_ATTEMPTS = 5
 MAX_MISSING_HEADS_PER_SHARD = 512
 
 
-async def sync_from_peer(environment: Environment, peer: str) -> None:
+async def sync_from_peer(
+    environment: Environment, peer: str, run_merge: JobRunner | None = None
+) -> None:
     """Merge every shard shared with `peer`. Equal replicas need two round trips.
 
+    `run_merge` replaces `environment.run_on_replica` for each page, and may delay it.
     Raises UnavailableError if interrupted; what was merged is not transferred again.
     """
     if incarnation := await environment.run_on_replica(_get_fenced_incarnation):
@@ -43,7 +46,8 @@ async def sync_from_peer(environment: Environment, peer: str) -> None:
         await environment.run_on_replica(Replica.record_route, peer, is_at_address)
     await exchange_marks_with(environment, peer)
     session, registration = await _register_at_peer(environment, peer)
-    await _SyncPass(environment, session, registration).merge_shards()
+    run_merge = run_merge or environment.run_on_replica
+    await _SyncPass(environment, session, registration, run_merge).merge_shards()
 
 
 def _get_fenced_incarnation(replica: Replica) -> int | None:
@@ -83,8 +87,13 @@ async def _register_at_peer(
 
 class _SyncPass:
     def __init__(
-        self, environment: Environment, session: SyncSession, registration: Registration
+        self,
+        environment: Environment,
+        session: SyncSession,
+        registration: Registration,
+        run_merge: JobRunner,
     ) -> None:
+        self._run_merge = run_merge
         self._environment = environment
         self._session = session
         self._registration = registration
@@ -133,7 +142,7 @@ class _SyncPass:
         while True:
             request = await environment.run_on_replica(_create_listing, scope, after_key)
             page = await environment.call(session.peer, request)
-            positions = await environment.run_on_replica(_merge_heads, session, page)
+            positions = await self._run_merge(_merge_heads, session, page)
             try:
                 if self._disk_full_reason is None:
                     await self._copy_suffixes(positions)
@@ -150,7 +159,7 @@ class _SyncPass:
         scope = self._create_scope(session.shard_map.get_shard(key) for key, _ in positions)
         while positions:
             suffixes = await environment.call(session.peer, Fetch(scope, positions))
-            await environment.run_on_replica(Replica.merge_suffixes, session, suffixes)
+            await self._run_merge(Replica.merge_suffixes, session, suffixes)
             positions = positions[len(suffixes) :]
 
 

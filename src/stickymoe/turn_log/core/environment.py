@@ -13,6 +13,12 @@ ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")
 
 
+class JobRunner(Protocol):
+    async def __call__(
+        self, function: Callable[[Replica, *ArgumentsT], ResultT], *arguments: *ArgumentsT
+    ) -> ResultT: ...
+
+
 class Environment(Protocol):
     name: str
 
