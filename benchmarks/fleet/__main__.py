@@ -39,7 +39,7 @@ def parse_arguments() -> dict:
     configure.add_argument("directory", type=Path, help="the directory of `bundle`")
     configure.add_argument("--topology", type=Path, required=True)
     configure.add_argument("--hosts", nargs="+", required=True, help="servers, then generators")
-    configure.add_argument("--generator-count", type=int, required=True)
+    configure.add_argument("--generator-count", type=int, required=True, help="spares included")
     configure.add_argument("--nodes-per-site", type=int, help="link bandwidth is scaled alike")
     configure.add_argument("--cores-per-node", type=int, help="so are links and KV budgets")
     configure.add_argument("--link-scale", type=float, help="overrides the factor on bandwidth")

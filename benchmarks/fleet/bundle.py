@@ -11,7 +11,12 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.fleet.machine import BUNDLE_PATH, create_cpu_environment, create_environment
+from benchmarks.fleet.machine import (
+    BUNDLE_PATH,
+    PROFILER_PATH,
+    create_cpu_environment,
+    create_environment,
+)
 
 COMMAND_TIMEOUT_S = 900
 _BENCHMARK_DIRECTORY = Path(__file__).parents[1]
@@ -37,6 +42,9 @@ def write_bundle(
     for path in _UNUSED_LIBRARY_PATHS:
         shutil.rmtree(staging / "libraries" / path)
     shutil.copytree(_BENCHMARK_DIRECTORY, staging / "libraries" / "benchmarks")
+    if profiler_path := shutil.which("py-spy", path=Path(sys.executable).parent):
+        (staging / PROFILER_PATH).parent.mkdir(exist_ok=True)
+        shutil.copy(profiler_path, staging / PROFILER_PATH)
     environments = [
         create_environment(staging, name) | create_cpu_environment(cpu_name)
         for name in checkouts_by_build

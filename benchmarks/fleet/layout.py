@@ -103,15 +103,13 @@ def plan_layout(options: LayoutOptions) -> tuple[Document, Document]:
                 "host": host,
                 "zone": nodes[0][0]["zone"] if nodes else None,
                 "nodes": [f"{site['name']}-{node_index}" for site, node_index in nodes],
-                "shard_index": None if nodes else index - len(groups),
                 "echo_port": options.base_port - 2 - options.hosts[:index].count(host),
             }
         )
     layout = {
         "model": model,
         "history_templates": options.history_templates,
-        "shard_count": options.generator_count,
-        "barrier": [options.hosts[len(groups)], options.base_port - 1],
+        "barrier_port": options.base_port - 1,
         "machines": machines,
     }
     return topology, layout

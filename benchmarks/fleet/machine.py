@@ -7,6 +7,7 @@ to which a step does not apply does nothing. Every step and background process h
 import argparse
 import contextlib
 import json
+import lzma
 import os
 import re
 import shutil
@@ -22,10 +23,16 @@ from pathlib import Path
 BUNDLE_PATH = "bundle/bundle.tar.gz"
 CONFIGURATION_PATH = "configuration/configuration.tar.xz"
 FAULT_PREFIX = "Run on every machine: "
+READ_BACK_PREFIX = "The cluster is no longer needed: checked "
+PROFILER_PATH = "libraries/bin/py-spy"
+PROFILE_RATE_HZ = 50
+SAVED_LOG_BYTES = 200_000
 FAULT_ACTIONS = "kill", "wipe", "pause"
+STEP_NAMES = ("install", "start", "probe", "load", "audit", "wait", "interrupt", "archive")
+STEP_NAMES += ("profile", "fault", "run-fault", "stop")
 MAX_PROCESS_LIFETIME_S = 7200
 POLL_INTERVAL_S = 0.25
-PRINTED_LINE_COUNT = 6
+PRINTED_LINE_COUNT = 4
 CPU_FEATURES = {"znver3": "+avx2", "znver4": "+avx2,+avx512bw,+avx512vnni"}
 """LLVM's CPU names for which `bundle` can cross-compile, and the features that select kernels."""
 _CPU_NAME_SCRIPT = "import llvmlite.binding as llvm; print(llvm.get_host_cpu_name(), end='')"
@@ -51,6 +58,20 @@ def read_start_time(pid: int) -> str | None:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         return None if fields[0] == "Z" else fields[19]
     return None
+
+
+def parse_indices(text: str) -> list[int]:
+    """Parse a list such as 4,6-9."""
+    ranges = ([int(bound) for bound in item.split("-")] for item in text.split(","))
+    return sorted({index for bounds in ranges for index in range(bounds[0], bounds[-1] + 1)})
+
+
+def replace_generators(current: list[int], chosen: list[int] | None) -> list[int]:
+    """Return each shard's machine. A machine that stays keeps its shard."""
+    if len(chosen or current) != len(current):
+        sys.exit(f"error: --generators must list {len(current)} machines, as for the first load")
+    added = (index for index in chosen or () if index not in current)
+    return [index if index in (chosen or current) else next(added) for index in current]
 
 
 class Machine:
@@ -97,37 +118,123 @@ class Machine:
         if (self.output_directory / run).exists():
             sys.exit(f"error: run={run!r} already has results in {self.output_directory}")
         (self.output_directory / run).mkdir(parents=True)
-        shutil.rmtree(self.root / "logs", ignore_errors=True)
+        for name in "logs", "population":
+            shutil.rmtree(self.root / name, ignore_errors=True)
         (self.root / "run.json").write_text(json.dumps({"run": run, "build": build}))
         self.load_run()
         sample_path = self.run_directory / f"samples-{self.index}.jsonl"
+        if not self.role["nodes"]:  # The report needs the nodes' sites, but not the keys.
+            names = "name", "site", "kind", "zone", "url"
+            nodes = [{name: node[name] for name in names} for node in self.nodes.values()]
+            (self.run_directory / "nodes.json").write_text(json.dumps(nodes))
         self.spawn_module("sampler", "benchmarks.fleet.sampler", sample_path)
         self.start_nodes(self.role["nodes"], "start", is_empty=True)
 
-    def load(self, arguments: list[str]) -> None:
-        """Start this generator's shard. The arguments are those of `benchmarks.fleet.shard`."""
+    def probe(self, seconds: float) -> None:
+        """Print a generator machine's steal and wakeup delay under a synthetic load."""
+        self.load_layout()
+        if not self.role["nodes"]:
+            command = sys.executable, "-P", "-m", "benchmarks.fleet.probe", str(seconds)
+            self.run_command(*command, env=self.get_environment(self.builds[0]))
+
+    def load(self, arguments: list[str], generators: list[int] | None, **options: object) -> None:
+        """Start this generator's shard. Other arguments are those of `benchmarks.fleet.shard`.
+
+        `--generators`, `--seed` and `--processes` also hold for the run's later loads. Until the
+        first window, ids are fixed, so a machine that takes over a shard replays its histories.
+        """
         self.load_run()
-        if self.role["shard_index"] is not None:
-            directories = self.cluster_directory, self.run_directory
-            self.spawn_module("shard", "benchmarks.fleet.shard", *directories, *arguments)
+        if self.role["nodes"]:
+            return
+        if self.find_pid("shard"):
+            sys.exit("error: the shard is running: `wait --all-shards` or `interrupt` first")
+        settings, state_directory = self.read_settings(), self.root / "population/shard"
+        if not (self.root / "population").exists():
+            settings |= options | {"generators": generators or settings["generators"]}
+        elif any(value not in (None, settings[name]) for name, value in options.items()):
+            sys.exit(f"error: {options} differs from the run's first load: {settings}")
+        settings["generators"] = replace_generators(settings["generators"], generators)
+        if not set(settings["generators"]) <= set(self.list_generator_machines()):
+            sys.exit(f"error: --generators must be among {self.list_generator_machines()}")
+        state_directory.mkdir(parents=True, exist_ok=True)
+        next_settings = settings | ({} if "--history-only" in arguments else {"run_id": None})
+        (self.root / "population/settings.json").write_text(json.dumps(next_settings))
+        if self.index in settings["generators"]:
+            fixed = (
+                self.cluster_directory,
+                self.run_directory,
+                state_directory,
+                json.dumps(settings),
+            )
+            self.spawn_module("shard", "benchmarks.fleet.shard", *fixed, *arguments)
+        else:
+            shutil.rmtree(state_directory)
+
+    def audit(self, arguments: list[str]) -> None:
+        """Start to check every history, and then to verify a sample on the generators."""
+        self.load([*arguments, "--audit"], None)
+
+    def interrupt(self) -> None:
+        """End a drain early, or else the shard. Its dialogues stay for the next load."""
+        self.signal_processes(["shard"], signal.SIGTERM)
 
     def wait(self, all_shards: bool) -> None:
-        """Print shard 0's last lines once it has ended or planned a fault, or at the timeout."""
-        self.load_run()
-        if self.role["shard_index"] is None or (self.role["shard_index"] and not all_shards):
-            return
-        log_path, count_path = self.root / "logs/shard.log", self.root / "logs/fault-count"
-        reported_count = int(count_path.read_text()) if count_path.exists() else 0
+        """Print the shard's last lines once it has ended or read the histories, or at the timeout.
 
-        def list_new_faults() -> list[str]:
-            return re.findall(f"(?m)^{FAULT_PREFIX}.*", log_path.read_text())[reported_count:]
+        Without `--all-shards`, only shard 0 waits, and also returns once it has planned a fault.
+        """
+        self.load_run()
+        log_path, offset_path = self.root / "logs/shard.log", self.root / "logs/wait-offset"
+        waiting_indices = self.read_settings()["generators"][: None if all_shards else 1]
+        if self.index not in waiting_indices or not log_path.exists():
+            return
+        offset = int(offset_path.read_text()) if offset_path.exists() else 0
+        prefixes = READ_BACK_PREFIX, *[FAULT_PREFIX] * (not all_shards)
+
+        def list_notices(text: str) -> list[str]:
+            return [line for line in text[offset:].splitlines() if line.startswith(prefixes)]
 
         with contextlib.suppress(TimeoutError):
-            self.wait_until(lambda: list_new_faults() or not self.find_pid("shard"), "the shard")
-        faults = list_new_faults()
-        count_path.write_text(str(reported_count + len(faults)))
+            self.wait_until(
+                lambda: list_notices(log_path.read_text()) or not self.find_pid("shard"),
+                "the shard",
+            )
         state = "The shard is running" if self.find_pid("shard") else "The shard has ended"
-        print(*log_path.read_text().splitlines()[-PRINTED_LINE_COUNT:], *faults, state, sep="\n")
+        text = log_path.read_text()
+        offset_path.write_text(str(len(text)))
+        (self.run_directory / f"shard-{self.index}.log").write_text(text[-SAVED_LOG_BYTES:])
+        lines = [line for line in text.splitlines() if not line.startswith(FAULT_PREFIX)]
+        faults = re.findall(f"(?m)^{FAULT_PREFIX}.*", text[offset:])
+        size_kib = sum(path.stat().st_size for path in self.output_directory.rglob("*")) >> 10
+        state += f"; {size_kib} KiB of output at {time.time():.0f}"
+        print(*lines[-PRINTED_LINE_COUNT:], *faults, state, sep="\n")
+
+    def archive(self) -> None:
+        """Move the steps' results that existed at the last `wait` from the output to the root."""
+        offset_path = self.root / "logs/wait-offset"
+        for path in self.output_directory.glob("*/step-*.xz"):
+            if offset_path.exists() and path.stat().st_mtime <= offset_path.stat().st_mtime:
+                (directory := self.root / "archive" / path.parent.name).mkdir(0o777, True, True)
+                shutil.move(path, directory / path.name)
+
+    def profile(self, seconds: int) -> None:
+        """Sample the Python stacks of this machine's nodes or shard, without pausing them."""
+        self.load_run()
+        for name in filter(self.find_pid, self.role["nodes"] or ["shard"]):
+            timeout_pid, path = self.find_pid(name), self.root / "logs/profile.txt"
+            pid = Path(f"/proc/{timeout_pid}/task/{timeout_pid}/children").read_text().split()[0]
+            command = [self.root / PROFILER_PATH, "record", "--pid", pid, "--output", path]
+            command += ["--duration", seconds, "--rate", PROFILE_RATE_HZ, "--format", "raw"]
+            command += ["--subprocesses", "--threads", "--nonblocking"]
+            subprocess.run(
+                list(map(str, command)),
+                stdout=subprocess.DEVNULL,
+                timeout=self.get_remaining_s(),
+                check=True,
+            )
+            output_path = self.run_directory / f"profile-{name}-{time.time():.0f}.txt.xz"
+            output_path.write_bytes(lzma.compress(path.read_bytes()))
+            print(f"Wrote {output_path.name}")
 
     def fault(self, site: str, action: str, start_time: float, end_time: float) -> None:
         """Apply a fault to this machine's nodes of `site`, in the background. It may be late."""
@@ -152,13 +259,16 @@ class Machine:
             self.start_nodes(names, f"return of {site}", is_empty=action == "wipe")
 
     def stop(self) -> None:
-        """End the run's processes, and save the shard's log and the counts of nodes' messages."""
+        """End the run's processes, and save the logs' ends and the counts of nodes' messages."""
         self.load_run()
         exited_nodes = [name for name in self.role["nodes"] if not self.find_pid(name)]
         self.stop_processes()
         counts = Counter(f"{name} had exited" for name in exited_nodes)
         for name in self.role["nodes"]:
-            for line in (self.root / f"logs/{name}.log").read_text(errors="replace").splitlines():
+            log = (self.root / f"logs/{name}.log").read_text(errors="replace")
+            saved_log = lzma.compress(log[-SAVED_LOG_BYTES:].encode())
+            (self.run_directory / f"log-{name}.txt.xz").write_bytes(saved_log)
+            for line in log.splitlines():
                 message = re.search(r'"message": ?"(.*?)"', line)
                 counts[re.sub(r"\d+", "N", message[1] if message else line)[:200]] += 1
         path = self.run_directory / f"messages-{self.index}.json"
@@ -181,6 +291,19 @@ class Machine:
         self.cluster_directory = self.root / "configuration" / self.build
         self.cluster = json.loads((self.cluster_directory / "cluster.json").read_text())
         self.nodes = {node["name"]: node for node in self.cluster["nodes"]}
+
+    def list_generator_machines(self) -> list[int]:
+        return [index for index, item in enumerate(self.layout["machines"]) if not item["nodes"]]
+
+    def read_settings(self) -> dict:
+        if (path := self.root / "population/settings.json").exists():
+            return json.loads(path.read_text())
+        return {
+            "generators": self.list_generator_machines(),
+            "run_id": "first",
+            "seed": None,
+            "processes": None,
+        }
 
     def list_site_nodes(self, site: str) -> list[str]:
         if all(node["site"] != site for node in self.nodes.values()):
@@ -285,18 +408,27 @@ def main() -> None:
     steps = parser.add_subparsers(dest="step", required=True)
     parsers = {
         name: steps.add_parser(name, help=getattr(Machine, name.replace("-", "_")).__doc__)
-        for name in ("install", "start", "load", "wait", "fault", "run-fault", "stop")
+        for name in STEP_NAMES
     }
     parsers["start"].add_argument("run")
     parsers["start"].add_argument("build")
     parsers["wait"].add_argument("--all-shards", action="store_true")
-    parsers["load"].add_argument("arguments", nargs=argparse.REMAINDER)
+    parsers["load"].add_argument("--generators", type=parse_indices, help="default: all")
+    parsers["load"].add_argument("--seed", type=int)
+    parsers["load"].add_argument("--processes", type=int, help="default: half of the CPUs")
+    for name in "probe", "profile":
+        parsers[name].add_argument("seconds", type=int)
     for name in "fault", "run-fault":
         parsers[name].add_argument("site")
         parsers[name].add_argument("action", choices=FAULT_ACTIONS)
         parsers[name].add_argument("start_time", type=float)
         parsers[name].add_argument("end_time", type=float)
-    arguments = vars(parser.parse_args())
+    namespace, shard_arguments = parser.parse_known_args()
+    if namespace.step in ("load", "audit"):
+        namespace.arguments = shard_arguments
+    elif shard_arguments:
+        parser.error(f"unrecognized arguments: {' '.join(shard_arguments)}")
+    arguments = vars(namespace)
     machine = Machine(*map(arguments.pop, ("index", "root", "output_directory", "timeout_s")))
     try:
         getattr(machine, arguments.pop("step").replace("-", "_"))(**arguments)

@@ -15,7 +15,7 @@ from pathlib import Path
 from stickymoe.api.admin.process_status import read_cpu_times
 
 SAMPLE_INTERVAL_S = 5.0
-ECHO_INTERVAL_S = 0.05
+ECHO_INTERVAL_S = 0.2
 _DATAGRAM = struct.Struct("?d")
 
 
@@ -69,7 +69,9 @@ async def write_samples(machines: list[dict], index: int, output_path: Path) -> 
             sample = {
                 "time": time.time(),
                 "nodes": own["nodes"],
-                "counters": read_machine_counters(),
+                "counters": {
+                    name: round(value, 2) for name, value in read_machine_counters().items()
+                },
                 "round_trips_ms": round_trips_ms,
             }
             with output_path.open("a") as file:

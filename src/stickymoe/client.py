@@ -90,7 +90,7 @@ class NodeClient:
 
         The stream of a `resumable` request starts after `last_event_id` tokens.
         """
-        path = _get_turn_path(dialogue_id, index)
+        path = get_turn_path(dialogue_id, index)
         if not request.stream:
             return await self.request_json("PUT", path, CompleteEvent, request)
         async with self.open_response("PUT", path, request, last_event_id) as response:
@@ -108,7 +108,7 @@ class NodeClient:
         Raises TurnConflictError if a different request has taken the index since.
         """
         cursor = cursor or EventCursor()
-        path = _get_turn_path(dialogue_id, index) + "?stream=true&resumable=true"
+        path = get_turn_path(dialogue_id, index) + "?stream=true&resumable=true"
         async with self.open_response("GET", path, None, cursor.last_event_id) as response:
             return await _read_events(response.content, on_token, cursor)
 
@@ -116,7 +116,7 @@ class NodeClient:
         self, dialogue_id: str, index: int, request: TurnRequest, keep_tokens: int
     ) -> CompleteEvent:
         """Save the reply to `request`, cut to `keep_tokens` tokens, unless it is already saved."""
-        path, body = _get_turn_path(dialogue_id, index), CancelRequest(request, keep_tokens)
+        path, body = get_turn_path(dialogue_id, index), CancelRequest(request, keep_tokens)
         return await self.request_json("POST", path + "/cancel", CompleteEvent, body)
 
     async def get_dialogue(self, dialogue_id: str, after: int | None = None) -> Dialogue:
@@ -361,7 +361,7 @@ def _get_dialogue_path(dialogue_id: str) -> str:
     return f"/v1/dialogues/{quote(dialogue_id, safe='')}"
 
 
-def _get_turn_path(dialogue_id: str, index: int) -> str:
+def get_turn_path(dialogue_id: str, index: int) -> str:
     return f"{_get_dialogue_path(dialogue_id)}/turns/{index}"
 
 
@@ -370,29 +370,45 @@ def _get_user_path(query: UserQuery | PageQuery) -> str:
     return "/v1/dialogues?" + urlencode([field for field in fields if field[1] is not None])
 
 
-async def _read_events(
-    stream: aiohttp.StreamReader, on_token: TokenCallback | None, cursor: EventCursor | None = None
-) -> CompleteEvent:
-    partial_line = event_name = event_id = b""
-    while chunk := await stream.readany():
-        *lines, partial_line = (partial_line + chunk).split(b"\n")
+class TurnEventParser:
+    """Parses a turn's server-sent events, and raises an `error` event as its ServiceError."""
+
+    def __init__(self, on_token: TokenCallback | None, cursor: EventCursor | None = None) -> None:
+        self.complete_event: CompleteEvent | None = None
+        self._on_token = on_token
+        self._cursor = cursor
+        self._partial_line = self._event_name = self._event_id = b""
+
+    def feed_data(self, data: bytes) -> None:
+        *lines, self._partial_line = (self._partial_line + data).split(b"\n")
         for line in lines:
             field, _, value = line.partition(b":")
             if field == b"event":
-                event_name = value.strip()
+                self._event_name = value.strip()
             elif field == b"id":
-                event_id = value
+                self._event_id = value
             elif field != b"data":
                 continue
-            elif event_name == b"token":
-                if cursor is not None:
-                    cursor.last_event_id = event_id.strip().decode()
-                if on_token is not None:
-                    on_token(_token_decoder.decode(value))
-            elif event_name == b"complete":
-                return msgspec.json.decode(value, type=CompleteEvent)
-            elif event_name == b"error":
+            elif self._event_name == b"token":
+                if self._cursor is not None:
+                    self._cursor.last_event_id = self._event_id.strip().decode()
+                if self._on_token is not None:
+                    self._on_token(_token_decoder.decode(value))
+            elif self._event_name == b"complete":
+                self.complete_event = msgspec.json.decode(value, type=CompleteEvent)
+                return
+            elif self._event_name == b"error":
                 raise decode_error(value)
+
+
+async def _read_events(
+    stream: aiohttp.StreamReader, on_token: TokenCallback | None, cursor: EventCursor | None = None
+) -> CompleteEvent:
+    parser = TurnEventParser(on_token, cursor)
+    while chunk := await stream.readany():
+        parser.feed_data(chunk)
+        if parser.complete_event is not None:
+            return parser.complete_event
     raise aiohttp.ClientPayloadError("the stream ended before its `complete` event")
 
 

@@ -1,10 +1,12 @@
 """The tooling for many machines, with a directory and its processes as each machine."""
 
 import json
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
@@ -20,7 +22,7 @@ from tests.support.ports import reserve_ports
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 DUNMERE = REPOSITORY_ROOT / "scenarios/dunmere.toml"
-SERVER_COUNT, MACHINE_COUNT = 3, 5
+SERVER_COUNT, MACHINE_COUNT = 3, 6
 WORKLOAD = """
 duration_s = 2
 turn_count = { mean = 6, sigma = 0.5, max = 20 }
@@ -41,8 +43,7 @@ def test_a_resized_topology_keeps_each_cores_budgets_and_bandwidth():
     assert (site["hosts"], site["kv_memory_mib"]) == (["host-0", "host-43"], 2048)
     assert {link["bandwidth_mbps"] for link in topology["links"]} == {250}
     assert layout["machines"][43]["nodes"] == ["edge-a1-1"]
-    assert [item["shard_index"] for item in layout["machines"][-3:]] == [None, 0, 1]
-    assert layout["barrier"][0] == "host-86"
+    assert [len(item["nodes"]) for item in layout["machines"][-3:]] == [1, 0, 0]
 
 
 def test_link_scale_overrides_the_share_of_the_cores():
@@ -100,7 +101,7 @@ def run_step(tmp_path):
     archive_staging_directory(tmp_path)
     topology_path = write_topology_file(tmp_path / "topology.toml", create_topology(SERVER_COUNT))
     base_port = reserve_ports(24) + MACHINE_COUNT + 1
-    options = LayoutOptions(topology_path, ["127.0.0.1"] * MACHINE_COUNT, 2, base_port=base_port)
+    options = LayoutOptions(topology_path, ["127.0.0.1"] * MACHINE_COUNT, 3, base_port=base_port)
     write_configuration(tmp_path, options)
 
     def run_on_machine(index, arguments):
@@ -127,28 +128,54 @@ def test_two_builds_alternate_and_run_loads_and_a_fault(run_step, tmp_path):
     (tmp_path / "loss.toml").write_text(WORKLOAD + FAULT)
     run_step("install")
     run_step("start", "first", "old")
-    run_step("load", f"{tmp_path}/flat.toml,4", f"{tmp_path}/loss.toml,6,3", "--lead-in=2")
+    assert run_step("probe", "1").count("steal") == 3
+    options = "--generators=3,4", "--seed=7", "--processes=2"
+    run_step("load", f"{tmp_path}/flat.toml,4", "--history-only", *options)
+    assert run_step("wait", "--all-shards").count("Loaded the history of 2 dialogues") == 2
+    run_step("load", f"{tmp_path}/flat.toml,4,,0", "--generators=4,5")
+    assert run_step("wait", "--all-shards").count("flat: good") == 2
+    shutil.copytree(tmp_path / "outputs", tmp_path / "copy")
+    run_step("archive")
+    assert not list(tmp_path.glob("outputs/*/first/step-*"))
+    run_step("load", f"{tmp_path}/loss.toml,6,3", "--lead-in=2")
     lines = run_step("wait").splitlines()
     run_step(*lines[-2].removeprefix(machine.FAULT_PREFIX).split())
-    assert run_step("wait", "--all-shards").count("0 violations\nThe shard has ended") == 2
-    run_step("stop")
-    run_step("start", "second", "new")
-    run_step("load", f"{tmp_path}/flat.toml,4", "--lead-in=0")
+    assert run_step("wait", "--all-shards").count("loss: good") == 2
+    run_step("audit", "--verify-fraction=1")
+    assert run_step("wait", "--all-shards").count(machine.READ_BACK_PREFIX) == 2
     assert run_step("wait", "--all-shards").count("0 violations\nThe shard has ended") == 2
     run_step("stop")
 
-    assert write_reports(tmp_path, [tmp_path / "outputs"]) == 0
-    reports = [
-        json.loads((tmp_path / f"{name}.json").read_text()) for name in ("first-0", "second-0")
-    ]
-    for report in reports:
-        assert [shard["index"] for shard in report["shards"]] == [0, 1]
+    run_step("start", "second", "new")
+    run_step("load", f"{tmp_path}/flat.toml,6,600", "--lead-in=0", "--processes=1")
+    wait_for_log(tmp_path / "root-4/logs/shard.log", "The window lasts")
+    machine.Machine(3, tmp_path / "root-3", tmp_path, 60).stop_processes()
+    run_step("interrupt")
+    run_step("wait", "--all-shards")
+    run_step("load", f"{tmp_path}/flat.toml,6,,0", "--audit", "--verify-fraction=1")
+    run_step("wait", "--all-shards")
+    assert run_step("wait", "--all-shards").count("0 violations\nThe shard has ended") == 3
+    run_step("stop")
+
+    assert write_reports(tmp_path, [tmp_path / "copy", tmp_path / "outputs"]) == 0
+    for name, shard_count in ("first-0", 2), ("first-1", 2), ("second-0", 3):
+        report = json.loads((tmp_path / f"{name}.json").read_text())
+        assert [shard["index"] for shard in report["shards"]] == list(range(shard_count))
         assert report["verified_turns"] == report["saved_turns"] > 0
         assert report["time_breakdown"]["mean_cores"]["event_loop"] > 0
+    statuses = json.loads((tmp_path / "first-0-statuses.json").read_text())
+    assert [len(pair) for pair in statuses.values()] == [2] * SERVER_COUNT
+    assert ElementTree.parse(tmp_path / "first-1-good.svg").getroot().tag.endswith("svg")
     table = (tmp_path / "table.md").read_text()
     for text in "first: build old", "second: build new", "| wipe edge-", "Pass first_short":
         assert text in table
+    assert "| Home or entry site lost |" in table
     assert not [path for path in tmp_path.glob("root-*/pids/*") if is_running(path)]
+
+
+def wait_for_log(path, text):
+    waiter = machine.Machine(0, path.parent, path.parent, timeout_s=120)
+    waiter.wait_until(lambda: text in path.read_text(), text)
 
 
 def is_running(pid_path):

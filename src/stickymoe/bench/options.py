@@ -35,6 +35,9 @@ class BenchOptions:
     shard_index: int = 0
     shard_count: int = 1
     barrier_address: tuple[str, int] | None = None
+    tolerates_shard_failures: bool = False
+    run_id: str | None = None
+    """A part of every dialogue's id. Random by default."""
     start_at: float | None = None
     external_faults: bool = False
     history_templates: bool = False

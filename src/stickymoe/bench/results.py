@@ -5,8 +5,9 @@ Times are in seconds from the start of the measured window, so the lead-in is ne
 
 import operator
 from collections.abc import Sequence
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
+import numpy as np
 from msgspec import Struct, field, structs
 
 from stickymoe.bench.history import Violation
@@ -47,6 +48,15 @@ class TurnRecord(Struct, array_like=True, gc=False):
     """From the last token to `complete`."""
     resume_s: float | None = None
     """From the last token before the first break of a stream to the next new token."""
+    entry_node: str | None = None
+    previous_home_node: str | None = None
+    home_node: str | None = None
+    send_lag_s: float | None = None
+    """From the turn's start until the generator began to send it. It counts toward `ttft_s`."""
+    lookup_s: float | None = None
+    """`lookup_ms` of the trace, if the first attempt completed."""
+    engine_s: float | None = None
+    """`first_token_ms` of that trace."""
 
     @property
     def sent_s(self) -> float:
@@ -82,6 +92,15 @@ class CachePeaks(Struct):
     disk_used_bytes: int = 0
 
 
+class NodeInterval(Struct, array_like=True):
+    """The time between two samples of a node."""
+
+    end_s: float
+    steal_fraction: float
+    pressure: float
+    """At the interval's end: 1 on a node that is saturated."""
+
+
 class NodeUsage(Struct):
     """The growth of one node's counters during the window."""
 
@@ -96,6 +115,9 @@ class NodeUsage(Struct):
     """Whether the node restarted, or did not answer a sample."""
     cpu_times: dict[str, float] = field(default_factory=dict)
     """Seconds of the node's CPUs by state, and of its event loop."""
+    intervals: list[NodeInterval] = field(default_factory=list)
+    statuses: list[Any] = field(default_factory=list)
+    """The first and the last `/admin/status` of the window, without its lists of names and ids."""
 
 
 class ServerUsage(Struct):
@@ -111,7 +133,7 @@ class FaultEvent(Struct):
 
 
 class StepResult(Struct):
-    """One measured window at one load. `server` and `faults` come from shard 0."""
+    """One measured window at one load. `faults` come from shard 0."""
 
     dialogue_count: int
     history_load_s: float
@@ -156,6 +178,7 @@ class RunDescription(Struct, frozen=True):
     kv_bytes_per_token: int = 0
     is_trace: bool = False
     api: str = "dialogue"
+    topic_shift_at_s: float | None = None
 
 
 class RunResult(Struct):
@@ -167,8 +190,8 @@ class RunResult(Struct):
     format_version: Literal[2] = 2
 
 
-def merge_shards(shards: Sequence[RunResult]) -> RunResult:
-    """Combine the results of every shard of one run."""
+def merge_shards(shards: Sequence[RunResult], allows_missing: bool = False) -> RunResult:
+    """Combine the results of the shards of one run. With one missing, it is no contract run."""
     shards = sorted(shards, key=lambda shard: shard.shard_index)
     description = shards[0].description
     for shard in shards:
@@ -182,14 +205,28 @@ def merge_shards(shards: Sequence[RunResult]) -> RunResult:
     if len(loads) > 1:
         raise UsageError(f"shards are from different runs: --dialogues is each of {loads}")
     indices = [shard.shard_index for shard in shards]
-    if indices != list(range(description.shard_count)):
+    missing_indices = sorted(set(range(description.shard_count)) - set(indices))
+    if missing_indices and allows_missing:
+        deviations = *description.contract_deviations, f"shards {missing_indices} are missing"
+        description = structs.replace(description, contract_deviations=deviations)
+    elif indices != list(range(description.shard_count)):
         raise UsageError(
             f"expected each of {description.shard_count} shards once, but got shards {indices}"
         )
     steps = [
-        structs.replace(parts[0], processes=[item for part in parts for item in part.processes])
+        structs.replace(
+            parts[0],
+            processes=[item for part in parts for item in part.processes],
+            server=_merge_usages([part.server for part in parts]),
+        )
         for parts in zip(*(shard.steps for shard in shards), strict=True)
     ]
     audit = sum((shard.audit for shard in shards), Audit())
     warnings = [f"shard {shard.shard_index}: {text}" for shard in shards for text in shard.warnings]
     return RunResult(description, 0, steps, audit, warnings)
+
+
+def _merge_usages(usages: Sequence[ServerUsage]) -> ServerUsage:
+    counts = sum(np.array(usage.routing_counts or [[0]]) for usage in usages)
+    nodes = [node for usage in usages for node in usage.nodes]
+    return ServerUsage(nodes, np.asarray(counts).tolist())

@@ -70,11 +70,11 @@ class Population:
         workload: Workload,
         cluster_deviations: list[str],
     ) -> None:
-        self._cluster_deviations = cluster_deviations
+        self.cluster_deviations = cluster_deviations
         self.run_step = coordinator.run_step
         self._session = session
         self._cluster = cluster
-        self._coordinator = coordinator
+        self.coordinator = coordinator
         self._workload = workload
         self._runs: list[tuple[RunResult, BenchOptions, Workload]] = []
 
@@ -84,24 +84,22 @@ class Population:
         cluster = self._cluster
         description = _describe_run(options, workload, cluster)
         if options.barrier_address:
-            start_at = await self._coordinator.barrier.wait_for_shards()
+            start_at = await self.coordinator.barrier.wait_for_shards()
             description = replace(description, start_at=start_at)
         run = RunResult(description, options.shard_index, [], Audit(), [])
         if not find_spare_cpu_ids(cluster):
             run.warnings.append("the load generator shares its cores with the nodes")
         config = await _configure_generator(self._session, options, workload, cluster, run.warnings)
-        await self._coordinator.set_workload(options, config)
+        await self.coordinator.set_workload(options, config)
         self._runs.append((run, options, workload))
         return run
 
     async def audit_runs(self, dialogue_count: int) -> None:
         """Check every history and verify the replies once, and add the result to each run."""
         verify_fraction = self._runs[0][1].get_verify_fraction(dialogue_count)
-        audit = await _audit_run(self._coordinator, self._cluster.model, verify_fraction)
+        audit = await _audit_run(self.coordinator, self._cluster.model, verify_fraction)
         for run, options, workload in self._runs:
-            deviations = (
-                options.list_deviations(workload, dialogue_count) + self._cluster_deviations
-            )
+            deviations = options.list_deviations(workload, dialogue_count) + self.cluster_deviations
             run.audit = audit
             run.description = replace(run.description, contract_deviations=tuple(deviations))
 
@@ -116,7 +114,12 @@ async def open_population(
     process_count = options.get_process_count(expected_peak, len(cpu_ids))
     async with (
         create_session() as session,
-        open_barrier(options.barrier_address, options.shard_index, options.shard_count) as barrier,
+        open_barrier(
+            options.barrier_address,
+            options.shard_index,
+            options.shard_count,
+            options.tolerates_shard_failures,
+        ) as barrier,
     ):
         config = await _configure_generator(session, options, workload, cluster, [])
         deviations = await list_cluster_deviations(session, cluster)
@@ -143,6 +146,7 @@ def _describe_run(
         lead_in_s=options.get_lead_in_s(workload),
         start_at=options.start_at,
         bursts=workload.bursts,
+        topic_shift_at_s=workload.topic_shift_at_s,
         server_cores=sum(node.core_count for node in cluster.nodes),
         zones_by_site={node.site: node.zone for node in cluster.nodes},
         shard_count=options.shard_count,
@@ -168,7 +172,7 @@ async def _configure_generator(
     config = GeneratorConfig(
         cluster,
         workload,
-        run_id=secrets.token_hex(6),
+        run_id=options.run_id or secrets.token_hex(6),
         context_limit=context_limit,
         judge_partial_turns=options.drain_s is not None,
         request_concurrency=options.get_history_concurrency(cluster),

@@ -106,6 +106,8 @@ class _WorkloadBase(_Table, frozen=True, kw_only=True, tag=True):
     topic_count: Annotated[int, Meta(ge=1, le=10_000)] = 16
     topic_zipf: Exponent = 1.0
     topic_shift_s: NonNegative = 0.0
+    topic_shift_at_s: Annotated[float, Meta(ge=-1e7, le=1e7)] | None = None
+    """One reshuffle, which may precede the lead-in or follow the window."""
     roam_fraction: Fraction = 0.0
     retry_fraction: Fraction = 0.0
     disconnect_fraction: Fraction = 0.0

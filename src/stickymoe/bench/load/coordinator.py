@@ -10,6 +10,7 @@ from types import NoneType
 from typing import TypeVar
 
 import aiohttp
+from msgspec.structs import replace
 
 from stickymoe.bench.load import generator
 from stickymoe.bench.load.barrier import ShardBarrier
@@ -47,6 +48,12 @@ class Coordinator:
         self._session = session
         self._workers = workers
         self.barrier = barrier
+        self._is_draining = False
+
+    def end_drain(self) -> bool:
+        """Stop waiting for the measured turns. Return False unless a step is in its drain."""
+        was_draining, self._is_draining = self._is_draining, False
+        return was_draining
 
     async def set_workload(self, options: BenchOptions, config: generator.GeneratorConfig) -> None:
         self._options, self._config = options, config
@@ -61,9 +68,8 @@ class Coordinator:
         """Measure one window. Dialogues of earlier steps continue, and are not loaded again."""
         cluster, workload = self._config.cluster, self._config.workload
         load_start_time = time.monotonic()
-        home_counts = await self._load_history(dialogue_count)
+        home_counts = await self.load_history(dialogue_count)
         history_load_s = time.monotonic() - load_start_time
-        print_status(f"Loaded the history of {dialogue_count} dialogues in {history_load_s:.1f} s")
         faults = plan_faults(workload, cluster, home_counts)
         await self.barrier.wait_for_shards()
         clock = WindowClock(self._plan_window())
@@ -73,9 +79,11 @@ class Coordinator:
             server_usage, _ = await asyncio.gather(
                 self._measure_servers(clock), self._wait_for_window(clock)
             )
+            self._is_draining = True
             await self._wait_for_measured_turns(clock)
             await self.barrier.wait_for_shards()  # Keep the load on other shards' measured turns.
             processes = await self._broadcast_command(generator.StopStep(), ProcessResult)
+            self._is_draining = False
         for process in processes:
             process.shard_index, process.history_load_s = self._options.shard_index, history_load_s
         applied_faults = [fault for fault in faults if fault.start_s < clock.get_time()]
@@ -93,12 +101,21 @@ class Coordinator:
         command = generator.CheckHistories(verify_fraction, str(output_directory))
         return sum(await self._broadcast_command(command, Audit), Audit())
 
-    async def _load_history(self, dialogue_count: int) -> Counter[str]:
+    async def save_state(self, directory: Path) -> None:
+        await self._broadcast_command(generator.SaveState(str(directory)), NoneType)
+
+    async def restore_state(self, directory: Path) -> None:
+        await self._broadcast_command(generator.RestoreState(str(directory)), NoneType)
+
+    async def load_history(self, dialogue_count: int) -> Counter[str]:
+        """Return the number of this shard's dialogues at each site."""
+        start_time, options = time.monotonic(), self._options
+        slot_count = len(range(options.shard_index, dialogue_count, options.shard_count))
         command = generator.LoadHistory(dialogue_count)
         load = asyncio.create_task(self._broadcast_command(command, dict[str, int]))
         loaded_count, progress_time = 0, time.monotonic()
         try:
-            with show_progress("Loading history", dialogue_count) as update_progress:
+            with show_progress("Loading history", slot_count) as update_progress:
                 while not load.done():
                     await asyncio.wait([load], timeout=POLL_INTERVAL_S)
                     progress = await self._get_progress()
@@ -110,15 +127,24 @@ class Coordinator:
                             f"no history was saved for {HISTORY_PROGRESS_TIMEOUT_S:g} s; "
                             f"last errors: {progress.last_errors}"
                         )
-            return sum(map(Counter, load.result()), Counter())
+            home_counts = sum(map(Counter, load.result()), Counter())
+            print_status(
+                f"Loaded the history of {slot_count} dialogues in "
+                f"{time.monotonic() - start_time:.1f} s, with {progress.retries} retries"
+            )
+            return home_counts
         finally:
             load.cancel()
 
     async def _measure_servers(self, clock: WindowClock) -> ServerUsage:
-        """Only shard 0 samples, because each status takes time from a node's event loop."""
-        if self._options.shard_index > 0:
-            return ServerUsage([], [])
-        return await measure_server_usage(self._session, self._config.cluster, clock)
+        """Each node is sampled by one shard, because a status takes time from its event loop."""
+        cluster, options = self._config.cluster, self._options
+        start, end = (
+            len(cluster.nodes) * index // options.shard_count
+            for index in (options.shard_index, options.shard_index + 1)
+        )
+        share = replace(cluster, nodes=cluster.nodes[start:end])
+        return await measure_server_usage(self._session, share, clock)
 
     def _plan_window(self) -> Window:
         start_at, workload = self._options.start_at, self._config.workload
@@ -170,7 +196,7 @@ class Coordinator:
         progress = await self._get_progress()
         initial_count = progress.pending_slots
         with show_progress("Finishing measured turns", initial_count) as update_progress:
-            while progress.pending_slots:
+            while progress.pending_slots and self._is_draining:
                 elapsed_s = clock.get_time() - clock.window.duration_s
                 all_failing = progress.failing_slots == progress.pending_slots
                 timeout_s = FAILING_DRAIN_TIMEOUT_S if all_failing else DRAIN_TIMEOUT_S

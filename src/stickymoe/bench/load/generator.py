@@ -2,6 +2,8 @@
 
 import asyncio
 import gc
+import pickle
+import random
 from collections import Counter
 from pathlib import Path
 
@@ -15,13 +17,17 @@ from stickymoe.bench.load.read_back import audit_dialogues
 from stickymoe.bench.load.recorder import StepRecorder, Window
 from stickymoe.bench.load.schedule import Schedule
 from stickymoe.bench.load.sender import LiveDialogue, TurnSender
-from stickymoe.bench.load.slot import DialogueSlot, SlotContext
+from stickymoe.bench.load.slot import DialogueSlot, SlotContext, SlotState
 from stickymoe.bench.results import Audit, ProcessResult, Totals
 from stickymoe.bench.workload import Workload
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import ServiceError, UsageError
 from stickymoe.model.registry import load_model
 from stickymoe.slo import Outcome
+
+LONG_HISTORY_TOKENS = 6000
+LONG_HISTORY_PHASE_FRACTION = 0.8
+"""Long histories start within this share of a load, so that the short ones hide their tail."""
 
 
 class GeneratorConfig(Struct, frozen=True):
@@ -74,11 +80,32 @@ class CheckHistories(Struct, tag=True):
     output_directory: str
 
 
+class SaveState(Struct, tag=True):
+    """End a running step or history load, and write the slots for a later `RestoreState`."""
+
+    directory: str
+
+
+class RestoreState(Struct, tag=True):
+    """Continue the slots that a process with the same `first_slot` saved, and delete its file."""
+
+    directory: str
+
+
 class GetProgress(Struct, tag=True):
     """Returns a Progress, also while another command runs."""
 
 
-Command = SetWorkload | LoadHistory | StartStep | StopStep | CheckHistories | GetProgress
+Command = (
+    SetWorkload
+    | LoadHistory
+    | StartStep
+    | StopStep
+    | CheckHistories
+    | SaveState
+    | RestoreState
+    | GetProgress
+)
 
 
 class Progress(Totals):
@@ -115,6 +142,7 @@ class LoadGenerator:
         self._slots: list[DialogueSlot] = []
         self._active_slots: list[DialogueSlot] = []
         self._loaded_count = 0
+        self._history_load: asyncio.Task[object] | None = None
         self._step: tuple[StepRecorder, asyncio.Task[None]] | None = None
 
     async def execute_command(self, command: Command) -> object:
@@ -126,6 +154,7 @@ class LoadGenerator:
                     slot.restore_entry_site()
                 return None
             case LoadHistory():
+                self._history_load = asyncio.current_task()
                 return await self._load_history(command.dialogue_count)
             case StartStep():
                 recorder = StepRecorder(command.window)
@@ -135,20 +164,53 @@ class LoadGenerator:
                 return await self._stop_step()
             case CheckHistories():
                 return await self._check_histories(command)
+            case SaveState():
+                await self._save_state(self._get_state_path(command.directory))
+                return None
+            case RestoreState():
+                self._restore_state(self._get_state_path(command.directory))
+                return None
             case GetProgress():
                 return self._get_progress()
 
+    def _get_state_path(self, directory: str) -> Path:
+        return Path(directory, f"{self._config.first_slot}-of-{self._config.slot_stride}.pickle")
+
+    async def _save_state(self, path: Path) -> None:
+        if self._history_load is not None:
+            self._history_load.cancel()
+            await asyncio.wait([self._history_load])
+        if self._step is not None:
+            await self._stop_step()
+        path.write_bytes(pickle.dumps([slot.state for slot in self._slots]))
+
+    def _restore_state(self, path: Path) -> None:
+        """A state that is older than the cluster's histories would fail the audit."""
+        states: list[SlotState] = pickle.loads(path.read_bytes()) if path.exists() else []
+        path.unlink(missing_ok=True)
+        first_slot, stride = self._config.first_slot, self._config.slot_stride
+        self._slots = [
+            DialogueSlot(first_slot + position * stride, self._context, state)
+            for position, state in enumerate(states)
+        ]
+
     async def _load_history(self, dialogue_count: int) -> dict[str, int]:
         async def load_slot(slot: DialogueSlot) -> None:
-            await slot.load_history()
+            try:
+                await slot.load_history()
+            except ServiceError as error:
+                if not self._loaded_count or (dialogue := slot.get_live_dialogue()) is None:
+                    raise
+                dialogue.record.add_rejection(dialogue.next_index, f"{error.code}: {error}")
             self._loaded_count += 1
 
         self._loaded_count = self._context.sender.retry_count = 0
         indices = range(self._config.first_slot, dialogue_count, self._config.slot_stride)
         self._slots += [DialogueSlot(index, self._context) for index in indices[len(self._slots) :]]
         self._active_slots = self._slots[: len(indices)]
+        slots = sorted(self._active_slots, key=_draw_load_position)
         try:
-            await run_bounded(load_slot, self._active_slots, self._config.request_concurrency)
+            await run_bounded(load_slot, slots, self._config.request_concurrency)
         except ServiceError as error:
             raise UsageError(f"the cluster rejected a history: {error.code}: {error}") from None
         # Collect only between steps: a pause would count as a gap in every stream.
@@ -201,3 +263,9 @@ class LoadGenerator:
             progress.pending_slots = len(pending)
             progress.failing_slots = sum(slot.is_failing() for slot in pending)
         return progress
+
+
+def _draw_load_position(slot: DialogueSlot) -> float:
+    turn = slot.state.skipped_turn
+    is_long = turn is not None and turn.prompt_tokens > LONG_HISTORY_TOKENS
+    return random.uniform(0, LONG_HISTORY_PHASE_FRACTION if is_long else 1)

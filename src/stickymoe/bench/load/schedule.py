@@ -136,9 +136,11 @@ class Schedule:
     def get_topic_index(self, topic_quantile: float, time_s: float) -> int:
         """Return the topic at `topic_quantile` of the popularity distribution at `time_s`."""
         topic_rank = int(self._topic_boundaries.searchsorted(topic_quantile, side="right"))
-        if not self.workload.topic_shift_s:
+        period_s, shift_at_s = self.workload.topic_shift_s, self.workload.topic_shift_at_s
+        is_shifted = shift_at_s is not None and time_s >= shift_at_s
+        if not (period_s or is_shifted):
             return topic_rank
-        period_index = math.floor(time_s / self.workload.topic_shift_s)
+        period_index = is_shifted + (math.floor(time_s / period_s) if period_s else 0)
         rng = create_rng(self.workload.seed, RandomStream.TOPIC_ORDER, period_index)
         return int(rng.permutation(self.workload.topic_count)[topic_rank])
 

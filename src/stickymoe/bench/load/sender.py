@@ -4,26 +4,33 @@ import asyncio
 import contextlib
 import math
 import random
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from http import HTTPStatus
 
 import aiohttp
+import msgspec
 from msgspec.structs import replace
 
 from stickymoe.bench.conversations import Api, Conversation
 from stickymoe.bench.history import DialogueRecord
 from stickymoe.bench.load.openai_client import stream_reply
+from stickymoe.bench.load.timestamped_http import Response, TimestampedHttpClient
 from stickymoe.client import (
     RECONNECT_DELAY_S,
     ConnectionFailedError,
     NodeClient,
     SilenceTimeoutError,
     TokenCallback,
+    TurnEventParser,
+    decode_error,
+    get_turn_path,
 )
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import BusyError, RetryableError, ServiceError
 from stickymoe.model.registry import load_model
-from stickymoe.schema import TokenEvent, TurnRequest, Usage
+from stickymoe.schema import CompleteEvent, TokenEvent, TurnRequest, TurnTrace, Usage
 from stickymoe.slo import SILENCE_TIMEOUT_S
 
 
@@ -38,6 +45,7 @@ class LiveDialogue:
     """Replaced permanently when that site fails."""
     home: str | None = None
     """The OpenAI endpoints do not name it."""
+    home_node: str | None = None
     next_index: int = 0
     context_tokens: int = 0
     is_recovered: bool = False
@@ -55,6 +63,9 @@ class Attempt:
     error: Exception | None = None
     token_offset: int = 0
     """The tokens of earlier attempts, after which this one resumed."""
+    entry_node: str | None = None
+    send_s: float | None = None
+    trace: TurnTrace | None = None
 
 
 @dataclass(slots=True)
@@ -74,6 +85,24 @@ class TurnCall:
     is_duplicate: bool = False
 
 
+class TurnStream:
+    """The response to one streamed request for a turn."""
+
+    def __init__(self, on_token: TokenCallback) -> None:
+        self._parser = TurnEventParser(on_token)
+        self._error_parts: list[bytes] = []
+        self.response = Response(self._parser.feed_data, self._error_parts.append)
+
+    def get_complete_event(self) -> CompleteEvent:
+        if self.response.status != HTTPStatus.OK:
+            raise decode_error(
+                b"".join(self._error_parts), self.response.headers.get("retry-after")
+            )
+        if self._parser.complete_event is None:
+            raise ConnectionFailedError("the stream ended before its `complete` event")
+        return self._parser.complete_event
+
+
 class TurnSender:
     def __init__(
         self,
@@ -91,8 +120,9 @@ class TurnSender:
         self.last_error = ""
         self._session = session
         self._api_key = cluster.api_key
-        self._urls_by_site = {
-            site: [node.url for node in cluster.nodes if node.site == site] for site in entry_sites
+        self._http_client = TimestampedHttpClient()
+        self._nodes_by_site = {
+            site: [node for node in cluster.nodes if node.site == site] for site in entry_sites
         }
 
     async def complete_turn(self, call: TurnCall) -> Usage:
@@ -115,6 +145,7 @@ class TurnSender:
                 await self._prepare_retry(call, error)
         dialogue.is_recovered |= dialogue.home not in (None, home)
         dialogue.home, dialogue.undecided_request = home, None
+        dialogue.home_node = (attempt.trace.node or None) if attempt.trace else dialogue.home_node
         dialogue.context_tokens = usage.prompt_tokens + usage.completion_tokens
         dialogue.next_index += 1
         return usage
@@ -135,37 +166,65 @@ class TurnSender:
         """Return the saved turn's usage and home."""
 
         def record_token(event: TokenEvent) -> None:
-            attempt.token_times += [call.get_time()] * event.token_count
+            attempt.token_times += [get_receive_time()] * event.token_count
             call.text_chunks.append(event.text)
             limit = call.disconnect_after_tokens
             if limit is not None and len(attempt.token_times) >= limit:
                 raise PlannedDisconnectError
 
-        url = random.choice(self._urls_by_site[call.roaming_site or call.dialogue.entry_site])
-        client = NodeClient(self._session, url, self._api_key, call.silence_timeout_s)
+        node = random.choice(self._nodes_by_site[call.roaming_site or call.dialogue.entry_site])
+        client = NodeClient(self._session, node.url, self._api_key, call.silence_timeout_s)
+        send_unix_s = time.time()
+        attempt.entry_node, attempt.send_s = node.name, call.get_time()
+        get_receive_time, end_s = call.get_time, None
         self.open_request_count += 1
         try:
-            if self._api == "dialogue":
-                return await self._put_turn(client, call, attempt.token_offset, record_token)
-            return await self._post_turn(client, call, record_token), None
+            if self._api != "dialogue":
+                return await self._post_turn(client, call, record_token), None
+            record = call.dialogue.record
+            record.add_request(call.index, call.request)
+            request = (
+                replace(call.request, resumable=True) if self._resumes_streams else call.request
+            )
+            if node.url.startswith("https:"):  # TLS needs asyncio's transport, without timestamps.
+                event = await client.put_turn(
+                    record.dialogue_id, call.index, request, record_token, attempt.token_offset
+                )
+            else:
+                stream, offset_s = TurnStream(record_token), attempt.send_s - send_unix_s
+                get_receive_time = lambda: stream.response.receive_unix_s + offset_s  # noqa: E731
+                try:
+                    event = await self._put_turn(node.url, call, request, attempt, stream)
+                finally:
+                    end_s = get_receive_time() if stream.response.is_complete else None
+                    get_receive_time = call.get_time  # Breaks the cycle through `record_token`.
+            record.add_completion(call.index, call.request, event, "".join(call.text_chunks))
+            attempt.trace = event.trace or None
+            return event.usage, event.home
         except Exception as error:
             attempt.error = error
             raise
         finally:
             self.open_request_count -= 1
-            attempt.end_s = call.get_time()
+            attempt.end_s = call.get_time() if end_s is None else end_s
 
     async def _put_turn(
-        self, client: NodeClient, call: TurnCall, token_offset: int, on_token: TokenCallback
-    ) -> tuple[Usage, str]:
-        record = call.dialogue.record
-        request = replace(call.request, resumable=True) if self._resumes_streams else call.request
-        record.add_request(call.index, call.request)
-        event = await client.put_turn(
-            record.dialogue_id, call.index, request, on_token, token_offset
-        )
-        record.add_completion(call.index, call.request, event, "".join(call.text_chunks))
-        return event.usage, event.home
+        self, url: str, call: TurnCall, request: TurnRequest, attempt: Attempt, stream: TurnStream
+    ) -> CompleteEvent:
+        headers = {"Authorization": f"Bearer {self._api_key}", "Content-Type": "application/json"}
+        if attempt.token_offset:
+            headers["Last-Event-ID"] = str(attempt.token_offset)
+        path = get_turn_path(call.dialogue.record.dialogue_id, call.index)
+        body, response = msgspec.json.encode(request), stream.response
+        try:
+            await self._http_client.send_request(
+                url, f"PUT {path}", headers, body, response, call.silence_timeout_s
+            )
+            return stream.get_complete_event()
+        except msgspec.DecodeError as error:
+            raise ConnectionFailedError(
+                f"{url}: invalid response with status {response.status}: {error}"
+            ) from None
 
     async def _post_turn(
         self, client: NodeClient, call: TurnCall, on_token: TokenCallback
@@ -198,5 +257,5 @@ class TurnSender:
         dialogue.is_recovered = True
         if call.roaming_site is not None:
             call.roaming_site = None
-        elif other_sites := [site for site in self._urls_by_site if site != dialogue.entry_site]:
+        elif other_sites := [site for site in self._nodes_by_site if site != dialogue.entry_site]:
             dialogue.entry_site = random.choice(other_sites)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Sequence
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -12,13 +13,14 @@ from numpy.typing import NDArray
 
 from stickymoe.api.admin.process_status import ProcessUsage
 from stickymoe.bench.load.recorder import WindowClock
-from stickymoe.bench.results import CachePeaks, NodeUsage, ServerUsage
+from stickymoe.bench.results import CachePeaks, NodeInterval, NodeUsage, ServerUsage
 from stickymoe.client import ConnectionFailedError, NodeClient
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
 from stickymoe.errors import RetryableError
 
 SAMPLE_INTERVAL_S = 10.0
 STATUS_TIMEOUT_S = 5.0
+UNSAVED_STATUS_FIELDS = "experts", "routing_counts", "configured_nodes", "shard_holders"
 
 
 class NodeCounters(msgspec.Struct):
@@ -35,6 +37,9 @@ class NodeCounters(msgspec.Struct):
     event_loop_runnable_seconds: float = 0.0
     entry_processes: tuple[ProcessUsage, ...] = ()
     cpu_times: dict[str, float] = msgspec.field(default_factory=dict)
+    load: dict[str, Any] = msgspec.field(default_factory=dict)
+    status: dict[str, Any] = msgspec.field(default_factory=dict)
+    """The whole response, without `UNSAVED_STATUS_FIELDS`."""
 
     def get_cpu_times(self) -> dict[str, float]:
         return self.cpu_times | {
@@ -55,9 +60,13 @@ async def fetch_counters(
     async def fetch_node_counters(node: ClusterNode) -> NodeCounters | None:
         client = NodeClient(session, node.url, cluster.admin_key, STATUS_TIMEOUT_S)
         try:
-            return await client.request_json("GET", "/admin/status?routing_counts", NodeCounters)
+            status = await client.request_json(
+                "GET", "/admin/status?routing_counts", dict[str, Any]
+            )
         except (ConnectionFailedError, RetryableError):
             return None
+        saved = {name: value for name, value in status.items() if name not in UNSAVED_STATUS_FIELDS}
+        return msgspec.convert(status | {"status": saved}, NodeCounters)
 
     return await asyncio.gather(*map(fetch_node_counters, cluster.nodes))
 
@@ -70,7 +79,7 @@ class UsageAccumulator:
         self.routing_counts: NDArray[np.int64] = np.zeros((1, 1), np.int64)
         self._previous: NodeCounters | None = None
 
-    def add_sample(self, sample: NodeCounters | None) -> None:
+    def add_sample(self, sample: NodeCounters | None, time_s: float = 0.0) -> None:
         if sample is None:
             self.usage.has_failed = True
             return
@@ -78,6 +87,7 @@ class UsageAccumulator:
         self.usage.kv_cache = CachePeaks(*peaks)
         self.usage.max_resident_bytes = max(self.usage.max_resident_bytes, sample.resident_bytes)
         previous, self._previous = self._previous, sample
+        self.usage.statuses[1:] = [sample.status]
         if previous is None:
             return
         # A sum of durations can fall: a frame's lateness is negative if a clock offset is wrong.
@@ -88,6 +98,12 @@ class UsageAccumulator:
         ):
             previous = NodeCounters(0, 0.0, {}, [[0]], cpu_times=sample.cpu_times)
             self.usage.has_failed = True
+        elapsed = {
+            state: value - previous.cpu_times[state] for state, value in sample.cpu_times.items()
+        }
+        steal_fraction = elapsed.get("steal", 0.0) / (sum(elapsed.values()) or 1)
+        values = time_s, steal_fraction, sample.load.get("pressure", 0.0)
+        self.usage.intervals.append(NodeInterval(*(round(float(value), 3) for value in values)))
         self.usage.cpu_seconds += sample.cpu_seconds - previous.cpu_seconds
         times, previous_times = self.usage.cpu_times, previous.get_cpu_times()
         for state, seconds in sample.get_cpu_times().items():
@@ -109,6 +125,6 @@ async def measure_server_usage(
         await clock.sleep_until(time_s)
         samples = await fetch_counters(session, cluster)
         for accumulator, sample in zip(accumulators, samples, strict=True):
-            accumulator.add_sample(sample)
-    routing_counts = np.asarray(sum(accumulator.routing_counts for accumulator in accumulators))
+            accumulator.add_sample(sample, time_s)
+    routing_counts = sum((item.routing_counts for item in accumulators), np.zeros((1, 1), np.int64))
     return ServerUsage([accumulator.usage for accumulator in accumulators], routing_counts.tolist())

@@ -1,8 +1,9 @@
 """Runs the schedule of one slot: one live dialogue at a time, across the steps of a run."""
 
 import asyncio
+import itertools
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
@@ -34,19 +35,31 @@ class SlotContext:
     history_templates: bool = False
 
 
+@dataclass
+class SlotState:
+    """What a later process needs to continue a slot between steps."""
+
+    skipped_turn: PlannedTurn | None
+    """The last turn that was due and is not saved. `load_history` replaces it."""
+    start_delay_s: float
+    finished_count: int = 0
+    postponed_count: int = 0
+    dialogues: dict[int, LiveDialogue] = field(default_factory=dict)
+
+
 class DialogueSlot:
-    def __init__(self, slot_index: int, context: SlotContext) -> None:
-        self.dialogues: dict[int, LiveDialogue] = {}
+    def __init__(
+        self, slot_index: int, context: SlotContext, state: SlotState | None = None
+    ) -> None:
         self._slot_index = slot_index
         self._context = context
         plan = context.schedule.plan_slot(slot_index)
-        self._turns = plan.turns
-        self._next_turn = next(plan.turns, None)
-        self._skipped_turn = plan.previous_turn
-        self._start_delay_s = plan.first_delay_s
+        self.state = state or SlotState(plan.previous_turn, plan.first_delay_s)
+        self.dialogues = self.state.dialogues
+        self._turns = itertools.islice(plan.turns, self.state.finished_count, None)
+        self._next_turn = next(self._turns, None)
         self._due_s = 0.0
         self._is_held_up = False
-        self._postponed_count = 0
         self._call: TurnCall | None = None
 
     def get_live_dialogue(self) -> LiveDialogue | None:
@@ -68,9 +81,11 @@ class DialogueSlot:
 
     async def load_history(self) -> None:
         """Replace the turns that were due before this step, and not saved, by one long turn."""
-        turn, self._skipped_turn = self._skipped_turn, None
-        if turn is None or (dialogue := self._get_dialogue(turn)).record.rejections:
-            return
+        if (turn := self.state.skipped_turn) and not self._get_dialogue(turn).record.rejections:
+            await self._send_history(turn, self._get_dialogue(turn))
+        self.state.skipped_turn = None
+
+    async def _send_history(self, turn: PlannedTurn, dialogue: LiveDialogue) -> None:
         loaded_tokens = dialogue.context_tokens or self._context.schedule.system_tokens
         missing_tokens = turn.prompt_tokens + turn.shape.reply_tokens - loaded_tokens
         request = self._context.requests.create_request(
@@ -98,7 +113,7 @@ class DialogueSlot:
             return
         self._is_held_up = False
         self._due_s = self._context.schedule.advance_time(
-            -clock.window.lead_in_s, self._start_delay_s, self._next_turn.dialogue.entry_site
+            -clock.window.lead_in_s, self.state.start_delay_s, self._next_turn.dialogue.entry_site
         )
         try:
             while self._next_turn is not None:
@@ -129,6 +144,7 @@ class DialogueSlot:
         try:
             usage = await self._context.sender.complete_turn(call)
             record.home, record.end_s = call.dialogue.home, call.attempts[-1].end_s
+            record.home_node = call.dialogue.home_node
             record.prompt_tokens = usage.prompt_tokens
             record.is_rebuilt = usage.cached_tokens < history_tokens / 2
         except BusyError:
@@ -183,8 +199,10 @@ class DialogueSlot:
 
     def _postpone_turn(self, turn: PlannedTurn, now_s: float) -> None:
         """Make `turn` due again, as a new offer of the same request."""
-        self._postponed_count += 1
-        self._due_s = self._context.schedule.draw_resend_time(turn, self._postponed_count, now_s)
+        self.state.postponed_count += 1
+        self._due_s = self._context.schedule.draw_resend_time(
+            turn, self.state.postponed_count, now_s
+        )
         self._is_held_up = False
 
     def _finish_turn(self, turn: PlannedTurn, call: TurnCall, start_s: float, now_s: float) -> None:
@@ -204,14 +222,15 @@ class DialogueSlot:
             record.outcome = Outcome.HELD_UP if self._is_held_up else Outcome.UNFINISHED
             if self._is_held_up or not self._context.judge_partial_turns:
                 recorder.add_turn(record)
-            self._skipped_turn = turn
+            self.state.skipped_turn = turn
             self._advance_schedule(turn)
-        self._start_delay_s = self._due_s - stop_s
+        self.state.start_delay_s = self._due_s - stop_s
 
     def _advance_schedule(self, turn: PlannedTurn) -> None:
         if self._get_dialogue(turn).undecided_request is not None:
-            self._skipped_turn = turn
+            self.state.skipped_turn = turn
         self._next_turn = next(self._turns, None)
+        self.state.finished_count += 1
         self._due_s = self._context.schedule.advance_time(
             self._due_s, turn.shape.interval_s, turn.dialogue.entry_site
         )
@@ -225,6 +244,7 @@ class DialogueSlot:
             turn.prompt_tokens,
             entry_site=roaming_site or dialogue.entry_site,
             previous_home=dialogue.home,
+            previous_home_node=dialogue.home_node,
             is_roaming=roaming_site is not None,
             reply_tokens=turn.shape.reply_tokens,
         )

@@ -61,6 +61,11 @@ def set_latencies(record: TurnRecord, attempts: Sequence[Attempt], start_s: floa
     """Call it after `record.outcome` is set."""
     if isinstance(error := attempts[0].error, RetryableError):
         record.refusal_s, record.refusal_message = attempts[0].end_s - start_s, error.message
+    record.entry_node = attempts[0].entry_node
+    if attempts[0].send_s is not None:
+        record.send_lag_s = attempts[0].send_s - start_s
+    if (trace := attempts[0].trace) is not None:
+        record.lookup_s, record.engine_s = trace.lookup_ms / 1000, trace.first_token_ms / 1000
     token_times = attempts[0].token_times
     if token_times:
         record.ttft_s = token_times[0] - start_s

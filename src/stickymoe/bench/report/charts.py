@@ -1,14 +1,18 @@
-"""Line and scatter charts as inline SVG, styled by `report.css`."""
+"""Line and scatter charts as inline SVG or as files, styled by `report.css`."""
 
 import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from html import escape
+from pathlib import Path
 
 WIDTH, HEIGHT = 520, 250
 LEFT, RIGHT, TOP, BOTTOM = 48, 506, 18, 208
 TARGET_TICK_COUNT = 6
+HEADING_HEIGHT, LEGEND_ITEM_WIDTH = 22, 70
+STYLE_PATH = Path(__file__).with_name("report.css")
+_SVG_SELECTORS = ":root", "svg", ".grid", ".span", ".limit", ".series"
 
 
 @dataclass(frozen=True)
@@ -57,27 +61,58 @@ class _Scale:
 def render_chart(
     title: str, x_axis: XAxis, series: Sequence[Series], slo_limit: float | None = None
 ) -> str:
+    legend = [
+        f'<span class="series-{index}">&#9679; {escape(item.label)}</span>'
+        for index, item in enumerate(series)
+    ]
+    legend += ["<span>- - SLO</span>"] * (slo_limit is not None)
+    return (
+        f"<figure><figcaption><b>{escape(title)}</b>{''.join(legend)}</figcaption>"
+        f'<svg viewBox="0 0 {WIDTH} {HEIGHT}" role="img" aria-label="{escape(title)}">'
+        f"{_render_plot(x_axis, series, slo_limit)}</svg></figure>"
+    )
+
+
+def render_svg_file(
+    title: str,
+    x_axis: XAxis,
+    series: Sequence[Series],
+    slo_limit: float | None = None,
+    max_value: float = math.inf,
+) -> str:
+    """Values over `max_value` are drawn at the top edge."""
+    lines = STYLE_PATH.read_text().splitlines()
+    rules = [line for line in lines if line.startswith(_SVG_SELECTORS)]
+    heading = [_render_text(LEFT, -8, "start", title)]
+    for index, item in enumerate(series):
+        x = RIGHT - LEGEND_ITEM_WIDTH * (len(series) - index)
+        heading.append(f'<circle class="series-{index}" cx="{x}" cy="-12" r="4"/>')
+        heading.append(_render_text(x + 8, -8, "start", item.label))
+    return (
+        f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" role="img" color="#7a828c" '
+        f'viewBox="0 -{HEADING_HEIGHT} {WIDTH} {HEIGHT + HEADING_HEIGHT}" font-family="sans-serif">'
+        f"<title>{escape(title)}</title><style>{''.join(rules)}</style>{''.join(heading)}"
+        f"{_render_plot(x_axis, series, slo_limit, max_value)}</svg>\n"
+    )
+
+
+def _render_plot(
+    x_axis: XAxis, series: Sequence[Series], slo_limit: float | None, max_value: float = math.inf
+) -> str:
     y_values = [value for item in series for value in item.values if value is not None]
     x_margin = 0.03 * (max(x_axis.values) - min(x_axis.values)) or 1
     x_scale = _Scale(min(x_axis.values) - x_margin, max(x_axis.values) + x_margin, LEFT, RIGHT)
-    y_scale = _Scale(0, 1.05 * max([*y_values, slo_limit or 0]) or 1, BOTTOM, TOP)
+    y_scale = _Scale(0, min(max_value, 1.05 * max([*y_values, slo_limit or 0])) or 1, BOTTOM, TOP)
     elements = [
         *_render_spans(x_axis.spans, x_scale),
         *_render_axes(x_axis.label, x_scale, y_scale),
     ]
-    legend = []
     for index, item in enumerate(series):
         shapes = "".join(_render_series(item, x_axis, x_scale, y_scale))
         elements.append(f'<g class="series-{index}">{shapes}</g>')
-        legend.append(f'<span class="series-{index}">&#9679; {escape(item.label)}</span>')
     if slo_limit is not None:
         elements.append(f'<path class="limit" d="M{LEFT} {y_scale.to_pixel(slo_limit)}H{RIGHT}"/>')
-        legend.append("<span>- - SLO</span>")
-    return (
-        f"<figure><figcaption><b>{escape(title)}</b>{''.join(legend)}</figcaption>"
-        f'<svg viewBox="0 0 {WIDTH} {HEIGHT}" role="img" aria-label="{escape(title)}">'
-        f"{''.join(elements)}</svg></figure>"
-    )
+    return "".join(elements)
 
 
 def _render_text(x: float, y: float, anchor: str, text: str) -> str:

@@ -13,6 +13,7 @@ from stickymoe.bench.results import FaultEvent, NodeUsage, RunDescription, TurnR
 TIMELINE_MARGIN_S = 60.0
 TIMELINE_BIN_COUNT = 24
 RECOVERY_TARGET_S = 15.0
+RECOVERY_LIMIT_S = 60.0
 
 
 class FaultReport(Struct):
@@ -36,6 +37,7 @@ class FaultReport(Struct):
     recovery_ms: Percentiles
     recovered_fraction: float | None
     recovered_within_15_s_fraction: float | None
+    recovered_within_60_s_fraction: float | None
     new_homes: dict[str, int]
     max_fair_share_ratio: float | None
     """The largest share of the moved dialogues, over that site's share of the homes' cores."""
@@ -106,6 +108,7 @@ def build_fault_report(
         recovery_ms=statistics.summarize_durations(turn.recovery_s for turn in recoveries),
         recovered_fraction=_compute_recovered_fraction(recoveries, math.inf),
         recovered_within_15_s_fraction=_compute_recovered_fraction(recoveries, RECOVERY_TARGET_S),
+        recovered_within_60_s_fraction=_compute_recovered_fraction(recoveries, RECOVERY_LIMIT_S),
         new_homes=new_homes,
         max_fair_share_ratio=_compute_max_fair_share_ratio(new_homes, turns, fault, nodes),
         displaced_timeline=statistics.build_timeline(displaced, start_s, end_s, TIMELINE_BIN_COUNT),

@@ -92,6 +92,7 @@ def format_fault(fault: FaultReport) -> str:
         f"{fault.action} {fault.site}: {fault.displaced_dialogues} dialogues displaced",
         f"recovery {format_percentiles(fault.recovery_ms)} ms, "
         f"{format_percent(fault.recovered_within_15_s_fraction)} within 15 s, "
+        f"{format_percent(fault.recovered_within_60_s_fraction)} within 60 s, "
         f"{format_percent(fault.recovered_fraction)} by the end",
         "good during the fault: "
         + ", ".join(
