@@ -62,7 +62,7 @@ async def measure_turns(config: NodeConfig, sibling: str, turn_tokens: int) -> N
             if lease.needs_load:
                 assert await manager.load(lease)
             manager.release(lease, token_ids[:token_count])
-            assert await transfer.send_cache(sibling, key, is_standby=True)
+            assert await transfer.send_cache(sibling, key, is_standby=True, is_mirror=True)
             await asyncio.sleep(1 / TURNS_PER_S)
 
     async def get_both_times_s() -> np.ndarray:

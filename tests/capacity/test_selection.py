@@ -4,11 +4,9 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.capacity.moves import count_due_moves, select_move_target
+from stickymoe.capacity.moves import count_due_moves, select_fallback, select_move_target
 from stickymoe.capacity.selection import (
     LoadReport,
-    prefers_mirror,
-    select_mirror,
     select_new_home,
     select_replacement_home,
     select_standby_nodes,
@@ -43,6 +41,7 @@ def test_entry_node_with_headroom_does_not_relay():
     [
         {"committed_tokens_per_core": 1.3e6},
         {"mean_saturation": 0.9},
+        {"saturation": 0.9},
         {"cache_fraction": 0.95},
         {"meets_slo": False},
         {"has_expert_coverage": False},
@@ -126,56 +125,32 @@ def test_a_displaced_dialogue_goes_to_its_standby_copy():
         )
 
 
-@pytest.mark.parametrize("node_count", [2, 3, 4, 6])
-def test_mirrors_are_spread_over_all_siblings_and_pair_off(node_count):
-    nodes = list(create_reports(node_count))
-    mirrors = {key: select_mirror(key, "n0", nodes) for key in KEYS}
-    counts = Counter(mirrors.values())
-    assert set(counts) == set(nodes[1:]) and max(counts.values()) < 1.25 * min(counts.values())
-    if node_count % 2 == 0:
-        assert all(select_mirror(key, mirror, nodes) == "n0" for key, mirror in mirrors.items())
-    assert select_mirror("key", "n0", ["n0"]) is None
+def test_only_lasting_saturation_above_the_typical_moves_dialogues_to_a_clearly_better_node():
+    saturated = {"saturation": 0.95, "mean_saturation": 0.95}
+    assert count_due_moves(replace(AVERAGE, saturation=2.0), 0.7, 1000) == 0
+    assert count_due_moves(replace(AVERAGE, mean_saturation=2.0), 0.7, 1000) == 0
+    assert count_due_moves(replace(AVERAGE, **saturated), 0.9, 1000) == 0
+    assert 0 < count_due_moves(replace(AVERAGE, **saturated), 0.7, 1000) < 10
+    reports = create_reports(3, n0=saturated, n1={"mean_saturation": 0.85})
+    get_rtt_ms = {"n0": 0, "n1": 2, "n2": 30}.get
+    assert {select_move_target(key, "n0", reports, get_rtt_ms) for key in KEYS} == {"n2"}
+    reports["n2"] = reports["n1"]
+    assert select_move_target("key", "n0", reports, get_rtt_ms) is None
 
 
-@pytest.mark.parametrize(
-    ("home_changes", "mirror_changes", "expected_share"),
-    [
-        ({}, {}, 0),
-        ({"saturation": 0.75}, {}, 0),
-        ({"saturation": 0.91}, {}, 0.5),
-        ({"saturation": 1.1}, {}, 1),
-        ({"saturation": 1.1}, {"is_overloaded": True}, 0),
-        ({"saturation": 1.1}, {"is_draining": True}, 0),
-        ({"saturation": 1.1}, {"has_expert_coverage": False}, 0),
-        ({"is_overloaded": True}, {}, 1),
-        ({"is_draining": True}, {}, 1),
-    ],
-)
-def test_share_of_turns_that_run_at_the_mirror(home_changes, mirror_changes, expected_share):
-    home, mirror = replace(AVERAGE, **home_changes), replace(AVERAGE, **mirror_changes)
-    share = sum(prefers_mirror(key, home, mirror) for key in KEYS) / len(KEYS)
-    assert share == pytest.approx(expected_share, rel=0.1)
-
-
-def test_only_lasting_saturation_moves_dialogues_and_only_to_a_clearly_better_site():
-    saturated = {"saturation": 1.3, "mean_saturation": 1.3}
-    assert count_due_moves(replace(AVERAGE, saturation=2.0), 1000) == 0
-    assert count_due_moves(replace(AVERAGE, mean_saturation=2.0), 1000) == 0
-    assert 0 < count_due_moves(replace(AVERAGE, **saturated), 1000) < 10
-    reports = create_reports(n0=saturated, n2={"mean_saturation": 1.1})
-    get_rtt_ms = {"n0": 0, "n1": 0, "n2": 2, "n3": 30}.get
-    assert {select_move_target(key, "n0", reports, get_rtt_ms, get_rtt_ms) for key in KEYS} == {
-        "n3"
-    }
-    reports["n3"] = reports["n2"]
-    assert select_move_target("key", "n0", reports, get_rtt_ms, get_rtt_ms) is None
+def test_a_refused_turn_tries_its_mirror_else_a_node_with_room_and_none_in_a_general_overload():
+    reports, get_rtt_ms = create_reports(3), {"n0": 0, "n1": 2, "n2": 30}.get
+    assert select_fallback("key", "n0", "n2", reports, get_rtt_ms) == "n2"
+    reports["n2"] = replace(AVERAGE, is_overloaded=True)
+    assert select_fallback("key", "n0", "n2", reports, get_rtt_ms) == "n1"
+    reports["n1"] = replace(AVERAGE, saturation=0.95)
+    assert select_fallback("key", "n0", "n2", reports, get_rtt_ms) is None
 
 
 def test_moved_dialogue_returns_to_its_entry_site():
     reports = create_reports(n0={"saturation": 1.3, "mean_saturation": 1.3})
-    get_rtt_ms = {"n0": 0, "n1": 2, "n2": 2, "n3": 20}.get
     get_entry_rtt_ms = {"n0": 20, "n1": 20, "n2": 20, "n3": 0}.get
-    targets = {select_move_target(key, "n0", reports, get_rtt_ms, get_entry_rtt_ms) for key in KEYS}
+    targets = {select_move_target(key, "n0", reports, get_entry_rtt_ms) for key in KEYS}
     assert targets == {"n3"}
 
 

@@ -60,17 +60,19 @@ async def test_a_long_dialogue_resumes_from_its_standby_copy(tmp_path):
 async def test_a_dialogue_resumes_from_its_mirror_after_its_homes_crash(tmp_path):
     with run_cluster(tmp_path, create_nearest_home_topology(3, {"node_count": 2})) as cluster:
         await cluster.wait_until_caught_up()
-        home, mirror, *_ = cluster.nodes
+        home, *others = cluster.nodes
         async with asyncio.timeout(TIMEOUT_S), create_session() as session:
             await NodeClient(session, home.url, cluster.api_key).put_turn("a", 0, FIRST_REQUEST)
-            admin = NodeClient(session, mirror.url, cluster.admin_key)
-            while (await admin.get_status())["kv_cache"]["written_bytes"] == 0:
+            admins = [NodeClient(session, node.url, cluster.admin_key) for node in others]
+            while not any(
+                [(await item.get_status())["kv_cache"]["written_bytes"] for item in admins]
+            ):
                 await asyncio.sleep(0.02)
         cluster.local.kill_nodes([home.name])
         async with cluster.connect("edge-2") as client:
             second = await client.put_turn("a", 1, NEXT_REQUEST)
             dialogue = await client.get_dialogue("a")
-    assert second.home == "edge-1" and second.usage.cached_tokens > 1200
+    assert second.usage.cached_tokens > 1200
     assert_equal_to_reference([dialogue])
 
 

@@ -232,13 +232,13 @@ async def test_a_mirror_takes_one_call_per_turn_and_knows_the_history(tmp_path, 
         for turn_count, token_count in enumerate((9000, 9300, 9310), 1):
             await run_turn(source, "a", TOKEN_IDS[:token_count])
             source.set_history("a", turn_count, TOKEN_IDS[: token_count + 2])
-            assert await transfer.send_cache(SIBLING, "a", is_standby=True)
+            assert await transfer.send_cache(SIBLING, "a", is_standby=True, is_mirror=True)
             assert np.array_equal(target.get_history("a", turn_count), TOKEN_IDS[: token_count + 2])
             assert len(calls) == turn_count and target.get_history("a", turn_count + 1) is None
         assert target.get_usage().received_bytes == (36 + 2 + 1) * SMALL_BLOCK_BYTES
         target.drop("a")
         await run_turn(source, "a", TOKEN_IDS[:9600])
-        assert await transfer.send_cache(SIBLING, "a", is_standby=True)
+        assert await transfer.send_cache(SIBLING, "a", is_standby=True, is_mirror=True)
         assert await run_turn(target, "a", TOKEN_IDS) == 9600
 
 
@@ -253,18 +253,18 @@ async def test_blocks_that_are_reused_during_their_export_never_reach_the_peer(t
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
 
 
-@pytest.mark.parametrize(("peer", "node_count"), [(TARGET, 1), (SIBLING, 2)])
+@pytest.mark.parametrize("is_mirror", [False, True])
 @pytest.mark.parametrize(("idle_s", "is_copied"), [(400, False), (1300, True)])
 async def test_a_large_optional_copy_displaces_only_abandoned_caches(
-    tmp_path, peer, node_count, idle_s, is_copied
+    tmp_path, is_mirror, idle_s, is_copied
 ):
-    async with start_pair(tmp_path, node_count=node_count) as (transfer, _, target):
+    async with start_pair(tmp_path) as (transfer, _, target):
         for key in ("b", "c"):
             await run_turn(target, key, TOKEN_IDS)
             await wait_for_writes(target)
         target.mark_used("b", idle_s)
         sent_byte_counts.clear()
-        assert await transfer.send_cache(peer, "a", True, sufficient_count=9000)
+        assert await transfer.send_cache(TARGET, "a", True, 9000, is_mirror)
         assert bool(target.count_tokens("a")) == is_copied != bool(target.count_tokens("b"))
         byte_count = sent_byte_counts["sent_mirror_bytes"] + sent_byte_counts["sent_standby_bytes"]
         assert (byte_count > TOKEN_IDS.nbytes) == is_copied

@@ -72,14 +72,18 @@ class FakeCopier:
     def __init__(self, node, cluster):
         self._node, self._cluster = node, cluster
 
-    async def send_cache(self, peer, key, is_standby=False, sufficient_count=math.inf):
+    async def send_cache(
+        self, peer, key, is_standby=False, sufficient_count=math.inf, is_mirror=False
+    ):
         target = self._find_node(peer)
         if target.caches.count_tokens(key) >= sufficient_count:
             return True
         target.caches.set_standby(key, is_standby)
         return self._copy_cache(self._node, target, key)
 
-    async def fetch_cache(self, peer, key):
+    async def fetch_cache(self, peer, key, max_token_count=math.inf):
+        if self._find_node(peer).caches.count_tokens(key) > max_token_count:
+            return False
         if is_copied := self._copy_cache(self._find_node(peer), self._node, key):
             self._node.caches.set_standby(key, False)
         return is_copied
@@ -226,6 +230,10 @@ class DialogueCluster:
 
     def get_node(self, site):
         return next(node for node in self.nodes if node.site == site)
+
+    def get_mirror(self, key, home):
+        name = home.dialogues.balancer.get_mirror(key, home.config.name)
+        return next(node for node in self.nodes if node.config.name == name)
 
     def configure_engines(self, **attributes):
         for node in self.nodes:

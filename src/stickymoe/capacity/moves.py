@@ -1,40 +1,67 @@
-"""Decides when a home gives idle dialogues to another site (journal/mirrors.md).
+"""Selects a node for a dialogue that neither its home nor its mirror serves well.
 
-Mirrors take the turns of one slow machine. Moves are for a node without a faster sibling.
+Unlike a switch to the mirror, this copies the cache (journal/mirrors.md).
 """
 
 from collections.abc import Callable
+from statistics import median
 
-from stickymoe.capacity.selection import LoadReport, Reports, select_new_home
+from stickymoe.capacity.selection import (
+    MAX_HEALTHY_SATURATION,
+    LoadReport,
+    Reports,
+    select_new_home,
+)
 
 MOVE_INTERVAL_S = 1.0
-# A source must exceed its target's saturation by this factor, so that no move is soon undone.
-MIN_SATURATION_RATIO = 1.25
-# Per unit by which the source's saturation exceeds 1, and per `MOVE_INTERVAL_S`.
+# A source must exceed the typical saturation by this much, so that no move is soon undone.
+MIN_MOVE_GAIN = 0.15
+# Per unit by which the source's saturation exceeds that threshold, and per `MOVE_INTERVAL_S`.
 MOVED_FRACTION = 0.02
 
 
-def count_due_moves(report: LoadReport, dialogue_count: int) -> float:
+def compute_typical_saturation(reports: Reports) -> float:
+    return median(report.mean_saturation for report in reports.values())
+
+
+def count_due_moves(report: LoadReport, typical_saturation: float, dialogue_count: int) -> float:
     """Return how many of its `dialogue_count` active dialogues a node moves in this interval."""
-    excess = min(report.saturation, report.mean_saturation) - 1
+    threshold = min(typical_saturation + MIN_MOVE_GAIN, 1.0)
+    excess = min(report.saturation, report.mean_saturation) - threshold
     return MOVED_FRACTION * dialogue_count * min(max(excess, 0.0), 1.0)
 
 
 def select_move_target(
+    key: str, home: str, reports: Reports, get_entry_rtt_ms: Callable[[str], float]
+) -> str | None:
+    """Return a node that is clearly less saturated than `home`, near the dialogue's entry site."""
+    limit = min(MAX_HEALTHY_SATURATION, reports[home].mean_saturation - MIN_MOVE_GAIN)
+    return _select_below_limit(key, home, reports, get_entry_rtt_ms, limit)
+
+
+def select_fallback(
     key: str,
-    node: str,
+    home: str,
+    mirror: str | None,
     reports: Reports,
-    get_rtt_ms: Callable[[str], float],
     get_entry_rtt_ms: Callable[[str], float],
 ) -> str | None:
-    """Return a clearly less saturated node of another site, near the dialogue's entry site."""
-    limit = min(1.0, reports[node].mean_saturation / MIN_SATURATION_RATIO)
+    """Return the one other node that is tried after `home` has refused a turn."""
+    if mirror and mirror in reports and _has_room(reports[mirror], MAX_HEALTHY_SATURATION):
+        return mirror
+    return _select_below_limit(key, home, reports, get_entry_rtt_ms, MAX_HEALTHY_SATURATION)
+
+
+def _select_below_limit(
+    key: str, home: str, reports: Reports, get_rtt_ms: Callable[[str], float], limit: float
+) -> str | None:
     candidates = {
-        name: report
-        for name, report in reports.items()
-        if max(report.saturation, report.mean_saturation) < limit
-        and all(report.eligibility)
-        and not report.is_overloaded
-        and get_rtt_ms(name) > 0
+        node: report
+        for node, report in reports.items()
+        if node != home and report.mean_saturation < limit and _has_room(report, limit)
     }
-    return select_new_home(key, node, candidates, get_entry_rtt_ms) if candidates else None
+    return select_new_home(key, home, candidates, get_rtt_ms) if candidates else None
+
+
+def _has_room(report: LoadReport, limit: float) -> bool:
+    return report.saturation < limit and all(report.eligibility[:2]) and not report.is_overloaded

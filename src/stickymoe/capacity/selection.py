@@ -1,12 +1,12 @@
 """Home selection as pure functions of the nodes' load reports (journal/home-selection.md).
 
-A dialogue stays at its site for many minutes and is mostly idle, so latency shows a new home's
+A dialogue stays at its home for many minutes and is mostly idle, so latency shows a new home's
 cost too late. New dialogues therefore follow committed load, corrected by saturation. Each turn
-then runs on the faster of two nodes of that site, which follows slow machines within seconds.
+then runs on the faster of two nodes (mirrors.py), which follows slow machines within seconds.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from statistics import fmean
 
 import msgspec
@@ -32,11 +32,10 @@ STREAM_RTT_SCALE_MS = 3.0
 LIGHT_COMMITTED_TOKENS_PER_CORE = 250_000
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.
 MIN_SCATTER_WEIGHT, MAX_SCATTER_WEIGHT = 0.75, 1.25
-# The share of a home's turns that go to their mirrors rises from 0 to 1 between these ratios of
-# the two nodes' saturations. Reports are seconds old, so a single threshold would overshoot.
-MIN_SWITCH_RATIO, MAX_SWITCH_RATIO = 1.1, 1.5
 # Differences in saturation below this level cost no good turns, and so move nothing.
 MIN_SATURATION = 0.55
+# Above it a node takes no other's dialogues. In a general overload, none does.
+MAX_HEALTHY_SATURATION = 0.9
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -63,6 +62,11 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     def eligibility(self) -> tuple[bool, bool, bool]:
         """The nodes that share the highest value become homes."""
         return self.has_expert_coverage, not self.is_draining, self.meets_slo
+
+    @property
+    def peak_saturation(self) -> float:
+        """Rises at once, and falls slowly."""
+        return max(self.saturation, self.mean_saturation)
 
     def differs_from(self, previous: "LoadReport") -> bool:
         """Return whether the change is large enough to be sent to every node."""
@@ -145,33 +149,11 @@ def select_standby_nodes(key: str, sites_by_node: Mapping[str, Site]) -> list[st
         nodes.append(_select_by_rendezvous(f"standby/{key}", log_weights))
         site = sites_by_node[nodes[-1]]
         log_weights = {
-            node: weight for node, weight in log_weights.items() if sites_by_node[node] != site
+            node: weight
+            for node, weight in log_weights.items()
+            if sites_by_node[node].name != site.name
         }
     return nodes
-
-
-def select_mirror(key: str, home: str, site_nodes: Sequence[str]) -> str | None:
-    """Return the sibling of `home` that mirrors its cache of `key`.
-
-    Each key pairs the site's nodes off, so a mirror that becomes the home is mirrored by the former
-    home, and a node's mirrors are spread over all its siblings. An odd node out uses the first.
-    """
-    if len(site_nodes) < 2:
-        return None
-    nodes = sorted(site_nodes, key=lambda node: _draw_uniform(f"mirror/{key}", node))
-    index = nodes.index(home) ^ 1
-    return nodes[index if index < len(nodes) else 0]
-
-
-def prefers_mirror(turn_key: str, home: LoadReport, mirror: LoadReport) -> bool:
-    """Return whether a turn runs at its mirror. Entry nodes with the same reports agree."""
-    if mirror.eligibility[:2] != home.eligibility[:2]:
-        return mirror.eligibility > home.eligibility
-    if mirror.is_overloaded != home.is_overloaded:
-        return home.is_overloaded
-    ratio = home.saturation / mirror.saturation
-    share = (ratio - MIN_SWITCH_RATIO) / (MAX_SWITCH_RATIO - MIN_SWITCH_RATIO)
-    return _draw_uniform(turn_key, "") < share
 
 
 def compute_relative_loads(reports: Reports) -> dict[str, float]:
@@ -179,12 +161,12 @@ def compute_relative_loads(reports: Reports) -> dict[str, float]:
     values = reports.values()
     core_counts = [report.core_count for report in values]
     mean_tokens = fmean([report.committed_tokens_per_core for report in values], core_counts)
-    mean_saturation = fmean([report.mean_saturation for report in values], core_counts)
+    mean_saturation = fmean([report.peak_saturation for report in values], core_counts)
     mean_cache_fraction = fmean([report.cache_fraction for report in values], core_counts)
     return {
         node: max(
             report.committed_tokens_per_core / max(mean_tokens, 1.0)
-            + SATURATION_GAIN * (report.mean_saturation - mean_saturation),
+            + SATURATION_GAIN * (report.peak_saturation - mean_saturation),
             report.cache_fraction / max(mean_cache_fraction, CACHE_FRACTION_LIMIT),
         )
         for node, report in reports.items()
@@ -213,13 +195,13 @@ def _select_fastest_stream(key: str, reports: Reports, get_rtt_ms: Callable[[str
 def _is_lightly_loaded(report: LoadReport) -> bool:
     return (
         report.committed_tokens_per_core < LIGHT_COMMITTED_TOKENS_PER_CORE
-        and report.mean_saturation < 1
+        and report.peak_saturation < MAX_HEALTHY_SATURATION
         and report.memory_fraction < 0.5
         and not report.is_overloaded
     )
 
 
-def _draw_uniform(key: str, node: str) -> float:
+def draw_uniform(key: str, node: str) -> float:
     seed = xxhash.xxh3_64_intdigest(key.encode())
     return ((xxhash.xxh64_intdigest(node.encode(), seed) >> 12) + 0.5) / 2**52
 
@@ -228,5 +210,5 @@ def _select_by_rendezvous(key: str, log_weights: Mapping[str, float]) -> str:
     """Weighted rendezvous hashing, in its Gumbel-max form."""
     return max(
         log_weights,
-        key=lambda node: log_weights[node] - math.log(-math.log(_draw_uniform(key, node))),
+        key=lambda node: log_weights[node] - math.log(-math.log(draw_uniform(key, node))),
     )

@@ -62,6 +62,7 @@ class DialogueLayer:
         self._engine = engine
         codec = HistoryCodec(model, config.topology.max_context_tokens)
         checkpoints = CheckpointIndex(engine, caches)
+        costs = CopyCosts(config, model.config)
         self.balancer = HomeBalancer(
             config,
             model.config.kv_bytes_per_token,
@@ -69,9 +70,9 @@ class DialogueLayer:
             engine,
             get_forecast,
             checkpoints.get_placement,
+            costs.can_mirror_between,
         )
         self._tasks = tasks = TaskSet()
-        costs = CopyCosts(config, model.config)
         copy_names = CopyNames(transport, checkpoints, caches)
         standby = StandbyCaches(config, self.balancer, caches, copier, copy_names, costs, tasks)
         self.clock = clock = ClusterClock(transport, membership)
@@ -101,11 +102,11 @@ class DialogueLayer:
         self.shedder = TurnShedder(config.name, self.get_condition)
         membership.subscribe_liveness(lambda *_: self.shedder.shed_turns_if_slow())
         self._hints = HomeHints(transport)
-        mirror_switch = MirrorSwitch(self.home, caches, transport)
+        self._switch = MirrorSwitch(self.home, self.balancer, caches, copier, costs, transport)
         self.finder = finder = RunningTurnFinder(self.home, transport, membership)
         self._resolver = HomeResolver(transport, self.home, self.balancer, self._hints, turn_log)
         self._turn_server = TurnServer(
-            self.balancer, self._hints, mirror_switch, self.shedder, finder, turn_log, transport
+            self.balancer, self._hints, self._switch, self.shedder, finder, turn_log, transport
         )
         self._deleter = DialogueDeleter(self.home, finder, transport)
         self.retention = RetentionSweeper(turn_log, clock, transport)
@@ -169,7 +170,7 @@ class DialogueLayer:
             raise UnavailableError("this node is short of CPU time, and most of its peers are not")
 
     def get_turn_counts(self) -> dict[str, int]:
-        return dict(self._resolver.counters, moved_dialogues=self.drainer.balancing_move_count)
+        return {**self._resolver.counters, **self._switch.counters, **self.drainer.counters}
 
     def get_status(self) -> dict[str, object]:
         return {

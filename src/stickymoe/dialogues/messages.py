@@ -90,7 +90,7 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     retry_key: str | None = None
     """See `GenerationRequest.retry_key`. Set if and only if the dialogue's id is random."""
     replaced_home: str | None = None
-    """The live home that the callee, its mirror, replaces if it has the whole cache."""
+    """The live home that the callee, usually its mirror, replaces if it has the whole cache."""
     entry_site: str = ""
     starting_after: int = 0
     """The reply tokens whose text the client has. Only the entry node uses it."""
@@ -103,6 +103,8 @@ class TurnCall(msgspec.Struct, frozen=True, array_like=True):
     sent_token_ids: tuple[int, ...] = ()
     """The reply's tokens from earlier attempts, which a new home verifies instead of decoding."""
     trace_ids: TraceIds | None = None
+    may_fetch_cache: bool = False
+    """`replaced_home` has refused the turn or is too slow, so a late first token loses nothing."""
 
     @property
     def waiter_key(self) -> str:

@@ -91,7 +91,7 @@ class CacheEntry:
     is_standby: bool = False
     """A copy of another home's cache. It leaves memory once it is saved, and is discarded early."""
     mirrored_count: int = 0
-    """So many tokens were in a sibling's copy after the last transfer. It is only a hint."""
+    """So many tokens were in the mirror after the last transfer. It is only a hint."""
     history_tail: HistoryTail | None = None
 
     @property

@@ -7,6 +7,7 @@ after its complete blocks.
 """
 
 import logging
+import math
 
 import msgspec
 import numpy as np
@@ -38,6 +39,7 @@ class _Chunk(msgspec.Struct, array_like=True):
     is_optional: bool
     epoch: str
     history_tail: HistoryTail | None
+    is_mirror: bool
     layout_version: int = LAYOUT_VERSION
 
 
@@ -52,7 +54,7 @@ class _CopyOffer(msgspec.Struct, array_like=True):
 
 _OFFER = Method("kv_cache.offer", _CopyOffer, bool)
 # A stream without items, which has no timeout.
-_REQUEST = Method("kv_cache.request", str, bool)
+_REQUEST = Method("kv_cache.request", tuple[str, float], bool)
 _CHUNK_DECODER = msgspec.msgpack.Decoder(_Chunk)
 
 
@@ -77,44 +79,52 @@ class CacheTransfer:
         await self._bulk.close()
 
     async def send_cache(
-        self, peer: str, key: str, is_standby: bool = False, sufficient_count: int | None = None
+        self,
+        peer: str,
+        key: str,
+        is_standby: bool = False,
+        sufficient_count: int | None = None,
+        is_mirror: bool = False,
     ) -> bool:
         """Copy all of the cache `key` to `peer`. Return False if the copy is incomplete.
 
         With `sufficient_count` the copy is optional: a peer that has so many of the tokens, or no
-        spare disk space, declines it, and the result is True.
+        spare disk space, declines it, and the result is True. `is_mirror` means that `peer`
+        usually has all but the last turn.
         """
         try:
             if (entry := self._manager.get_entry(key)) is None or not len(entry.token_ids):
                 raise NotFoundError("this node has no cache of the key")
-            if sufficient_count is not None and not self._is_sibling(peer):  # Saves a handshake.
+            if sufficient_count is not None and not is_mirror:  # Saves a handshake.
                 prefix_ids = entry.token_ids[:sufficient_count]
                 offer = _CopyOffer(
                     key, len(entry.token_ids), len(prefix_ids), hash_tokens(prefix_ids)
                 )
                 if not await self._transport.call(peer, _OFFER, offer, _CALL_TIMEOUT_S):
                     return True
-            await self._send_missing_blocks(peer, entry, is_standby, sufficient_count is not None)
+            is_optional = sufficient_count is not None
+            await self._send_missing_blocks(peer, entry, is_standby, is_optional, is_mirror)
         except (ServiceError, OSError, msgspec.DecodeError) as error:
             logger.debug("cache copy stopped", extra={"peer": peer, "error": str(error)})
             return False
         return True
 
-    async def fetch_cache(self, peer: str, key: str) -> bool:
-        """Like `send_cache`, from `peer` to this node."""
+    async def fetch_cache(self, peer: str, key: str, max_token_count: float = math.inf) -> bool:
+        """Like `send_cache`, from `peer` to this node. A longer cache is not sent at all."""
+        request = key, max_token_count
         try:
-            return await self._transport.call_stream(peer, _REQUEST, key, lambda _item: None)
+            return await self._transport.call_stream(peer, _REQUEST, request, lambda _item: None)
         except ServiceError:
             return False
 
     async def _send_missing_blocks(
-        self, peer: str, entry: CacheEntry, is_standby: bool, is_optional: bool
+        self, peer: str, entry: CacheEntry, is_standby: bool, is_optional: bool, is_mirror: bool
     ) -> None:
         """A mirror's first call has the blocks that it probably lacks. Any other's has none."""
         manager, version, token_ids = self._manager, entry.version, entry.token_ids
-        key, is_mirror = entry.key, is_standby and self._is_sibling(peer)
+        key, tail = entry.key, entry.history_tail
         chunk = _Chunk(
-            key, token_ids.tobytes(), 0, is_standby, is_optional, manager.epoch, entry.history_tail
+            key, token_ids.tobytes(), 0, is_standby, is_optional, manager.epoch, tail, is_mirror
         )
         purpose = "mirror" if is_mirror else "standby" if is_optional else "moved_cache"
         all_indices = range(count_blocks(len(token_ids)))
@@ -158,13 +168,13 @@ class CacheTransfer:
         self, peer: str, metadata: memoryview, payload: NDArray[np.uint8]
     ) -> bytes:
         try:
-            held_count = await self._store_chunk(peer, _CHUNK_DECODER.decode(metadata), payload)
+            held_count = await self._store_chunk(_CHUNK_DECODER.decode(metadata), payload)
         except (NotFoundError, ValueError) as error:
             logger.debug("cache chunk refused", extra={"peer": peer, "error": str(error)})
             held_count = _REFUSED
         return msgspec.msgpack.encode(held_count)
 
-    async def _store_chunk(self, peer: str, chunk: _Chunk, payload: NDArray[np.uint8]) -> int:
+    async def _store_chunk(self, chunk: _Chunk, payload: NDArray[np.uint8]) -> int:
         manager = self._manager
         if chunk.layout_version != LAYOUT_VERSION:
             raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {chunk.layout_version}")
@@ -185,7 +195,7 @@ class CacheTransfer:
             held_count = len(stored_ids)
         if held_count == len(token_ids) and (entry := manager.get_entry(chunk.key)):
             entry.history_tail = chunk.history_tail
-            entry.mirrored_count = held_count if self._is_sibling(peer) else 0
+            entry.mirrored_count = held_count if chunk.is_mirror else 0
         return held_count
 
     async def _needs_copy(self, _peer: str, offer: _CopyOffer) -> bool:
@@ -195,14 +205,14 @@ class CacheTransfer:
         self._manager.mark_used(offer.key)  # Its dialogue has had a turn.
         return False
 
-    async def _send_requested_cache(self, peer: str, key: str, _send: ItemCallback) -> bool:
-        return await self.send_cache(peer, key)
+    async def _send_requested_cache(
+        self, peer: str, request: tuple[str, float], _send: ItemCallback
+    ) -> bool:
+        key, max_token_count = request
+        is_short = self._manager.count_tokens(key) <= max_token_count
+        return is_short and await self.send_cache(peer, key)
 
     def _reshape_blocks(self, payload: NDArray[np.uint8]) -> NDArray[np.uint8]:
         """Raises ValueError unless `payload` has whole blocks."""
         layer_count, _, block_bytes = self._manager.pool.shape
         return payload.reshape(layer_count, len(payload) // self._stride_bytes, block_bytes)
-
-    def _is_sibling(self, peer: str) -> bool:
-        config = self._transport.config
-        return config.get_node(peer).site == config.address.site

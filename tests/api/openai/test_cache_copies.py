@@ -2,6 +2,7 @@
 
 import pytest
 
+from stickymoe.dialogues.home.cache_copies import CopyCosts
 from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
 from stickymoe.errors import BusyError
 from tests.support.configs import create_topology
@@ -32,6 +33,12 @@ class Conversation:
     def list_holders(self):
         return [node for node in self._nodes if node.engine.caches]
 
+    def select_nodes(self):
+        """Return the first home, its mirror, and a node of a third site."""
+        home, mirror = self.list_holders()
+        other = next(node for node in self._nodes if node.site not in (home.site, mirror.site))
+        return home, mirror, other
+
     async def wait_for_copies(self, cache_count):
         """Wait until the only caches are `cache_count` of the last request."""
 
@@ -50,7 +57,7 @@ async def conversation(cluster):
 
 
 async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, conversation):
-    home, mirror, entry_node, *_ = cluster.nodes
+    home, mirror, entry_node = conversation.select_nodes()
     for slow_node, fast_node in [(home, mirror), (mirror, home)]:
         await set_token_gap(cluster, fast_node, 0)
         await set_token_gap(cluster, slow_node, 0.1)
@@ -67,7 +74,7 @@ async def test_turns_follow_the_faster_node_and_rebuild_nothing(cluster, convers
 
 @pytest.mark.parametrize("cause", ["missing_cache", "refusal"])
 async def test_mirror_that_cannot_serve_leaves_the_turn_to_the_home(cluster, conversation, cause):
-    home, mirror, entry_node, *_ = cluster.nodes
+    home, mirror, entry_node = conversation.select_nodes()
     if cause == "refusal":
         mirror.engine.refusal = BusyError("full")
     else:
@@ -78,8 +85,19 @@ async def test_mirror_that_cannot_serve_leaves_the_turn_to_the_home(cluster, con
     await conversation.wait_for_copies(2)
 
 
+@pytest.mark.parametrize("has_mirror", [False, True])
+async def test_refused_turn_runs_at_the_mirror(cluster, conversation, has_mirror):
+    home, mirror, entry_node = conversation.select_nodes()
+    home.engine.refusal = BusyError("full")
+    if not has_mirror:
+        mirror.engine.drop_cache(conversation.key)
+    assert (await conversation.send(entry_node)).cached_tokens > len(MESSAGE)
+    assert len(mirror.engine.requests) == 1
+    await conversation.wait_for_copies(2)
+
+
 async def test_lost_home_is_replaced_by_its_mirror(cluster, conversation):
-    home, mirror, entry_node, *_ = cluster.nodes
+    home, mirror, entry_node = conversation.select_nodes()
     await conversation.send(entry_node)
     await conversation.wait_for_copies(2)
     await home.stop()
@@ -93,15 +111,18 @@ async def test_home_that_evicted_the_cache_fetches_it_from_its_mirror(cluster, c
     await conversation.wait_for_copies(2)
 
 
-async def test_long_conversation_outlives_its_site(cluster, conversation):
-    home, mirror, *others = cluster.nodes
-    for message in ("x" * MAX_REBUILD_TOKENS, "short", "short"):
-        await conversation.send(home, message)
-        await conversation.wait_for_copies(3)
-    (standby_node,) = set(conversation.list_holders()) - {home, mirror}
-    standby_node.forecast.meets_slo = False
-    await cluster.wait_until_converged()
-    for node in (home, mirror):
-        await node.stop()
-    assert (await conversation.send(others[0])).cached_tokens > MAX_REBUILD_TOKENS
-    assert not standby_node.engine.requests
+@pytest.mark.parametrize("is_mirror_in_site", [False, True])
+async def test_long_conversation_outlives_its_site(tmp_path, monkeypatch, is_mirror_in_site):
+    monkeypatch.setattr(CopyCosts, "can_mirror_between", lambda *_: not is_mirror_in_site)
+    async with run_dialogue_cluster(tmp_path, create_topology(3, {"node_count": 2})) as cluster:
+        conversation, (home, sibling, *others) = Conversation(cluster.nodes), cluster.nodes
+        for message in (MESSAGE, "x" * MAX_REBUILD_TOKENS, "short", "short"):
+            await conversation.send(home, message)
+            await conversation.wait_for_copies(2 + (is_mirror_in_site and message != MESSAGE))
+        (remote_node,) = set(conversation.list_holders()) - {home, sibling}
+        remote_node.forecast.meets_slo = False
+        await cluster.wait_until_converged()
+        for node in (home, sibling):
+            await node.stop()
+        assert (await conversation.send(others[0])).cached_tokens > MAX_REBUILD_TOKENS
+        assert bool(remote_node.engine.requests) != is_mirror_in_site

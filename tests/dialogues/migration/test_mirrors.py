@@ -1,4 +1,4 @@
-"""Mirrors at a sibling, the choice of a turn's node, and moves between sites."""
+"""Mirrors, the choice of a turn's node, and moves between sites."""
 
 import asyncio
 import math
@@ -23,7 +23,9 @@ async def cluster(tmp_path):
 
 async def start_mirrored_dialogue(cluster):
     """Return the home, its mirror and a node of another site."""
-    home, mirror, other, *_ = cluster.nodes
+    home = cluster.nodes[0]
+    mirror = cluster.get_mirror(KEY, home)
+    other = next(node for node in cluster.nodes if node.site not in (home.site, mirror.site))
     await home.put_turn("a", 0, MESSAGE)
     await wait_until(lambda: KEY in mirror.engine.caches)
     return home, mirror, other
@@ -140,28 +142,64 @@ async def test_a_drained_node_hands_its_dialogues_to_their_mirrors(cluster):
     assert mirror.dialogues.home.is_home_of(KEY) and home.caches.list_standby_keys() == [KEY]
 
 
-async def test_a_slow_site_moves_idle_dialogues_and_tells_their_entry_site(cluster, monkeypatch):
+@pytest.mark.parametrize("cause", ["refusal", "slowness"])
+async def test_a_mirror_fetches_its_cache_from_a_home_that_cannot_serve_the_turn(cluster, cause):
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    mirror.engine.drop_cache(KEY)
+    if cause == "refusal":
+        home.engine.refusal = BusyError("full")
+    else:
+        await set_token_gap(cluster, home, 0.12)
+    assert (await other.put_turn("a", 1)).usage.cached_tokens > 1000
+    assert count_requests(home, mirror) == [1, 1]
+    counts = mirror.dialogues.get_turn_counts()
+    assert (counts["missing_mirrors"], counts["fetched_caches"]) == (1, 1)
+    await verify_history(other, "a", 2)
+
+
+async def test_a_turn_that_home_and_mirror_refuse_runs_at_a_third_node(cluster):
+    home, mirror, other = await start_mirrored_dialogue(cluster)
+    home.engine.refusal = mirror.engine.refusal = BusyError("full")
+    await set_token_gap(cluster, home, 0.1)
+    assert (await other.put_turn("a", 1)).usage.cached_tokens > 1000
+    assert cluster.count_generations() == 2 and not home.dialogues.home.is_home_of(KEY)
+    await wait_until(lambda: other.dialogues.get_turn_counts()["fallback_turns"] == 1)
+    await verify_history(other, "a", 2)
+
+
+async def test_a_refused_turn_tries_one_other_node_and_keeps_its_home(cluster):
+    home, _, other = await start_mirrored_dialogue(cluster)
+    cluster.configure_engines(refusal=BusyError("full", 7))
+    with pytest.raises(BusyError, match="full") as error:
+        await other.put_turn("a", 1)
+    assert error.value.retry_after_s == 7
+    assert sum(node.dialogues.get_turn_counts()["offered_turns"] for node in cluster.nodes) == 1
+    assert [node for node in cluster.nodes if node.caches.has_primary_cache(KEY)] == [home]
+
+
+async def test_a_slow_node_moves_idle_dialogues_and_tells_their_entry_site(cluster, monkeypatch):
     monkeypatch.setattr("stickymoe.capacity.moves.MOVED_FRACTION", 1.0)
     home, mirror, _ = await start_mirrored_dialogue(cluster)
+    entry = cluster.nodes[1]
     home.engine.token_gap_s = mirror.engine.token_gap_s = 5.0
-    await wait_until(lambda: mirror.dialogues._hints.get_home(KEY) not in (None, home.config.name))
-    await wait_until(lambda: sum(KEY in node.engine.caches for node in cluster.nodes[2:]) == 2)
-    event = await mirror.put_turn("a", 1)
-    assert event.home != home.site and event.usage.cached_tokens > 1000
-    assert mirror.dialogues.get_turn_counts()["redirects"] == 0
+    await wait_until(lambda: entry.dialogues._hints.get_home(KEY) not in (None, home.config.name))
+    assert (await entry.put_turn("a", 1)).usage.cached_tokens > 1000
+    assert count_requests(home, mirror) == [1, 0]
+    assert entry.dialogues.get_turn_counts()["redirects"] == 0
 
 
 async def test_siblings_share_their_hints(cluster):
     home, _, other = await start_mirrored_dialogue(cluster)
     await other.put_turn("a", 1)
-    await wait_until(lambda: cluster.nodes[3].dialogues._hints.get_home(KEY) == home.config.name)
+    (sibling,) = (node for node in cluster.nodes if node.site == other.site and node is not other)
+    await wait_until(lambda: sibling.dialogues._hints.get_home(KEY) == home.config.name)
 
 
 @pytest.mark.parametrize("seed", range(2))
 async def test_duplicates_apply_once_while_the_faster_node_changes(cluster, monkeypatch, seed):
     rng = random.Random(seed)
     monkeypatch.setattr(
-        "stickymoe.capacity.selection.prefers_mirror", lambda *_: index == 1 or rng.random() < 0.5
+        "stickymoe.capacity.mirrors.prefers_mirror", lambda *_: index == 1 or rng.random() < 0.5
     )
     for index in range(26):
         entries = rng.sample(cluster.nodes, 1 + 2 * (index % 2 and index > 1))

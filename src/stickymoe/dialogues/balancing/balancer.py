@@ -2,14 +2,15 @@
 
 import asyncio
 import itertools
-from collections import defaultdict
+import time
 from collections.abc import Callable, Set
 
 from msgspec.structs import replace
 
-from stickymoe.capacity import moves, selection
+from stickymoe.capacity import mirrors, moves, selection
 from stickymoe.capacity.selection import SATURATION_TIME_CONSTANT_S, LoadReport
 from stickymoe.config.node_config import NodeConfig
+from stickymoe.config.topology import Site
 from stickymoe.dialogues.balancing.committed_load import CommittedLoad
 from stickymoe.dialogues.messages import Placement
 from stickymoe.engine.interface import InferenceEngine
@@ -35,6 +36,7 @@ class HomeBalancer:
         engine: InferenceEngine,
         get_forecast: Callable[[], Forecast | None],
         get_placement: Callable[[str], Placement],
+        can_mirror_between: Callable[[Site, Site], bool],
     ) -> None:
         self.committed_load = CommittedLoad()
         self.report = LoadReport(config.site.cores_per_node, has_expert_coverage=False)
@@ -52,9 +54,9 @@ class HomeBalancer:
         self._sites_by_node = {
             node.name: config.topology.get_site(node.site) for node in config.nodes
         }
-        self._site_nodes = defaultdict[str, list[str]](list)
-        for node in config.nodes:
-            self._site_nodes[node.site].append(node.name)
+        self._mirror_map = mirrors.create_mirror_map(
+            config.topology, self._sites_by_node, can_mirror_between
+        )
         self._rtts_ms = {
             node.name: config.topology.get_link(config.address.site, node.site).rtt_ms
             for node in config.nodes
@@ -73,7 +75,8 @@ class HomeBalancer:
             weight = max(1 / (poll_index + 1), POLL_INTERVAL_S / SATURATION_TIME_CONSTANT_S)
             self._mean_saturation += weight * (self._saturation - self._mean_saturation)
             self._mean_token_gap_s += weight * (load.token_gap_s - self._mean_token_gap_s)
-            self.committed_load.remove_expired()
+            if poll_index % POLLS_PER_REPORT == 0:
+                self.committed_load.remove_expired()
             report = self._create_report()
             if poll_index % POLLS_PER_REPORT == 0 or report.eligibility != self.report.eligibility:
                 self._publish_report(report)
@@ -167,7 +170,7 @@ class HomeBalancer:
         if mirror and report and all(report.eligibility) and report.saturation < 1:
             return mirror
         reports = {
-            node: replace(report, mean_saturation=selection.MIN_SATURATION)
+            node: replace(report, saturation=0.0, mean_saturation=0.0)
             for node, report in self._collect_reports({self._config.name}).items()
             if not report.is_draining
         }
@@ -178,24 +181,34 @@ class HomeBalancer:
     def count_due_moves(self) -> float:
         if self._policy != "balanced" or not self._config.topology.policies.handover:
             return 0.0
-        return moves.count_due_moves(self.report, self.committed_load.dialogue_count)
+        reports = self._collect_reports(set()) | {self._config.name: self.report}
+        saturation = moves.compute_typical_saturation(reports)
+        return moves.count_due_moves(self.report, saturation, self.committed_load.dialogue_count)
 
     def select_move_target(self, key: str, entry_site: str) -> str | None:
         def get_entry_rtt_ms(node: str) -> float:
             return self._config.topology.get_link(entry_site, self._sites_by_node[node].name).rtt_ms
 
         reports = self._collect_reports(set()) | {self._config.name: self.report}
-        return moves.select_move_target(
-            key, self._config.name, reports, self._rtts_ms.__getitem__, get_entry_rtt_ms
-        )
+        draw_key = f"{key}/{time.monotonic_ns()}"  # A target that fails must not block every move.
+        return moves.select_move_target(draw_key, self._config.name, reports, get_entry_rtt_ms)
+
+    def select_fallback(self, key: str, home: str, declined_node: str | None) -> str | None:
+        """Return the node that is tried after `home` has refused a turn, if any has room."""
+        if self._policy != "balanced":
+            return None
+        mirror, reports = self.get_mirror(key, home), self._collect_reports({declined_node or home})
+        if not self._config.topology.policies.handover:
+            reports = {node: report for node, report in reports.items() if node == mirror}
+        return moves.select_fallback(key, home, mirror, reports, self._rtts_ms.__getitem__)
+
+    def is_saturated(self, node: str) -> bool:
+        report = self._get_report(node)
+        return report is not None and (report.saturation > 1 or report.is_overloaded)
 
     def get_mirror(self, key: str, home: str) -> str | None:
-        """Return the sibling that has a copy of the cache at `home`. Every node agrees on it."""
-        site = self._sites_by_node.get(home)
-        if site is None or not (site.kv_disk_mib and self._config.topology.policies.mirrors):
-            return None
-        mirror_key = self._get_placement(key).mirror_key
-        return selection.select_mirror(mirror_key, home, self._site_nodes[site.name])
+        """Return the node that has a copy of the cache at `home`. Every node agrees on it."""
+        return self._mirror_map.get_mirror(self._get_placement(key).mirror_key, home)
 
     def find_better_mirror(
         self, key: str, index: int, home: str, excluded_nodes: Set[str]
@@ -209,7 +222,8 @@ class HomeBalancer:
             return None
         if home_report is None or home in excluded_nodes:
             return mirror if all(report.eligibility[:2]) and not report.is_overloaded else None
-        is_better = selection.prefers_mirror(f"{key}/{index}", home_report, report)
+        extra_rtt_ms = self._rtts_ms[mirror] - self._rtts_ms[home]
+        is_better = mirrors.prefers_mirror(f"{key}/{index}", home_report, report, extra_rtt_ms)
         return mirror if is_better and self._policy == "balanced" else None
 
     def list_standby_nodes(self, key: str) -> list[str]:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.balancing.home_hints import HomeHints
-from stickymoe.dialogues.entry.node_methods import RoutedTurn, RouteRequest
+from stickymoe.dialogues.entry.node_methods import FallbackRequest, RoutedTurn, RouteRequest
 from stickymoe.dialogues.home.lifecycle import Home
 from stickymoe.dialogues.messages import HistoryHint, TurnCall
 from stickymoe.dialogues.storage.history_digests import ImportedHistory, hash_imported_history
@@ -31,7 +31,14 @@ class HomeResolver:
         log: TurnLog,
     ) -> None:
         self.counters = Counter(
-            local_turns=0, relayed_turns=0, mirror_turns=0, redirects=0, home_failures=0
+            local_turns=0,
+            relayed_turns=0,
+            mirror_turns=0,
+            redirects=0,
+            home_failures=0,
+            home_refusals=0,
+            fallback_attempts=0,
+            fallback_turns=0,
         )
         self._node_name = transport.config.name
         self._transport = transport
@@ -55,11 +62,21 @@ class HomeResolver:
         )
         return node, call.remove_messages()
 
+    async def select_fallback(self, request: FallbackRequest) -> str | None:
+        call, key = request.call, str(request.call.key)
+        if call.history_hint:
+            history = hash_imported_history(call.key, call.origin, call.turn_input.messages)
+            key = history.placement.mirror_key
+        node = self._balancer.select_fallback(key, request.busy_home, request.declined_node)
+        self.counters.update(home_refusals=1, fallback_attempts=int(node is not None))
+        return node
+
     def record_route(self, route: RoutedTurn) -> None:
         for key in route.hint_keys:
             self._site_hints.record_home(key, route.home)
         self.counters["local_turns" if route.home == self._node_name else "relayed_turns"] += 1
-        self.counters["mirror_turns"] += route.is_at_mirror
+        if route.has_replaced_home:
+            self.counters["fallback_turns" if route.was_refused else "mirror_turns"] += 1
 
     def record_failure(self, home: str) -> None:
         """An entry process has its own connections, so the membership may not know of it yet."""
@@ -85,7 +102,11 @@ class HomeResolver:
                 hint, history_home, kind = await self._find_homes(call, history)
                 call = replace(self._exclude_if_unavailable(call, hint), history_home=history_home)
         call = replace(
-            call, is_new_dialogue=False, history_hint=HistoryHint.NONE, replaced_home=None
+            call,
+            is_new_dialogue=False,
+            history_hint=HistoryHint.NONE,
+            replaced_home=None,
+            may_fetch_cache=False,
         )
         if (
             hint
@@ -122,7 +143,8 @@ class HomeResolver:
             return None
         if is_excluded:
             return node, replace(call, history_hint=min(call.history_hint, HistoryHint.FETCHED))
-        return node, replace(call, replaced_home=home)
+        may_fetch_cache = self._balancer.is_saturated(home)
+        return node, replace(call, replaced_home=home, may_fetch_cache=may_fetch_cache)
 
     async def _find_homes(
         self, call: TurnCall, history: ImportedHistory

@@ -51,6 +51,7 @@ class NodeHandlers:
             node_methods.ERASE_USER_DIALOGUES, lambda request: end_users.erase_dialogues(*request)
         )
         table.register(node_methods.SELECT_ROUTE, resolver.select_route)
+        table.register(node_methods.SELECT_FALLBACK, resolver.select_fallback)
         table.register_notification(node_methods.RECORD_ROUTE, resolver.record_route)
         table.register_notification(node_methods.REPORT_FAILED_HOME, resolver.record_failure)
         table.register(node_methods.HAS_EXPERT_COVERAGE, self._has_expert_coverage)

@@ -44,7 +44,16 @@ class RouteRequest(msgspec.Struct, frozen=True, array_like=True):
 class RoutedTurn(msgspec.Struct, frozen=True, array_like=True):
     home: str
     hint_keys: list[str]
-    is_at_mirror: bool
+    has_replaced_home: bool
+    was_refused: bool
+
+
+class FallbackRequest(msgspec.Struct, frozen=True, array_like=True):
+    call: TurnCall
+    """Only a turn 0 has its messages."""
+    busy_home: str
+    declined_node: str | None
+    """The mirror, if it has redirected this turn to `busy_home`."""
 
 
 READ_LOG = Method("node.read_log", DialogueKey, LogState)
@@ -66,6 +75,9 @@ ERASE_USER_DIALOGUES: Method[tuple[Tenant, str], None] = Method(
 
 SELECT_ROUTE = Method("node.select_route", RouteRequest, tuple[str, TurnCall])
 """Returns the node for the next attempt, and the call to send there, without its messages."""
+SELECT_FALLBACK = Method(
+    "node.select_fallback", FallbackRequest, cast(type[str | None], str | None)
+)
 RECORD_ROUTE: Method[RoutedTurn, None] = Method("node.record_route", RoutedTurn, type(None))
 REPORT_FAILED_HOME: Method[str, None] = Method("node.report_failed_home", str, type(None))
 HAS_EXPERT_COVERAGE = Method("node.has_expert_coverage", str, bool)

@@ -7,7 +7,9 @@ from stickymoe.dialogues.entry.node_methods import (
     HAS_EXPERT_COVERAGE,
     RECORD_ROUTE,
     REPORT_FAILED_HOME,
+    SELECT_FALLBACK,
     SELECT_ROUTE,
+    FallbackRequest,
     RoutedTurn,
     RouteRequest,
 )
@@ -66,19 +68,30 @@ class TurnRouter:
         self, call: TurnCall, stream: ReplyStream, failed_nodes: list[str]
     ) -> Saved:
         redirect_home, has_replaced_site = None, False
+        declined_node = fallback = refusal = None
         call = replace(call, entry_site=self._config.address.site)
         for attempt_index in range(MAX_ROUTING_ATTEMPTS):
-            query = call.remove_messages() if call.index else call
-            node, routed_call = await self._node.call(
-                SELECT_ROUTE, RouteRequest(query, attempt_index == 0, redirect_home, failed_nodes)
-            )
-            call = replace(routed_call, turn_input=call.turn_input)
+            if fallback is None:
+                request = RouteRequest(
+                    _create_query(call), attempt_index == 0, redirect_home, failed_nodes
+                )
+                node, routed_call = await self._node.call(SELECT_ROUTE, request)
+                call = replace(routed_call, turn_input=call.turn_input)
+            else:
+                call = replace(call, replaced_home=node, may_fetch_cache=True)
+                node, fallback = fallback, None
             try:
                 outcome = await self._relay.call_home(node, call, stream)
-            except BusyError:
-                if not await self._can_start_elsewhere(call, node):
+            except BusyError as error:
+                if await self._can_start_elsewhere(call, node):
+                    outcome = Redirect(None)
+                elif refusal is None and (
+                    fallback := await self._select_fallback(call, node, declined_node)
+                ):
+                    refusal = error.message, error.retry_after_s
+                    continue
+                else:
                     raise
-                outcome = Redirect(None)
             except UnavailableError as error:
                 if not await self._has_home_failed(node, error):
                     # Only an attempt at another site shows whether the error recurs at any home.
@@ -91,20 +104,33 @@ class TurnRouter:
                 failed_nodes.append(node)
                 outcome = Redirect(None)
             if isinstance(outcome, Saved):
-                self._record_route(call, node, outcome.complete.reply)
+                self._record_route(call, node, outcome.complete.reply, refusal is not None)
                 return outcome
+            if call.replaced_home is not None and outcome.home == call.replaced_home:
+                if refusal is not None:
+                    raise BusyError(*refusal)
+                declined_node = node
             if (redirect_home := outcome.home) is None:
                 call = call.exclude_node(node)
         raise UnavailableError(f"no home accepted the turn in {MAX_ROUTING_ATTEMPTS} attempts")
 
-    def _record_route(self, call: TurnCall, node: str, reply: str) -> None:
+    def _record_route(self, call: TurnCall, node: str, reply: str, was_refused: bool) -> None:
         hint_keys: list[str] = [] if call.has_random_id else [call.key]
         # A call that may not start lacks the messages of its previous response.
         if call.origin.request_id and call.may_start:
             history = HistoryHash().add_turn(call.turn_input.messages, reply)
             hint_keys.append(history.compute_digest(call.key, call.origin))
-        route = RoutedTurn(node, hint_keys, is_at_mirror=call.replaced_home is not None)
+        route = RoutedTurn(node, hint_keys, call.replaced_home is not None, was_refused)
         self._node.send_notification(RECORD_ROUTE, route)
+
+    async def _select_fallback(
+        self, call: TurnCall, busy_home: str, declined_node: str | None
+    ) -> str | None:
+        """A lost home's replacement has no cache to give, and ranks the turn's retries."""
+        if call.excluded_nodes or not (call.index or call.history_hint):
+            return None
+        request = FallbackRequest(_create_query(call), busy_home, declined_node)
+        return await self._node.call(SELECT_FALLBACK, request)
 
     async def _has_home_failed(self, node: str, error: UnavailableError) -> bool:
         """Return whether `error` is known to be specific to `node`."""
@@ -125,3 +151,7 @@ class TurnRouter:
         return is_first_refusal and await self._node.call(
             HAS_ADMITTING_NODE, frozenset([busy_node])
         )
+
+
+def _create_query(call: TurnCall) -> TurnCall:
+    return call.remove_messages() if call.index else call

@@ -4,11 +4,13 @@ from collections.abc import Callable
 from typing import Protocol
 
 from stickymoe.config.node_config import NodeConfig
+from stickymoe.config.topology import Site
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.config import ModelConfig
 
 # A nominal rate of one core. The two estimates usually differ by an order of magnitude.
 PREFILL_MACS_PER_S = 1e11
+MEAN_POSITION = 3000
 
 
 class LocalCaches(Protocol):
@@ -39,10 +41,15 @@ class CacheCopier(Protocol):
     """`kv_cache.transfer.CacheTransfer` describes the methods."""
 
     async def send_cache(
-        self, peer: str, key: str, is_standby: bool = ..., sufficient_count: int = ...
+        self,
+        peer: str,
+        key: str,
+        is_standby: bool = ...,
+        sufficient_count: int = ...,
+        is_mirror: bool = ...,
     ) -> bool: ...
 
-    async def fetch_cache(self, peer: str, key: str) -> bool: ...
+    async def fetch_cache(self, peer: str, key: str, max_token_count: float = ...) -> bool: ...
 
 
 class CopyCosts:
@@ -56,11 +63,8 @@ class CopyCosts:
         return token_count * self._model.kv_bytes_per_token
 
     def estimate_copy_s(self, peer: str, token_count: int) -> float:
-        """A node gets an equal share of its site's links."""
-        config = self._config
-        link = config.topology.get_link(config.address.site, config.get_node(peer).site)
-        bits_per_s = link.bandwidth_mbps * 1e6 / config.site.node_count
-        return self.get_size_bytes(token_count) * 8 / bits_per_s
+        site = self._config.get_node(peer).site
+        return self._estimate_site_copy_s(self._config.site, site, token_count)
 
     def estimate_token_prefill_s(self, position: int) -> float:
         """Return one core's time for the token at `position`."""
@@ -74,3 +78,14 @@ class CopyCosts:
     def is_copy_faster(self, peer: str, token_count: int) -> bool:
         """Compare sending a cache of `token_count` tokens with computing it again."""
         return self.estimate_copy_s(peer, 1) < self.estimate_token_prefill_s(token_count // 2)
+
+    def can_mirror_between(self, site: Site, other_site: Site) -> bool:
+        """Return whether a copy in either direction is faster than a typical prefill."""
+        sender, receiver = sorted((site, other_site), key=lambda item: -item.node_count)
+        copy_s = self._estimate_site_copy_s(sender, receiver.name, 1)
+        return copy_s < self.estimate_token_prefill_s(MEAN_POSITION)
+
+    def _estimate_site_copy_s(self, sender: Site, receiver: str, token_count: int) -> float:
+        """A node gets an equal share of its site's links."""
+        link = self._config.topology.get_link(sender.name, receiver)
+        return self.get_size_bytes(token_count) * 8 * sender.node_count / link.bandwidth_mbps / 1e6

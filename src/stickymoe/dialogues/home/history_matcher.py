@@ -68,11 +68,11 @@ class HistoryMatcher:
             and has_last_reply
             and (self._standby.has_whole_cache(cache.key, history_token_count))
         )
-        if may_redirect and call.replaced_home is not None and not is_whole:
+        if may_redirect and call.replaced_home and not (is_whole or call.may_fetch_cache):
             return Redirect(call.replaced_home)
         held_count = self._caches.count_tokens(cache.key if cache else call.key)
         standby_home = self._standby.find_standby_home(
-            call, history.placement.standby_key, call.history_home, history_token_count, held_count
+            call, history.placement, call.history_home, history_token_count, held_count
         )
         if may_redirect and standby_home is not None:
             return Redirect(standby_home)

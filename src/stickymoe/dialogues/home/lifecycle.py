@@ -25,7 +25,7 @@ from stickymoe.dialogues.home.standby import StandbyCaches
 from stickymoe.dialogues.home.state import DELETED_DIALOGUE, HomeState
 from stickymoe.dialogues.home.turn_saver import TurnSaver
 from stickymoe.dialogues.home.turn_steps import Progress, Running, Situation, Step, choose_step
-from stickymoe.dialogues.messages import Redirect, TurnCall
+from stickymoe.dialogues.messages import Placement, Redirect, TurnCall
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import HistoryCodec, count_context_tokens
@@ -200,7 +200,8 @@ class Home(HomeState):
             other_home = home
         elif not is_home and own_turn is None and call.index == len(payloads):
             token_counts = count_context_tokens(payloads), self._caches.count_tokens(call.key)
-            other_home = self._standby.find_standby_home(call, call.key, home, *token_counts)
+            placement = Placement(call.key, call.key)
+            other_home = self._standby.find_standby_home(call, placement, home, *token_counts)
         # A draining node serves the conversations that it has yet to move, and no others.
         has_state = (
             self._views.get(call.key) is not None
@@ -315,4 +316,4 @@ class Home(HomeState):
         if not call.origin.request_id:
             self.codec.cache_saved_turn(view, call.index, turn.request.prompt_token_ids)
             self._caches.set_history(call.key, len(view.payloads), self.codec.get_history(view))
-        return msgspec.structs.replace(saved, trace=turn.create_trace())
+        return msgspec.structs.replace(saved, trace=turn.create_trace(self._node_name))

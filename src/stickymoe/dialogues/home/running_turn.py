@@ -142,7 +142,7 @@ class RunningTurn:
             self._text_parts = [self._decoder.decode(self._token_ids)]
         return "".join(self._text_parts) + self._decoder.flush(), result
 
-    def create_trace(self) -> TurnTrace:
+    def create_trace(self, node_name: str) -> TurnTrace:
         """Call it once the turn is saved."""
         first_text_ns = max(self._first_token_ns or self._result_ns, self._streaming_ns)
         times_ns = (
@@ -155,9 +155,8 @@ class RunningTurn:
         lookup_ms, first_ms, decode_ms, commit_ms = (
             (end - start) // 100_000 / 10 for start, end in itertools.pairwise(times_ns)
         )
-        trace = TurnTrace(
-            lookup_ms, first_ms, decode_ms, commit_ms, (times_ns[-1] - times_ns[0]) // 100_000 / 10
-        )
+        total_ms = (times_ns[-1] - times_ns[0]) // 100_000 / 10
+        trace = TurnTrace(lookup_ms, first_ms, decode_ms, commit_ms, total_ms, node=node_name)
         if (ids := self.call.trace_ids) is not None:
             logger.info("traced turn served", extra=asdict(ids) | asdict(trace))
         return trace

@@ -1,13 +1,13 @@
 """Keeps standby copies of a home's caches on other nodes' disks, and fetches them when needed.
 
-A *mirror* is a copy at a sibling, extended after every turn, so either node can run the next turn
-(journal/mirrors.md).
+A *mirror* is a copy at a partner node, extended after every turn, so either node can run the next
+turn (journal/mirrors.md).
 
-A long cache also has a copy at another site, to bound the rebuild after a site's loss. A rebuild's
-cost grows with the square of its length, and a copy's only with its length. So that copy is
-extended whenever the tokens that it lacks would cost more than `MAX_REBUILD_TOKENS` from
-position 0: at 10,000, 14,142 and 17,321 tokens, and so on (journal/site-loss.md). With a large
-model, `MAX_REBUILD_S` makes it sooner.
+If that node is at the same site, or missing, a long cache has a copy at another site, to bound
+the rebuild after a site's loss. A rebuild's cost grows with the square of its length, and a copy's
+only with its length. So that copy is extended whenever the tokens that it lacks would cost more
+than `MAX_REBUILD_TOKENS` from position 0: at 10,000, 14,142 and 17,321 tokens, and so on
+(journal/site-loss.md). With a large model, `MAX_REBUILD_S` makes it sooner.
 """
 
 import asyncio
@@ -64,7 +64,7 @@ class StandbyCaches:
 
     def update_copies(self, key: DialogueKey, token_count: int) -> None:
         """At the home, after a turn: extend the copies in the background, if that is due."""
-        remote_node = self._get_remote_node(key, token_count, self._config.name)
+        remote_node = self._get_remote_node(Placement(key, key), token_count, self._config.name)
         if remote_node and not self._costs.is_copy_faster(remote_node, token_count):
             remote_node = None
         for node in filter(None, (self._get_mirror(key), remote_node)):
@@ -79,7 +79,7 @@ class StandbyCaches:
     def find_standby_home(
         self,
         call: TurnCall,
-        standby_key: str,
+        placement: Placement,
         former_home: str | None,
         token_count: int,
         held_count: int,
@@ -87,7 +87,7 @@ class StandbyCaches:
         """Return the node that should replace a lost `former_home` because it has the copy."""
         if former_home is None or former_home not in call.excluded_nodes:
             return None
-        node = self._get_remote_node(standby_key, token_count, former_home)
+        node = self._get_remote_node(placement, token_count, former_home)
         if node is None or node == self._config.name or node in call.excluded_nodes:
             return None
         is_slow = self._costs.estimate_copy_s(node, token_count - held_count) > MAX_FETCH_S
@@ -129,8 +129,11 @@ class StandbyCaches:
     def _get_mirror(self, key: str) -> str | None:
         return self._balancer.get_mirror(key, self._config.name)
 
-    def _get_remote_node(self, key: str, token_count: int, home: str) -> str | None:
-        nodes = self._balancer.list_standby_nodes(key) if token_count > MAX_REBUILD_TOKENS else []
+    def _get_remote_node(self, placement: Placement, token_count: int, home: str) -> str | None:
+        if token_count <= MAX_REBUILD_TOKENS:
+            return None
+        mirror = self._balancer.get_mirror(placement.mirror_key, home)
+        nodes = [*filter(None, [mirror]), *self._balancer.list_standby_nodes(placement.standby_key)]
         return next((node for node in nodes if not self._balancer.is_same_site(node, home)), None)
 
     def _count_sufficient_tokens(self, token_count: int) -> int:
@@ -200,5 +203,5 @@ class StandbyCaches:
                 self._caches.has_primary_cache(key)
                 and self._balancer.accepts_copies(node)
                 and await self._names.send_name(node, key)
-                and await self._copier.send_cache(node, key, True, sufficient_count)
+                and await self._copier.send_cache(node, key, True, sufficient_count, is_mirror)
             )

@@ -95,7 +95,8 @@ class Drainer:
         self._moving_keys: set[str] = set()
         self._recompute_deadlines_s: dict[str, float] = {}
         self._postponement_counts = Counter[str]()
-        self._moved_count = self.balancing_move_count = 0
+        self._moved_count = 0
+        self.counters = Counter(attempted_moves=0, moved_dialogues=0)
         transport.register_stream(ADOPT, self._adopt_dialogue)
 
     def set_draining(self, is_draining: bool) -> None:
@@ -150,6 +151,7 @@ class Drainer:
         target = self._balancer.select_move_target(key, self._hints.get_entry_site(key))
         if target is None or not self._costs.is_copy_faster(target, self._caches.count_tokens(key)):
             return
+        self.counters["attempted_moves"] += 1
         async with contain_failure("move dialogue"):
             with contextlib.suppress(RetryableError):
                 is_copied = await self._copier.send_cache(target, key, is_standby=True)
@@ -157,7 +159,7 @@ class Drainer:
                     await self._request_adoption(key, target, recomputes_cache=False)
                     self._hints.announce_move(key, target)
                     self._home.release(key)
-                    self.balancing_move_count += 1
+                    self.counters["moved_dialogues"] += 1
 
     async def _request_adoption(
         self, key: DialogueKey, target: str, recomputes_cache: bool
