@@ -7,7 +7,7 @@ sibling's mirror copies, the turns whose log replica it holds, and those that en
 default is the busiest entry node, and `--entry-turns 4` an average one.
 
 The node and its sibling run the real engine, with a shallow model whose experts are far enough for
-passes of about 160 ms. All other nodes have timed engines. Standby copies are not included.
+about 80 ms per token. All other nodes have timed engines. Standby copies are not included.
 """
 
 import argparse
@@ -45,7 +45,7 @@ RAMP_S, LEAD_IN_S = 10, 10
 CREATION_CONCURRENCY = 32
 LOG_SHARD_COUNT = 256
 """A quarter of the default, so that the nodes that share a process catch up quickly."""
-EXPERT_RTT_MS = 50
+EXPERT_RTT_MS = 25
 HOME_TURNS_PER_S, REPLY_TOKENS, DIALOGUES_PER_TURN_PER_S = 10, 350, 60
 REPLICA_TURNS_PER_S = 50
 SAME_SITE_FRACTION, FAR_ENTRY_COUNT = 0.66, 24
@@ -56,7 +56,7 @@ def create_topology(site_count, nodes_per_site):
     """The first two nodes are the homes, and the third has the experts that they lack."""
     topology = load_topology(TOPOLOGY_FILE)
     first, *others = (replace(site, node_count=nodes_per_site) for site in topology.sites)
-    sizes = {"kv_memory_mib": 192, "kv_disk_mib": 1024, "expert_slots": 48}
+    sizes = {"kv_memory_mib": 192, "kv_disk_mib": 1024, "expert_slots": 0}
     homes = replace(first, name="homes", zone="real", node_count=2, **sizes)
     experts = replace(homes, name="experts", node_count=1, cores_per_node=1)
     experts = replace(experts, expert_slots=64 * nodes.LAYER_COUNT, max_experts_per_layer=None)
@@ -69,6 +69,7 @@ def create_topology(site_count, nodes_per_site):
         links.append(LinkRule(link.rtt_ms, link.jitter_ms, between=("homes", site.name)))
         links.append(LinkRule(between=("experts", site.name), rtt_ms=link.rtt_ms))
     policies = replace(topology.policies, home_selection="nearest", gather="home")
+    policies = replace(policies, speculation="off")
     fields = {"policies": policies, "log_shards": LOG_SHARD_COUNT, "model": nodes.MODEL_NAME}
     return replace(topology, sites=sites, links=tuple(links), **fields)
 
