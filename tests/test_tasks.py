@@ -5,7 +5,14 @@ import asyncio
 import pytest
 
 from stickymoe.errors import IntegrityError, UnavailableError
-from stickymoe.tasks import TaskSet, contain_failure, failure_counts, stop_on_failure
+from stickymoe.tasks import (
+    RepeatingTimer,
+    TaskSet,
+    contain_failure,
+    failure_counts,
+    stop_on_failure,
+)
+from tests.support.waiting import wait_until
 
 
 async def raise_error():
@@ -82,3 +89,12 @@ async def test_an_integrity_failure_is_not_contained():
     with pytest.raises(IntegrityError):
         async with contain_failure("test loop"):
             raise IntegrityError
+
+
+async def test_a_timer_repeats_until_its_callback_returns_none_or_it_is_cancelled():
+    delays_s, cancelled_delays_s = [0.0, None, 0.001, 0.001], [0.0]
+    RepeatingTimer(0, delays_s.pop)
+    RepeatingTimer(0, cancelled_delays_s.pop).cancel()
+    await wait_until(lambda: len(delays_s) < 2)
+    await asyncio.sleep(0.01)
+    assert delays_s == cancelled_delays_s == [0.0]

@@ -58,6 +58,28 @@ class TaskSet:
         _report_failure(task)
 
 
+class RepeatingTimer:
+    """Calls `callback` after `delay_s`, and again after each delay that it returns.
+
+    A closure that schedules itself would be a reference cycle, and collecting those stalls a node.
+    """
+
+    __slots__ = ("_handle",)
+
+    def __init__(self, delay_s: float, callback: Callable[[], float | None]) -> None:
+        self._schedule_call(delay_s, callback)
+
+    def cancel(self) -> None:
+        self._handle.cancel()
+
+    def _schedule_call(self, delay_s: float, callback: Callable[[], float | None]) -> None:
+        self._handle = asyncio.get_running_loop().call_later(delay_s, self._run_callback, callback)
+
+    def _run_callback(self, callback: Callable[[], float | None]) -> None:
+        if (delay_s := callback()) is not None:
+            self._schedule_call(delay_s, callback)
+
+
 async def run_pipelined(
     function: Callable[[ItemT], Coroutine[Any, Any, T]],
     on_result: Callable[[ItemT, T], None],

@@ -253,11 +253,12 @@ class Executor:
         for index, length, status in self._updates[:update_count].tolist():
             sequence = self._running[index]
             token_ids = sequence.token_ids[sequence.length : length - (status == FINISHED_STOPPED)]
-            sequence.length = length
+            sequence.length, on_tokens = length, sequence.on_tokens
             if not sequence.first_update.done():
                 sequence.first_update.set_result(None)
             if status != RUNNING:
                 sequence.used_peers = sequence.state.used_peers
+                sequence.on_tokens = lambda _token_ids: None  # Breaks a reference cycle.
                 del self._running[index]
                 self._sampler_thread.tasks.pop(index, None)
                 self.drafts.release_draft(index, length - sequence.prompt_length)
@@ -265,6 +266,6 @@ class Executor:
                 sequence.status.set_result(status)
             if len(token_ids):
                 try:
-                    sequence.on_tokens(token_ids.tolist())
+                    on_tokens(token_ids.tolist())
                 except Exception:
                     logger.exception("token callback failed")

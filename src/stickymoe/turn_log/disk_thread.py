@@ -8,6 +8,7 @@ from functools import partial
 from typing import TypeVar
 
 from stickymoe.errors import UnavailableError
+from stickymoe.tasks import RepeatingTimer
 from stickymoe.transport.rpc.methods import OutcomeCallback
 
 STALL_TIMEOUT_S = 15.0
@@ -65,9 +66,8 @@ class DiskThread:
 
         `on_outcome` runs on the event loop, in the iteration that the thread wakes it for.
         """
-        loop, is_finished = asyncio.get_running_loop(), False
-        interval_s = STALL_TIMEOUT_S / _POLLS_PER_TIMEOUT
-        timer: asyncio.TimerHandle
+        loop, previous_count, idle_poll_count = asyncio.get_running_loop(), self._progress_count, 0
+        interval_s, is_finished = STALL_TIMEOUT_S / _POLLS_PER_TIMEOUT, False
 
         def finish_call(outcome: ResultT | Exception) -> None:
             nonlocal is_finished
@@ -86,23 +86,24 @@ class DiskThread:
             with suppress(RuntimeError):  # The loop may close during a stall.
                 loop.call_soon_threadsafe(finish_call, outcome)
 
-        def poll_progress(previous_count: int, idle_poll_count: int) -> None:
-            nonlocal timer
+        def poll_progress() -> float | None:
+            nonlocal previous_count, idle_poll_count
             count = self._progress_count
             idle_poll_count = idle_poll_count + 1 if count == previous_count else 0
+            previous_count = count
             if job.cancelled():
-                return
+                return None
             if idle_poll_count == _POLLS_PER_TIMEOUT and self.detects_stalls:
                 self._stalled_at_count = count
                 self.submit_function(lambda: None)  # Cancelled functions cannot end the stall.
             if (stall_error := self.stall_error) is None:
-                timer = loop.call_later(interval_s, poll_progress, count, idle_poll_count)
-            else:
-                job.cancel()
-                finish_call(UnavailableError(stall_error))
+                return interval_s
+            job.cancel()
+            finish_call(UnavailableError(stall_error))
+            return None
 
         job = self._executor.submit(run_and_notify)
-        timer = loop.call_later(interval_s, poll_progress, self._progress_count, 0)
+        timer = RepeatingTimer(interval_s, poll_progress)
         return job
 
     async def run_function(self, function: Callable[[], ResultT]) -> ResultT:

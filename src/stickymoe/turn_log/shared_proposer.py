@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 
 from stickymoe.errors import LogQueueError, UnavailableError
 from stickymoe.lru import LruCache
+from stickymoe.tasks import RepeatingTimer
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
@@ -149,25 +150,8 @@ class SharedProposer:
     async def _wait_for_outcome(
         self, operation: Operation, timeout_s: float
     ) -> LogSnapshot | UnavailableError:
-        loop, activity = asyncio.get_running_loop(), self._activity
-        start_s = loop.time()
-        timer: asyncio.TimerHandle
-
-        def check_deadline() -> None:
-            nonlocal timer
-            self._record_queue_progress()
-            # Replicas whose event loops are late are overloaded, not lost.
-            allowance_s = self._environment.get_timeout_allowance_s(self._get_members())
-            deadline_s = max(start_s, activity.last_success_s) + timeout_s + allowance_s
-            remaining_s = deadline_s - loop.time()
-            if activity.pending_count:
-                remaining_s = max(remaining_s, TRANSFER_POLL_INTERVAL_S)
-            if remaining_s > 0:
-                timer = loop.call_later(remaining_s, check_deadline)
-            else:
-                timeout.reschedule(deadline_s)
-
-        timer = loop.call_later(timeout_s, check_deadline)
+        start_s = asyncio.get_running_loop().time()
+        timer = RepeatingTimer(timeout_s, lambda: self._check_deadline(timeout, start_s, timeout_s))
         try:
             async with asyncio.timeout(None) as timeout:
                 if self._lock.locked() or self._queued:
@@ -178,6 +162,22 @@ class SharedProposer:
             return self.proposer.create_quorum_error()
         finally:
             timer.cancel()
+
+    def _check_deadline(
+        self, timeout: asyncio.Timeout, start_s: float, timeout_s: float
+    ) -> float | None:
+        """Return the delay of the next check, or else expire `timeout`."""
+        self._record_queue_progress()
+        # Replicas whose event loops are late are overloaded, not lost.
+        allowance_s = self._environment.get_timeout_allowance_s(self._get_members())
+        deadline_s = max(start_s, self._activity.last_success_s) + timeout_s + allowance_s
+        remaining_s = deadline_s - asyncio.get_running_loop().time()
+        if self._activity.pending_count:
+            remaining_s = max(remaining_s, TRANSFER_POLL_INTERVAL_S)
+        if remaining_s > 0:
+            return remaining_s
+        timeout.reschedule(deadline_s)
+        return None
 
     async def _execute_operation(self, operation: Operation) -> LogSnapshot | UnavailableError:
         """Return an expected error, since the last caller may leave without retrieving it."""
