@@ -1,11 +1,10 @@
 """Shows what fills a node's KV memory and disk, by running `CacheIndex` on a simulated clock.
 
 Run `python -m benchmarks.kv_cache_occupancy [DISK_GIB]`. The node has the budgets of
-`dunmere.toml` and 145 dialogues per core. It also gets as many mirrors and standby copies.
+`dunmere.toml` and 145 dialogues per core. It also gets as many mirrors.
 """
 
 import heapq
-import math
 import random
 import sys
 from collections import Counter
@@ -13,7 +12,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from benchmarks.kv_cache_eviction import TOKEN_IDS, NodeSimulation, format_counts
-from stickymoe.dialogues.home.standby import MAX_REBUILD_TOKENS
 from stickymoe.kernels.kv_layout import BLOCK_SIZE
 from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.entry import count_blocks
@@ -30,7 +28,7 @@ BLOCK_BYTES = BLOCK_SIZE * CONFIG.kv_bytes_per_token
 
 
 class SiteNodeSimulation(NodeSimulation):
-    """A key's first letter is its role here: home, mirror or standby."""
+    """A key's first letter is its role here: home or mirror."""
 
     def __init__(self, disk_bytes: int) -> None:
         super().__init__(get_cost_aware_weight)
@@ -50,17 +48,10 @@ class SiteNodeSimulation(NodeSimulation):
             return
         entry = self.index.entries.get(key)
         held_count = len(entry.token_ids) if entry else 0
-        if key[0] == "m":
-            self.counts.update(mirror_turns=history > 0, mirror_misses=held_count < history)
-        elif history > MAX_REBUILD_TOKENS:
-            self.counts.update(standby_turns=1, standby_misses=not held_count)
+        self.counts.update(mirror_turns=history > 0, mirror_misses=held_count < history)
         yield (total - prompt) * TOKEN_GAP_S
         entry = self.index.entries.get(key)
         held_count = len(entry.token_ids) if entry else 0
-        if key[0] == "s" and held_count >= math.sqrt(max(0, total**2 - MAX_REBUILD_TOKENS**2)):
-            if entry:
-                entry.last_used_s = self.now_s
-            return
         first_block, block_count = held_count // BLOCK_SIZE, count_blocks(total)
         if not self.disk.has_room_for_copy(key, block_count, self.now_s):
             return
@@ -74,7 +65,7 @@ class SiteNodeSimulation(NodeSimulation):
         for key, entry in self.index.entries.items():
             lease = self.index.leases.get(key)
             state = "running" if lease else "thinking" if key in live_keys else "ended"
-            name = {"h": "own", "m": "mirror", "s": "standby"}[key[0]] + ", " + state
+            name = {"h": "own", "m": "mirror"}[key[0]] + ", " + state
             sizes[name, "memory"] += BLOCK_BYTES * len(
                 lease.block_table if lease else entry.block_ids
             )
@@ -84,7 +75,7 @@ class SiteNodeSimulation(NodeSimulation):
 
 def simulate_node(disk_bytes: int) -> None:
     node, sizes = SiteNodeSimulation(disk_bytes), Counter()
-    names = [f"{role}{slot}" for slot in range(DIALOGUE_COUNT) for role in "hms"]
+    names = [f"{role}{slot}" for slot in range(DIALOGUE_COUNT) for role in "hm"]
     events = [
         (index / 20, name, node.run_dialogues(random.Random(name), f"{name}/"))
         for index, name in enumerate(names)
@@ -106,9 +97,7 @@ def simulate_node(disk_bytes: int) -> None:
     print(
         format_counts(counts),
         f"mirror_misses={counts['mirror_misses'] / counts['mirror_turns']:.3f}",
-        f"standby_misses={counts['standby_misses'] / counts['standby_turns']:.3f}",
         f"mirror_blocks={counts['m_copied_blocks'] / counts['turns']:.2f}",
-        f"standby_blocks={counts['s_copied_blocks'] / counts['turns']:.2f}",
     )
 
 

@@ -47,8 +47,8 @@ class Machines:
         cost_s = self.running_weights[index] * self._weight_costs_s[index]
         return self._compute_loads[index].forecast_load(cost_s) if cost_s > 1e-6 else 0.0
 
-    def draw_relay_s(self, index):
-        return self._rng.exponential(0.005 + 0.25 * self.steal[index] ** 2)
+    def get_mean_relay_s(self, index):
+        return 0.005 + 0.25 * self.steal[index] ** 2
 
     def add_rebuild(self, index, token_count):
         """A prefilled token costs about a tenth of a decoded one."""

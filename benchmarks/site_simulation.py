@@ -210,7 +210,8 @@ class Simulation:
             delay_s += 0.9 * pass_s * self._rng.lognormvariate(0, sigma)
             delay_s += PREFILL_S_PER_TOKEN * self._draw_length(200, 1.7, 8000)
             if home != entry_node:
-                delay_s += rtts_ms[f"n{home}"] / 1000 + machines.draw_relay_s(entry_node)
+                delay_s += rtts_ms[f"n{home}"] / 1000
+                delay_s += self._rng.expovariate(1 / machines.get_mean_relay_s(entry_node))
             gap_s = machines.token_gap_s[home] * self._rng.lognormvariate(0, 0.9 * sigma)
             outcome = "late" if delay_s > 0.3 else "gaps" if gap_s > 0.14 else "good"
         if not dialogue.is_retrying:
