@@ -30,3 +30,14 @@ def test_a_cache_is_abandoned_only_while_the_node_serves_other_turns(has_traffic
     assert disk.free_disk_space(1, 2000, kept_file=None)
     assert (len(index.entries) == 8) == is_kept
     assert (lease.entry.file is None) == is_kept
+
+
+def test_a_copy_takes_the_disk_space_of_a_running_turn_and_discards_no_recent_cache():
+    index = CacheIndex(3, lambda _token_count: 1.0, lambda _file: None)
+    leases, disk = LeaseManager(index), DiskPlanner(index, 8, int)
+    for number in range(8):
+        save_turn(leases, disk, f"own-{number}", 0)
+    assert disk.start_append("mirror", 0, 1, 10) is None
+    lease = leases.acquire("own-7", TOKEN_IDS, BLOCK_SIZE, 10)
+    assert disk.start_append("mirror", 0, 1, 10) is not None
+    assert lease.entry.file is None and len(index.entries) == 9

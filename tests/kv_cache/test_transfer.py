@@ -253,6 +253,12 @@ async def test_blocks_that_are_reused_during_their_export_never_reach_the_peer(t
         assert await run_turn(target, "a", TOKEN_IDS) == 9000
 
 
+async def test_a_cache_that_is_too_long_is_not_fetched(tmp_path):
+    async with start_pair(tmp_path, transfer_index=1) as (transfer, _, target):
+        assert not await transfer.fetch_cache(SOURCE, "a", 8999) and not target.count_tokens("a")
+        assert await transfer.fetch_cache(SOURCE, "a", 9000) and target.count_tokens("a") == 9000
+
+
 @pytest.mark.parametrize("is_mirror", [False, True])
 @pytest.mark.parametrize(("idle_s", "is_copied"), [(400, False), (1300, True)])
 async def test_a_large_optional_copy_displaces_only_abandoned_caches(

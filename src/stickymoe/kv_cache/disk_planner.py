@@ -32,8 +32,9 @@ _MIN_RESERVE_FRACTION, _MAX_RESERVE_FRACTION = 1 / 16, 1 / 3
 _ABANDONED_AFTER_S = 1200
 # A copy that displaced a cache in use would cause more copying, or a rebuild.
 _MIN_IDLE_S_DISPLACED_BY_COPY = 300
-# A larger new copy displaces only abandoned caches. Otherwise the copies on a full disk would evict
-# each other, and be sent again whole (journal/cache-copies.md).
+# A larger new copy displaces only abandoned caches, and the files of caches that are in memory.
+# Otherwise the copies on a full disk would evict each other, and be sent again whole
+# (journal/cache-copies.md).
 _MAX_DISPLACING_COPY_BLOCKS = 16
 # A ranking reads every entry on the event loop, so it selects this fraction of them as victims.
 _RANKED_VICTIM_FRACTION = 1 / 32
@@ -57,7 +58,11 @@ class DiskPlanner:
         index = self._index
         if key in index.entries or block_count <= _MAX_DISPLACING_COPY_BLOCKS:
             return True
-        if index.disk_used_bytes + self._get_file_bytes(block_count) <= self.disk_limit_bytes:
+        missing_bytes = (
+            index.disk_used_bytes + self._get_file_bytes(block_count) - self.disk_limit_bytes
+        )
+        sizes = (item.file.size_bytes for item in self._iterate_redundant_copies(None) if item.file)
+        if any(total >= missing_bytes for total in itertools.accumulate(sizes, initial=0)):
             return True
         victim = self._find_disk_victim(now_s)
         return victim is not None and _is_abandoned(victim, now_s)
@@ -80,12 +85,8 @@ class DiskPlanner:
         entry.last_used_s = now_s
         file = entry.file or SpillFile(uuid.uuid4().hex)
         added_bytes = self._count_added_bytes(file, block_count)
-        while index.disk_used_bytes + added_bytes > self.disk_limit_bytes:
-            victim = self._find_disk_victim(now_s)
-            if not victim or _get_weighted_idle_s(victim, now_s) < _MIN_IDLE_S_DISPLACED_BY_COPY:
-                return None
-            index.discarded_token_count += len(victim.token_ids)
-            index.drop(victim.key)
+        if not self.free_disk_space(added_bytes, now_s, file, _MIN_IDLE_S_DISPLACED_BY_COPY):
+            return None
         entry.file, entry.version = file, random.getrandbits(63)
         file.size_bytes += added_bytes
         index.disk_used_bytes += added_bytes
@@ -149,8 +150,13 @@ class DiskPlanner:
             write.file.size_bytes, write.file.token_count = size_bytes, write.token_count
         index.requeue_entry(write.entry)
 
-    def free_disk_space(self, byte_count: int, now_s: float, kept_file: SpillFile | None) -> bool:
-        """Delete files until `byte_count` more bytes fit. Return False if they cannot."""
+    def free_disk_space(
+        self, byte_count: int, now_s: float, kept_file: SpillFile | None, min_idle_s: float = 0.0
+    ) -> bool:
+        """Delete files until `byte_count` more bytes fit. Return False if they cannot.
+
+        No cache is discarded whose weighted idle time is below `min_idle_s`.
+        """
         index = self._index
         redundant_copies = self._iterate_redundant_copies(kept_file)
         while index.disk_used_bytes + byte_count > self.disk_limit_bytes:
@@ -158,7 +164,7 @@ class DiskPlanner:
             is_abandoned = victim is not None and _is_abandoned(victim, now_s)
             if not is_abandoned and (redundant := next(redundant_copies, None)):
                 index.remove_file(redundant)
-            elif victim is not None:
+            elif victim is not None and _get_weighted_idle_s(victim, now_s) >= min_idle_s:
                 index.discarded_token_count += len(victim.token_ids)
                 index.drop(victim.key)
             else:
