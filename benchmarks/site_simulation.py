@@ -251,7 +251,8 @@ class Simulation:
         if mirror and mirrors.prefers_mirror(
             turn_key, reports[home], reports[mirror], rtts_ms[mirror] - rtts_ms[home]
         ):
-            may_fetch = "fallback" in self._features and reports[home].saturation > 1
+            may_fetch = reports[home].saturation > 1 and reports[mirror].has_room
+            may_fetch &= "fallback" in self._features
             if (dialogue.has_mirror or may_fetch) and self._is_admitted(dialogue, mirror):
                 return self._switch_home(dialogue, mirror, dialogue.has_mirror)
             delay_s += rtts_ms[mirror] / 1000 + 0.01
@@ -318,7 +319,7 @@ def main():
     parser.add_argument("--dialogues-per-core", type=float, default=145)
     parser.add_argument("--nodes-per-site", type=int)
     parser.add_argument("--median-steal", type=float, default=0.06)
-    parser.add_argument("--missing-mirrors", type=float, default=0.15, help="a fraction")
+    parser.add_argument("--missing-mirrors", type=float, default=0.05, help="a fraction")
     parser.add_argument("--site-loss", action="store_true", help="of the busiest entry site")
     parser.add_argument("--lead-in-s", type=int, default=100, help="after the idle history load")
     parser.add_argument("--duration-s", type=int, default=200)

@@ -42,6 +42,7 @@ def test_entry_node_with_headroom_does_not_relay():
         {"committed_tokens_per_core": 1.3e6},
         {"mean_saturation": 0.9},
         {"saturation": 0.9},
+        {"saturation": 0.95, "committed_tokens_per_core": 0.3e6},
         {"cache_fraction": 0.95},
         {"meets_slo": False},
         {"has_expert_coverage": False},

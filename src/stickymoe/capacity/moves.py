@@ -3,13 +3,15 @@
 Unlike a switch to the mirror, this copies the cache (journal/mirrors.md).
 """
 
+import math
 from collections.abc import Callable
 from statistics import median
 
 from stickymoe.capacity.selection import (
-    MAX_HEALTHY_SATURATION,
+    LOCAL_LOAD_LIMIT,
     LoadReport,
     Reports,
+    compute_relative_loads,
     select_new_home,
 )
 
@@ -35,7 +37,7 @@ def select_move_target(
     key: str, home: str, reports: Reports, get_entry_rtt_ms: Callable[[str], float]
 ) -> str | None:
     """Return a node that is clearly less saturated than `home`, near the dialogue's entry site."""
-    limit = min(MAX_HEALTHY_SATURATION, reports[home].mean_saturation - MIN_MOVE_GAIN)
+    limit = reports[home].mean_saturation - MIN_MOVE_GAIN
     return _select_below_limit(key, home, reports, get_entry_rtt_ms, limit)
 
 
@@ -47,21 +49,22 @@ def select_fallback(
     get_entry_rtt_ms: Callable[[str], float],
 ) -> str | None:
     """Return the one other node that is tried after `home` has refused a turn."""
-    if mirror and mirror in reports and _has_room(reports[mirror], MAX_HEALTHY_SATURATION):
+    if mirror and mirror in reports and reports[mirror].has_room:
         return mirror
-    return _select_below_limit(key, home, reports, get_entry_rtt_ms, MAX_HEALTHY_SATURATION)
+    return _select_below_limit(key, home, reports, get_entry_rtt_ms, math.inf)
 
 
 def _select_below_limit(
     key: str, home: str, reports: Reports, get_rtt_ms: Callable[[str], float], limit: float
 ) -> str | None:
+    """Idle dialogues raise the saturation late, so the committed load must be low too."""
     candidates = {
         node: report
         for node, report in reports.items()
-        if node != home and report.mean_saturation < limit and _has_room(report, limit)
+        if node != home and report.has_room and report.peak_saturation < limit
+    }
+    loads = compute_relative_loads(reports) if candidates else {}
+    candidates = {
+        node: report for node, report in candidates.items() if loads[node] < LOCAL_LOAD_LIMIT
     }
     return select_new_home(key, home, candidates, get_rtt_ms) if candidates else None
-
-
-def _has_room(report: LoadReport, limit: float) -> bool:
-    return report.saturation < limit and all(report.eligibility[:2]) and not report.is_overloaded

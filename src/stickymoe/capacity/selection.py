@@ -18,6 +18,8 @@ from stickymoe.config.topology import Site
 REPORT_TOLERANCE = 0.03
 SATURATION_TIME_CONSTANT_S = 30.0
 SATURATION_GAIN = 2.0
+# A node that exceeds the mean saturation by more has no headroom, however few its dialogues are.
+SATURATION_MARGIN = 0.08
 CACHE_FRACTION_LIMIT = 0.8
 # A site keeps its own clients' dialogues up to this relative load, but receives other sites' only
 # below 1. Without the gap, overflow would fill a neighbour and force it to relay its own clients.
@@ -67,6 +69,12 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     def peak_saturation(self) -> float:
         """Rises at once, and falls slowly."""
         return max(self.saturation, self.mean_saturation)
+
+    @property
+    def has_room(self) -> bool:
+        """Whether the node may take a dialogue whose cache must first be copied."""
+        is_healthy = self.peak_saturation < MAX_HEALTHY_SATURATION and not self.is_overloaded
+        return is_healthy and all(self.eligibility[:2])
 
     def differs_from(self, previous: "LoadReport") -> bool:
         """Return whether the change is large enough to be sent to every node."""
@@ -167,6 +175,7 @@ def compute_relative_loads(reports: Reports) -> dict[str, float]:
         node: max(
             report.committed_tokens_per_core / max(mean_tokens, 1.0)
             + SATURATION_GAIN * (report.peak_saturation - mean_saturation),
+            report.peak_saturation / (mean_saturation + SATURATION_MARGIN),
             report.cache_fraction / max(mean_cache_fraction, CACHE_FRACTION_LIMIT),
         )
         for node, report in reports.items()
@@ -195,9 +204,8 @@ def _select_fastest_stream(key: str, reports: Reports, get_rtt_ms: Callable[[str
 def _is_lightly_loaded(report: LoadReport) -> bool:
     return (
         report.committed_tokens_per_core < LIGHT_COMMITTED_TOKENS_PER_CORE
-        and report.peak_saturation < MAX_HEALTHY_SATURATION
         and report.memory_fraction < 0.5
-        and not report.is_overloaded
+        and report.has_room
     )
 
 

@@ -12,6 +12,8 @@ import contextlib
 import math
 from collections import Counter
 
+from msgspec.structs import replace
+
 from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.events import EventSink, TurnOutcome
 from stickymoe.dialogues.home.cache_copies import CacheCopier, CopyCosts, LocalCaches
@@ -61,8 +63,8 @@ class MirrorSwitch:
             return await self._home.run_turn(call, sink)
         assert former_home is not None
         self.counters["offered_turns"] += 1
-        if call.may_fetch_cache and self._balancer.report.is_overloaded:
-            return Redirect(former_home)
+        if call.may_fetch_cache and not self._balancer.report.has_room:
+            call = replace(call, may_fetch_cache=False)  # Copies would deepen a general overload.
         if call.index == 0:  # A new dialogue needs no takeover, and `Home` finds the cache.
             with contextlib.suppress(BusyError):
                 return await self._home.run_turn(call, sink)
