@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import time
 
 import pytest
 
@@ -105,6 +106,23 @@ async def test_a_mirror_with_a_wrong_history_leaves_the_turn_to_the_home(cluster
     await other.put_turn("a", 1)
     assert count_requests(home, mirror) == [2, 1]
     await verify_history(other, "a", 2)
+
+
+async def test_a_slow_copy_delays_the_next_to_that_node(cluster, monkeypatch):
+    home, mirror, _ = await start_mirrored_dialogue(cluster)
+    send_cache, start_times_s = home.copier.send_cache, []
+
+    async def send_slowly(*arguments):
+        start_times_s.append(time.monotonic())
+        await asyncio.sleep(0.2)
+        return await send_cache(*arguments)
+
+    monkeypatch.setattr(home.copier, "send_cache", send_slowly)
+    for index in (1, 2):
+        await home.put_turn("a", index)
+        await wait_until(lambda count=index: len(start_times_s) == count)
+    assert start_times_s[1] - start_times_s[0] > 0.45
+    await wait_until(lambda: mirror.caches.count_tokens(KEY) == home.caches.count_tokens(KEY))
 
 
 async def test_a_crashed_homes_dialogue_resumes_at_its_mirror(cluster):

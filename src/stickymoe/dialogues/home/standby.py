@@ -38,6 +38,14 @@ RESTORE_TIMEOUT_S = 8.0
 MAX_FETCH_S = 0.25
 """A displaced turn goes to its standby copy, unless fetching that is about as fast."""
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 16.0
+UNPACED_COPY_S = 0.1
+"""A single turn's blocks take less."""
+COPY_PAUSE_FACTOR, MAX_COPY_PAUSE_S = 3.0, 1.0
+
+
+def compute_copy_pause_s(duration_s: float) -> float:
+    """A node that returns empty needs every copy whole, which must not delay expert frames."""
+    return min(COPY_PAUSE_FACTOR * max(duration_s - UNPACED_COPY_S, 0.0), MAX_COPY_PAUSE_S)
 
 
 class StandbyCaches:
@@ -199,9 +207,12 @@ class StandbyCaches:
         is_mirror = node == self._get_mirror(key)
         sufficient_count = token_count if is_mirror else self._count_sufficient_tokens(token_count)
         async with self._copy_locks[node]:
-            return (
+            start_s = time.monotonic()
+            is_copied = (
                 self._caches.has_primary_cache(key)
                 and self._balancer.accepts_copies(node)
                 and await self._names.send_name(node, key)
                 and await self._copier.send_cache(node, key, True, sufficient_count, is_mirror)
             )
+            await asyncio.sleep(compute_copy_pause_s(time.monotonic() - start_s))
+        return is_copied
