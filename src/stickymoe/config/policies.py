@@ -16,11 +16,11 @@ class Policies(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # benchmarks (journal/home-selection.md): "nearest" avoids relaying but overloads popular entry
     # sites, and "per_turn" spreads every turn evenly but recomputes most of its context.
     home_selection: Literal["balanced", "nearest", "per_turn"] = "balanced"
-    # Without it a dialogue never leaves a live site, even one that is too slow or too busy. Turn it
-    # off where traffic between sites is costly: journal/mirrors.md.
+    # Without it a dialogue never leaves its home and its mirror, even if both are too slow. Turn
+    # it off where traffic between sites is costly: journal/mirrors.md.
     handover: bool = True
     # Without them a slow machine keeps its dialogues, and a node's crash rebuilds their caches.
-    # Turn them off to halve the spill space and writes: journal/mirrors.md.
+    # Turn them off to halve the spill space, and to send no KV per turn: journal/mirrors.md.
     mirrors: bool = True
     # Without them a site's loss rebuilds long contexts from their start. Turn them off to save a
     # third of the spill space: journal/site-loss.md.
