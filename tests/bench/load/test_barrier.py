@@ -61,3 +61,15 @@ async def test_missing_shard_times_out(address, monkeypatch, shard_index):
     monkeypatch.setattr(barrier_module, "CONNECT_TIMEOUT_S", 0.05)
     with pytest.raises(UsageError, match="shards missing"):
         await wait_once(address, shard_index, 2)
+
+
+@pytest.mark.parametrize("failed_index", [0, 1])
+async def test_tolerant_shards_continue_without_one_that_has_exited(address, failed_index):
+    async def run_shard(shard_index):
+        async with open_barrier(address, shard_index, 3, tolerates_failures=True) as barrier:
+            wait_count = 1 if shard_index == failed_index else 3
+            return [await barrier.wait_for_shards() for _ in range(wait_count)]
+
+    times = await asyncio.gather(*map(run_shard, range(3)))
+    assert times[1 - failed_index][0] == times[2][0] < times[2][2]
+    assert (times[1 - failed_index] == times[2]) == (failed_index != 0)

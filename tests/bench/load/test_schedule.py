@@ -117,3 +117,12 @@ def test_a_later_workload_changes_topics_and_bursts_but_not_the_turns():
 def test_a_workload_without_a_fitting_turn_is_refused():
     with pytest.raises(UsageError, match="no turn fits"):
         create_schedule(message_tokens=create_constant(40_000)).plan_slot(0)
+
+
+def test_a_single_shift_keeps_the_topics_before_it_and_lasts():
+    def list_topics(shift_at_s, time_s):
+        schedule = create_schedule(topic_shift_at_s=shift_at_s, topic_zipf=0)
+        return [schedule.get_topic_index((rank + 0.5) / 16, time_s) for rank in range(16)]
+
+    assert list_topics(None, 0) == list_topics(300, -60) == list_topics(300, 299)
+    assert list_topics(None, 0) != list_topics(300, 300) == list_topics(-1000, -60)
