@@ -16,11 +16,17 @@ from stickymoe.bench.load import generator
 from stickymoe.bench.load.barrier import ShardBarrier
 from stickymoe.bench.load.faults import FaultInjector, plan_faults
 from stickymoe.bench.load.recorder import Window, WindowClock
-from stickymoe.bench.load.server_usage import measure_server_usage
+from stickymoe.bench.load.server_usage import (
+    compute_idle_fraction,
+    fetch_counters,
+    measure_server_usage,
+)
 from stickymoe.bench.load.worker import WorkerProcess
 from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.progress import print_status, show_progress
-from stickymoe.bench.results import Audit, FaultEvent, ProcessResult, ServerUsage, StepResult
+from stickymoe.bench.report.number_format import format_percent
+from stickymoe.bench.results import Audit, FaultEvent, ProcessResult, StepResult
+from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import UsageError
 
 T = TypeVar("T")
@@ -77,7 +83,8 @@ class Coordinator:
         await self._broadcast_command(generator.StartStep(clock.window), NoneType)
         async with self._schedule_faults(faults, clock):
             server_usage, _ = await asyncio.gather(
-                self._measure_servers(clock), self._wait_for_window(clock)
+                measure_server_usage(self._session, self._get_sampled_nodes(), clock),
+                self._wait_for_window(clock),
             )
             self._is_draining = True
             await self._wait_for_measured_turns(clock)
@@ -115,7 +122,9 @@ class Coordinator:
         load = asyncio.create_task(self._broadcast_command(command, dict[str, int]))
         loaded_count, progress_time = 0, time.monotonic()
         try:
+            first_samples = await fetch_counters(self._session, self._get_sampled_nodes())
             with show_progress("Loading history", slot_count) as update_progress:
+                progress = generator.Progress()
                 while not load.done():
                     await asyncio.wait([load], timeout=POLL_INTERVAL_S)
                     progress = await self._get_progress()
@@ -128,23 +137,25 @@ class Coordinator:
                             f"last errors: {progress.last_errors}"
                         )
             home_counts = sum(map(Counter, load.result()), Counter())
+            last_samples = await fetch_counters(self._session, self._get_sampled_nodes())
+            idle_fraction = compute_idle_fraction(first_samples, last_samples)
             print_status(
                 f"Loaded the history of {slot_count} dialogues in "
-                f"{time.monotonic() - start_time:.1f} s, with {progress.retries} retries"
+                f"{time.monotonic() - start_time:.1f} s, with {progress.retries} retries; "
+                f"the servers' CPUs were {format_percent(idle_fraction)} idle"
             )
             return home_counts
         finally:
             load.cancel()
 
-    async def _measure_servers(self, clock: WindowClock) -> ServerUsage:
+    def _get_sampled_nodes(self) -> ClusterFile:
         """Each node is sampled by one shard, because a status takes time from its event loop."""
         cluster, options = self._config.cluster, self._options
         start, end = (
             len(cluster.nodes) * index // options.shard_count
             for index in (options.shard_index, options.shard_index + 1)
         )
-        share = replace(cluster, nodes=cluster.nodes[start:end])
-        return await measure_server_usage(self._session, share, clock)
+        return replace(cluster, nodes=cluster.nodes[start:end])
 
     def _plan_window(self) -> Window:
         start_at, workload = self._options.start_at, self._config.workload
