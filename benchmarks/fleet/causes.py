@@ -18,6 +18,7 @@ HIGH_STEAL, MEDIUM_STEAL = 0.25, 0.1
 SATURATED_PRESSURE = 0.9
 LATE_SEND_S = 0.025
 SLOW_LOOKUP_S = 0.05
+ROUNDING_ERROR_S = 0.003
 WORST_PEER_COUNT = 3
 STEAL_LIMITS = 0.05, 0.1, 0.15, 0.25, 0.4
 SHIFT_PERIOD_S = 60.0
@@ -238,7 +239,8 @@ def render_first_token_phases(table: TurnTable) -> str:
     names = "ttft_s", "send_lag_s", "lookup_s", "engine_s"
     total, *parts = map(table.get_column, names)
     parts.append(total - sum(parts))
-    is_traced, is_short = ~np.isnan(parts[-1]), table.get_column("message_tokens") <= 512
+    # A turn that changed its home after its first token has the later home's phases.
+    is_traced, is_short = parts[-1] > -ROUNDING_ERROR_S, table.get_column("message_tokens") <= 512
     is_late = is_traced & (total > slo.MAX_TTFT_S)
     groups = {
         "In time": is_traced & ~is_late,

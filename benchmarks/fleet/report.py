@@ -152,7 +152,7 @@ def write_step_files(
     reasons = list(report.refusal_reasons.items())[:LISTED_MESSAGE_COUNT]
     notes = [*map(format_fault, report.faults), *map(format_burst, report.bursts)]
     notes += [f"refused {count}: {reason}" for reason, count in reasons] + list_notices(report)
-    has_shift = run.description.topic_shift_at_s is not None
+    has_shift = (run.description.topic_shift_at_s or 0) > 0
     return report, [
         render_markdown(list_verdict_rows(report) + list_time_rows(report) + machine_rows),
         "".join(f"- {note}\n" for note in notes),

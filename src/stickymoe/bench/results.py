@@ -54,7 +54,7 @@ class TurnRecord(Struct, array_like=True, gc=False):
     send_lag_s: float | None = None
     """From the turn's start until the generator began to send it. It counts toward `ttft_s`."""
     lookup_s: float | None = None
-    """`lookup_ms` of the trace, if the first attempt completed."""
+    """`lookup_ms` of the trace, if the first attempt completed without a failed home."""
     engine_s: float | None = None
     """`first_token_ms` of that trace."""
 

@@ -24,7 +24,6 @@ from stickymoe.bench.load.server_usage import (
 from stickymoe.bench.load.worker import WorkerProcess
 from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.progress import print_status, show_progress
-from stickymoe.bench.report.number_format import format_percent
 from stickymoe.bench.results import Audit, FaultEvent, ProcessResult, StepResult
 from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import UsageError
@@ -142,7 +141,7 @@ class Coordinator:
             print_status(
                 f"Loaded the history of {slot_count} dialogues in "
                 f"{time.monotonic() - start_time:.1f} s, with {progress.retries} retries; "
-                f"the servers' CPUs were {format_percent(idle_fraction)} idle"
+                f"the servers' CPUs were {idle_fraction:.0%} idle"
             )
             return home_counts
         finally:

@@ -73,14 +73,14 @@ async def fetch_counters(
 
 def compute_idle_fraction(
     first_samples: Sequence[NodeCounters | None], last_samples: Sequence[NodeCounters | None]
-) -> float | None:
+) -> float:
     """Return the idle share of the CPUs of the nodes that answered both times."""
     idle_s = total_s = 0.0
     for first, last in zip(first_samples, last_samples, strict=True):
         if first and last:
             idle_s += last.cpu_times.get("idle", 0) - first.cpu_times.get("idle", 0)
             total_s += sum(last.cpu_times.values()) - sum(first.cpu_times.values())
-    return idle_s / total_s if total_s else None
+    return idle_s / (total_s or math.nan)
 
 
 class UsageAccumulator:

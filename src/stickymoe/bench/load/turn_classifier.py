@@ -64,7 +64,7 @@ def set_latencies(record: TurnRecord, attempts: Sequence[Attempt], start_s: floa
     record.entry_node = attempts[0].entry_node
     if attempts[0].send_s is not None:
         record.send_lag_s = attempts[0].send_s - start_s
-    if (trace := attempts[0].trace) is not None:
+    if (trace := attempts[0].trace) is not None and not trace.failed_homes:
         record.lookup_s, record.engine_s = trace.lookup_ms / 1000, trace.first_token_ms / 1000
     token_times = attempts[0].token_times
     if token_times:
