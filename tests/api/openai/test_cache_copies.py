@@ -40,12 +40,18 @@ class Conversation:
         return home, mirror, other
 
     async def wait_for_copies(self, cache_count):
-        """Wait until the only caches are `cache_count` of the last request."""
+        """Wait until the only caches are `cache_count` of the last request.
+
+        A mirror is renamed one round trip before it is extended, so its name alone is not enough.
+        """
+        home, mirror = (node.engine for node in self._nodes[:2])
 
         def list_keys():
             return [key for node in self._nodes for key in node.engine.caches]
 
-        await wait_until(lambda: list_keys() == [self.key] * cache_count)
+        await wait_until(
+            lambda: list_keys() == [self.key] * cache_count and home.caches == mirror.caches
+        )
 
 
 @pytest.fixture
