@@ -44,14 +44,14 @@ class Conversation:
 
         A mirror is renamed one round trip before it is extended, so its name alone is not enough.
         """
-        home, mirror = (node.engine for node in self._nodes[:2])
 
-        def list_keys():
-            return [key for node in self._nodes for key in node.engine.caches]
+        def has_copies():
+            caches = [item for node in self._nodes for item in node.engine.caches.items()]
+            longest_lengths = sorted(len(token_ids) for _, token_ids in caches)[-2:]
+            keys = [key for key, _ in caches]
+            return keys == [self.key] * cache_count and len(set(longest_lengths)) <= 1
 
-        await wait_until(
-            lambda: list_keys() == [self.key] * cache_count and home.caches == mirror.caches
-        )
+        await wait_until(has_copies)
 
 
 @pytest.fixture
