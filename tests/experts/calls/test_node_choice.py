@@ -113,7 +113,8 @@ async def test_a_short_first_pass_is_copied_on_a_jittery_link_with_room(
     async with start_home_and_holders(tmp_path, link_fields) as (home, holders):
         home.engine.dispatcher.sample_link_utilization()
         assert_matches_reference(request, await home.generate(request))
-        assert (home.engine.get_statistics()["copied_requests"] > 0) == is_copied
+        # The last layer's request has one row, whose copy is cheap even on the thin link.
+        assert (home.engine.get_statistics()["copied_requests"] > 1) == is_copied
         await wait_until(lambda: not any(get_peer(home, n).pending_cost_ns for n in holders))
 
 
