@@ -24,7 +24,7 @@ from stickymoe.engine.history_templates import ENABLING_VARIABLE
 from stickymoe.model.registry import load_model
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "scenarios"
-_BENCH_DEFAULTS = "--history-templates", "--lead-in=40", "--drain=10", "--verify-fraction=0.01"
+_BENCH_DEFAULTS = "--lead-in=40", "--drain=10", "--verify-fraction=0.01"
 
 
 class TurnTimes(NamedTuple):
@@ -61,6 +61,7 @@ class Testbed:
     pids: list[int]
     api_key: str
     report_path: Path
+    core_count: int
 
     @contextlib.asynccontextmanager
     async def open_tenant(self) -> AsyncIterator[Tenant]:
@@ -84,12 +85,17 @@ class Testbed:
 
 
 @contextlib.contextmanager
-def open_testbed(description: str, workload: Path, dialogues_per_core: float) -> Iterator[Testbed]:
+def open_testbed(
+    description: str,
+    workload: Path,
+    dialogues_per_core: float,
+    default_topology: Path = SCENARIO_DIRECTORY / "noisy-small-metro.toml",
+    uses_templates: bool = True,
+) -> Iterator[Testbed]:
     """Parse the command line. Unknown options go to `stickymoe bench`."""
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False
     )
-    default_topology = SCENARIO_DIRECTORY / "noisy-small-metro.toml"
     parser.add_argument("--topology", type=Path, default=default_topology)
     parser.add_argument("--dialogues-per-core", type=float, default=dialogues_per_core)
     parser.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT)
@@ -97,8 +103,10 @@ def open_testbed(description: str, workload: Path, dialogues_per_core: float) ->
     arguments, bench_arguments = parser.parse_known_args()
     topology = load_topology(arguments.topology)
     core_count = sum(site.node_count * site.cores_per_node for site in topology.sites)
-    prepare_templates(load_model(topology.model))
-    os.environ[ENABLING_VARIABLE] = "1"
+    if uses_templates:
+        prepare_templates(load_model(topology.model))
+        os.environ[ENABLING_VARIABLE] = "1"
+        bench_arguments.append("--history-templates")
     interrupt_on_stop_signals()
     with open_temporary_cluster(topology, arguments.base_port) as cluster:
         cluster.start_cluster()
@@ -116,4 +124,11 @@ def open_testbed(description: str, workload: Path, dialogues_per_core: float) ->
         )
         urls = [node.url for node in cluster.description.nodes]
         pids = [node.pid for node in cluster.nodes.values()]
-        yield Testbed(list(command), urls, pids, key.decode().strip(), report_path)
+        yield Testbed(list(command), urls, pids, key.decode().strip(), report_path, core_count)
+
+
+def print_period(name: str, timeline: list[dict], start_s: float, end_s: float) -> None:
+    """Print the good fraction of a report's turns that were due from `start_s` until `end_s`."""
+    points = [item for item in timeline if start_s <= item["time_s"] < end_s]
+    good_rate = sum(item["turns_per_s"] * (item["good_fraction"] or 0) for item in points)
+    print(f"{name}: {good_rate / sum(item['turns_per_s'] for item in points):.1%} good")

@@ -90,6 +90,28 @@ Microseconds with warm caches; ranges over three alternating runs of a scratch l
 
 About 1 µs per row remains, so sharing the logits with sampling was not worth the coupling.
 
+## Token frequencies
+
+The filters start each dialogue's first reply on a node from nothing: after a move, at a mirror, and in most turns of a short load test. That is also where the
+jitter buffer is empty. The regression that was rejected above costs 36 KB per row, but needs only to run twice per reply: a prediction for all 96 tokens before it, and
+one step of recursive least squares after it, toward what the dialogue's filters have learned meanwhile.
+
+Offline, online in time order, on 310,000 reply tokens of 311 dialogues; the last half is scored. Ranked first, in percent:
+
+| Predictor | All | First reply | Its first 30 tokens | Context under 500 | Over 2,000 |
+| --- | --- | --- | --- | --- | --- |
+| Filters alone | 55.9 | 53.4 | 46.3 | 44.3 | 59.0 |
+| Plus frequencies | 56.7 | 54.6 | 51.8 | 43.2 | 59.9 |
+| Plus their square roots | 56.9 | 55.2 | 52.3 | 44.6 | 60.0 |
+| **The same, with 400 uniform tokens added to each context** | **57.2** | **55.7** | **53.4** | **46.1** | **60.2** |
+| Much the same, predicted again every 128 tokens | 57.2 | 55.8 | 53.6 | 46.1 | 60.2 |
+
+Frequencies over the last 300 or 1,000 tokens, and the context's length, added nothing. Two samples of one token, 5-20 positions apart, differ by a variance of 0.16-0.20 each in contexts
+over 2,000, and the error there is 0.24. So no predictor that ignores the position can gain much more.
+
+**With trees the gain is smaller,** probably because rejected rows already feed the filters. `benchmarks.draft_trees --thresholds 0.25 --warmup-dialogues 100 --dialogues 50 --turns 2`
+went from 2.00 draft rows and 2.015 tokens per pass to 2.16 and 2.083. At equal rows that is 1.2% more tokens, or at equal tokens 3% fewer rows.
+
 ## Pruning rows in mid-pass: not built
 
 A regression on the parent's hidden state after 6, 12 and 18 of the 24 layers ranks the true token

@@ -6,7 +6,7 @@ On [43 sites](43-sites.md) at 80 dialogues per core, 27% of the turns had slow g
 pass, as fast homes did, although they had idle CPUs. A slow network counted as congestion, which *raised* the threshold. Only urgent passes drafted
 deeply, and their limit was reached as soon as most buffers were low. Those passes were 3.7% of all, but a third of the decode frames.
 
-## The rule
+## The first rule
 
 A tree with the threshold *p* has about 0.63 / *p* rows and yields 1 + 0.82 ln(1 / *p*) tokens ([draft-prediction.md](draft-prediction.md)). A pass should yield what
 leaves the jitter buffer meanwhile, plus a fifth of the buffer's shortfall. That gives *p*, down to a floor that rises with utilization and context length.
@@ -42,3 +42,24 @@ gaps, against 20% of the others: at a threshold of 0.1 such a reply yields 1.9 t
 | A floor of 0.06 instead of 0.085 (model) | 6.3% to 6.0% at 220 ms; 12% to 9.5% at 260, for 4-6% more rows |
 
 None was kept: each only buys gaps with rows, and the busiest links were nearly full.
+
+## Wide trees for low buffers
+
+One threshold for all depths maximizes the *mean* tokens of a pass. A gap fails when a pass yields too *few*, so a reply with an empty buffer wants its first two
+tokens far more than its fifth. A row is now worth its probability times its token's value. That value is 1 / `min_probability`, plus a refill value that falls by e for
+every 2.2 tokens before it in the buffer. The refill value falls with the row's cost, the node's utilization and its headroom. The first pass is the case of an empty buffer, so its constant went too.
+
+**A model** drew each tree from the drafter's recorded probabilities, and ran the pacer of that time. Passes had a median of 168 ms, and 6% of the homes took 1.3-2.3 times as long. It
+charged attention, rows and 4 ms per urgent pass. Each row has 30,000 replies:
+
+| Rule | `min_probability` | Slow gaps | On time | ms per token | Rows per token | Decode CPU, ms per token |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | 0.25 | 1.62% | 42% | 85.7 | 1.69 | 0.619 |
+| First | 0.33 | 2.30% | 33% | 91.8 | 1.51 | 0.585 |
+| **Value 30, decay 2** | 0.3 | **1.31%** | 42% | 88.9 | 1.62 | 0.603 |
+| Value 15, decay 3 | 0.3 | 1.72% | 43% | 87.7 | 1.61 | 0.607 |
+| Value 30, decay 3, a third of it after 20 tokens | 0.3 | 1.67% | 46% | 88.1 | 1.62 | 0.609 |
+| The same, and thresholds that fall with the pass and rise with the context | 0.5 | 1.47% | 47% | 87.6 | 1.64 | 0.602 |
+
+At equal CPU time the first rule has about 1.9% and 38%. The wider first draft made 0.1-0.2% more first tokens late. A search over nine constants found nothing clearly better
+than these rows, so the one with the fewest was kept.
