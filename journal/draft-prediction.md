@@ -107,7 +107,7 @@ Offline, online in time order, on 310,000 reply tokens of 311 dialogues; the las
 | Much the same, predicted again every 128 tokens | 57.2 | 55.8 | 53.6 | 46.1 | 60.2 |
 
 Frequencies over the last 300 or 1,000 tokens, and the context's length, added nothing. Two samples of one token, 5-20 positions apart, differ by a variance of 0.16-0.20 each in contexts
-over 2,000, and the error there is 0.24. So no predictor that ignores the position can gain much more.
+over 2,000, and the error there is 0.24. So no predictor that ignores the position can gain much more. Like the means, the weights are shared between tenants, and hold no token sequence.
 
 **With trees the gain is smaller,** probably because rejected rows already feed the filters. `benchmarks.draft_trees --thresholds 0.25 --warmup-dialogues 100 --dialogues 50 --turns 2`
 went from 2.00 draft rows and 2.015 tokens per pass to 2.16 and 2.083. At equal rows that is 1.2% more tokens, or at equal tokens 3% fewer rows.

@@ -91,7 +91,8 @@ def test_a_new_dialogue_starts_from_what_others_with_its_token_frequencies_learn
     for index in range(24):
         topic = index % 2
         context_ids = rng.integers(20, size=3000) + 40 * topic
-        residuals = pool.acquire_draft(0, str(index), context_ids, 300).residuals
+        draft = pool.acquire_draft(0, str(index), context_ids, 300)
+        residuals, draft.computed_row_count = draft.residuals, 1
         predict_logits(table, residuals, 2, 0, get_pointer(logits))
         errors.append(np.mean((logits - topic_means[topic, 2]) ** 2))
         record_samples(table, residuals, topic_means[topic], 1, rng, 300)

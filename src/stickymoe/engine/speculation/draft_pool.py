@@ -32,7 +32,7 @@ class DraftPool:
     ) -> Draft:
         """Return an empty draft, which is valid until `release_draft`."""
         draft = self._drafts[sequence_index]
-        draft.token_count = 0
+        draft.token_count = draft.computed_row_count = 0
         if size := self._table_size:
             draft.residuals = residuals = self._residuals.get(cache_key) or create_residuals(size)
             residuals.context_logits = draft.context_logits
@@ -44,10 +44,10 @@ class DraftPool:
 
     def release_draft(self, sequence_index: int, token_count: int) -> None:
         """Learn from the `token_count` tokens of a sequence that has left the workers."""
-        features = self._features.pop(sequence_index, None)
-        if features is not None and token_count > 1:
-            residuals = self._drafts[sequence_index].residuals
-            self._regression.learn_residuals(features, residuals, token_count)
+        features, draft = self._features.pop(sequence_index, None), self._drafts[sequence_index]
+        # Without speculation, or with a `Sampler`, the residuals have learned nothing.
+        if features is not None and draft.computed_row_count and token_count > 1:
+            self._regression.learn_residuals(features, draft.residuals, token_count)
 
     def drop_residuals(self, cache_key: str) -> None:
         self._residuals.discard(cache_key)
