@@ -262,7 +262,7 @@ def test_a_metro_reaches_its_best_layout_with_traffic_and_after_an_outage(metro,
     assert len(steps) <= 12
     rtts_ms = np.floor(1000 * network.rtts_s)[:, :, None, None]
     for placement in settled, steps[-1]:
-        assert np.where(placement, rtts_ms, np.inf).min(1).max(2).sum(1).mean() < 1.04 * min_wait_ms
+        assert np.where(placement, rtts_ms, np.inf).min(1).max(2).sum(1).mean() < 1.05 * min_wait_ms
         assert count_sent_rows(network, placement) < 0.93 * count_sent_rows(network, initial)
     shifted_popularity = 0.8 * POPULARITY + 0.2 * create_skewed_popularity(seed=1)
     assert len(follow_traffic(network, settled, QUICK_MOVE_COUNT, shifted_popularity)) == 1

@@ -18,8 +18,8 @@ RELAY_OVERHEAD_S = 0.001
 _REFERENCE_ROW_COUNT = 32
 _PACKET_BYTES = 1500
 _TYPICAL_SUM_BYTES = 2.2
-# At full load, the experts' arithmetic takes this much of the cores, and attention far more.
-_EXPERT_CPU_FRACTION = 0.04
+# The experts' arithmetic takes this much of the cores at full load, and attention far more.
+_EXPERT_CPU_FRACTION = 0.05
 
 
 @dataclass(frozen=True)
