@@ -5,8 +5,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from stickymoe.placement.runtime.loader import compute_load_time_s
+from stickymoe.placement.runtime.loader import ExpertLoader, compute_load_time_s
 from stickymoe.placement.runtime.messages import ASSIGN_EXPERTS, encode_mask
+from stickymoe.placement.runtime.neighborhood import Neighborhood
 from tests.support.configs import create_topology
 from tests.support.placement import (
     MODEL_CONFIG,
@@ -163,6 +164,23 @@ async def test_sibling_blocks_a_load_until_it_has_dropped(tmp_path):
         start_time = time.monotonic()
         assert await assign_experts(cluster, "edge-2-0", assigned)
         assert time.monotonic() - start_time >= compute_load_time_s(MODEL_CONFIG, (~held).sum())
+
+
+async def test_siblings_that_cannot_reach_each_other_keep_their_sites_limits(tmp_path, monkeypatch):
+    topology = create_topology(5, EDGE_LIMITS | {"node_count": 2})
+    drop_experts = ExpertLoader._drop_experts
+
+    async def drop_experts_slowly(loader, dropped):
+        await asyncio.sleep(loader._neighborhood.node_name.endswith("-1"))
+        await drop_experts(loader, dropped)
+
+    async with start_placement_cluster(tmp_path, topology) as cluster:
+        monkeypatch.setattr(ExpertLoader, "_drop_experts", drop_experts_slowly)
+        monkeypatch.setattr(Neighborhood, "get_siblings", lambda _neighborhood: [])
+        for node in ("edge-4-0", "edge-4-1"):
+            await cluster.stop_node(node)
+        assert not cluster.get_experts().all()
+        await wait_until(lambda: cluster.get_experts().all())
 
 
 async def test_spokes_relay_through_the_hub_while_it_is_alive(tmp_path):

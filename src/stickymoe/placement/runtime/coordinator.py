@@ -39,6 +39,7 @@ from stickymoe.placement.runtime.messages import (
     decode_mask,
     encode_counts,
     encode_mask,
+    intersect_masks,
 )
 from stickymoe.placement.runtime.neighborhood import Neighborhood
 from stickymoe.transport.transport import Transport
@@ -259,10 +260,14 @@ class Coordinator:
                 break
             self._is_converged = False
             timeout_s = _ASSIGNMENT_TIMEOUT_S + load_time_s
-            results = await call_nodes(self._transport, ASSIGN_EXPERTS, assignments, timeout_s)
-            if sum(results.values()) < len(assignments):
-                return False
-            encoded_masks |= assignments
+            # Every node drops before any loads, because siblings may suspect each other wrongly.
+            kept_masks = {n: intersect_masks(m, encoded_masks[n]) for n, m in assignments.items()}
+            for masks in kept_masks, assignments:
+                requests = {n: mask for n, mask in masks.items() if mask != encoded_masks[n]}
+                results = await call_nodes(self._transport, ASSIGN_EXPERTS, requests, timeout_s)
+                if sum(results.values()) < len(requests):
+                    return False
+                encoded_masks |= requests
         return True
 
 

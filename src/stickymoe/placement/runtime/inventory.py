@@ -61,4 +61,5 @@ class InventoryExchange:
             or known.sequence < inventory.sequence
         ):
             self._inventories[node] = inventory
-            self._on_change()
+            if known is None or known.served != inventory.served:
+                self._on_change()

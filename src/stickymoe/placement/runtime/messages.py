@@ -68,6 +68,10 @@ def decode_mask(data: bytes, model_config: ModelConfig) -> ExpertMask:
     return np.unpackbits(packed, axis=1, count=model_config.num_experts).astype(bool)
 
 
+def intersect_masks(first: bytes, second: bytes) -> bytes:
+    return (np.frombuffer(first, np.uint8) & np.frombuffer(second, np.uint8)).tobytes()
+
+
 def encode_counts(counts: FloatArray) -> bytes:
     return counts.astype("<f4").tobytes()
 
