@@ -14,12 +14,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from stickymoe.dialogues.relay.pacer import SLOT_NS, ReleaseSchedule, get_nearest_slot
-from stickymoe.engine.step_loop.pacing import BATCH_INTERVAL_NS, BATCH_RESERVE_NS, TICK_RESERVE_NS
+from stickymoe.engine.step_loop.pacing import RELEASE_GRIDS_NS
 from stickymoe.slo import MAX_SLOWEST_TENTH_GAP_S, compute_slowest_tenth_gap
 from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS, TICK_NS, get_tick_phase_ns
 
 SHORT_REPLY_TOKENS = 100
-TICK_S, BATCH_S, GAP_S = TICK_NS / 1e9, BATCH_INTERVAL_NS / 1e9, MEAN_RELEASE_GAP_NS / 1e9
+TICK_S, BATCH_S, GAP_S = TICK_NS / 1e9, RELEASE_GRIDS_NS[0][0] / 1e9, MEAN_RELEASE_GAP_NS / 1e9
 
 
 @dataclass
@@ -82,9 +82,9 @@ def pace_at_home(reply):
 
 
 def choose_release_s(now_s, phase_s, underflow_s):
-    for interval_s, reserve_ns in (BATCH_S, BATCH_RESERVE_NS), (TICK_S, TICK_RESERVE_NS):
+    for interval_s, reserve_s in np.divide(RELEASE_GRIDS_NS, 1e9).tolist():
         due_s = now_s - (now_s - phase_s) % interval_s + interval_s
-        if due_s + reserve_ns / 1e9 <= underflow_s:
+        if due_s + reserve_s <= underflow_s:
             return due_s
     return now_s
 

@@ -58,7 +58,8 @@ The home needs no reports: it drains a model of each buffer at 115 ms per token.
 | 1 token | 12% | | 14.5% | 8.0% |
 | **2 tokens, or else a tick by half a token** | 7% | 7% | 14.4% | 8.4% |
 
-A grid of 500 ms saved a further 30% of the items at 200 ms, and was not tried on a cluster.
+A third grid of 500 ms came later, since four nodes per site spread a home's streams over twice as many connections. In the last section's model, with a reserve of six tokens,
+items per token fell from 0.34 to 0.25 at passes of 170 ms, and from 0.37 to 0.32 at 210. Slow gaps and replies on time did not change. A reserve of four gave 0.22, for 0.2 points of slow gaps.
 
 At first a home with under eight turns was not paced, as before. On the noisy scenario at a light load, 25% of the turns then had slow gaps at
 51 ms per token. The probable cause, not isolated, is that passes of 120-160 ms were the gaps. A home is now paced whenever its passes exceed 80 ms.

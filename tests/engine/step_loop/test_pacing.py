@@ -5,7 +5,6 @@ import pytest
 
 from stickymoe.engine.speculation.drafting import Drafter
 from stickymoe.engine.step_loop.pacing import (
-    BATCH_INTERVAL_NS,
     choose_buffer_ns,
     collect_updates,
     count_spare_tokens,
@@ -61,7 +60,7 @@ def test_batches_delay_neither_the_first_token_nor_the_end():
     delay_clock(scheduler)
     start_ns = scheduler.exchange.now_ns
     assert collect_after_update(scheduler, length=3) is None
-    assert scheduler.notification_ns == (start_ns // BATCH_INTERVAL_NS + 1) * BATCH_INTERVAL_NS
+    assert scheduler.notification_ns > start_ns
     assert collect_after_update(scheduler, length=6, status=FINISHED_LENGTH) == (6, FINISHED_LENGTH)
     assert scheduler.updated_sequences.count == 0
 
@@ -75,13 +74,15 @@ def test_tokens_do_not_wait_for_a_batch_if_their_buffer_is_empty_or_absent(buffe
     assert collect_after_update(scheduler, **fields) == (7, RUNNING)
 
 
-def test_tokens_that_cannot_wait_for_a_batch_share_the_next_tick():
-    scheduler = create_scheduler()
+@pytest.mark.parametrize(("held_count", "tick_count"), [(2, 1), (5, 4), (MAX_BUFFERED_TOKENS, 8)])
+def test_tokens_wait_for_a_longer_interval_if_their_buffer_is_fuller(held_count, tick_count):
+    scheduler, interval_ns = create_scheduler(), tick_count * TICK_NS
     delay_clock(scheduler)
     start_ns = scheduler.exchange.now_ns
-    fields = {"released_length": 5, "length": 7, "underflow_ns": start_ns + 2 * MEAN_RELEASE_GAP_NS}
+    underflow_ns = start_ns + held_count * MEAN_RELEASE_GAP_NS
+    fields = {"released_length": 5, "length": 7, "underflow_ns": underflow_ns}
     assert collect_after_update(scheduler, **fields) is None
-    assert scheduler.notification_ns == (start_ns // TICK_NS + 1) * TICK_NS
+    assert scheduler.notification_ns == (start_ns // interval_ns + 1) * interval_ns
 
 
 @pytest.mark.parametrize(("token_count", "expected_count"), [(1, 0.5), (5, 4.5), (50, 12)])

@@ -16,9 +16,12 @@ from stickymoe.native.pointer import Pointer
 from stickymoe.ticks import MAX_BUFFERED_TOKENS, MEAN_RELEASE_GAP_NS, TICK_NS
 
 UPDATE_FIELD_COUNT = 3
-BATCH_INTERVAL_NS = 4 * TICK_NS
-BATCH_RESERVE_NS, TICK_RESERVE_NS = 2 * MEAN_RELEASE_GAP_NS, MEAN_RELEASE_GAP_NS // 2
-"""Tokens wait for a batch, or else a tick, only if the jitter buffer outlasts it by this much."""
+RELEASE_GRIDS_NS = (
+    (8 * TICK_NS, 6 * MEAN_RELEASE_GAP_NS),
+    (4 * TICK_NS, 2 * MEAN_RELEASE_GAP_NS),
+    (TICK_NS, MEAN_RELEASE_GAP_NS // 2),
+)
+"""Intervals and reserves. Tokens wait for the first grid that the buffer outlasts by a reserve."""
 _BUFFER_NS = MAX_BUFFERED_TOKENS * MEAN_RELEASE_GAP_NS
 _URGENT_SPARE_TOKENS = 1.0
 # An urgent pass sends nearly a cohort's frames, and under overload every buffer is low. So only the
@@ -76,10 +79,7 @@ def _choose_release_ns(scheduler: Scheduler, sequence: Sequence) -> int:
     is_first = sequence.released_length == sequence.prompt_length
     if sequence.status != RUNNING or scheduler.buffer_ns == 0 or is_first:
         return 0
-    for interval_ns, reserve_ns in (
-        (BATCH_INTERVAL_NS, BATCH_RESERVE_NS),
-        (TICK_NS, TICK_RESERVE_NS),
-    ):
+    for interval_ns, reserve_ns in RELEASE_GRIDS_NS:
         now_ns = scheduler.exchange.now_ns
         due_ns = now_ns - (now_ns - scheduler.tick_phase_ns) % interval_ns + interval_ns
         if due_ns + reserve_ns <= sequence.underflow_ns:
