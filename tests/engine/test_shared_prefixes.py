@@ -88,3 +88,17 @@ async def test_a_branch_shares_the_prefix_and_copies_the_rest_from_its_parent(no
     assert result.num_cached_tokens == 1500
     assert node.kv_cache.get_usage().shared_bytes == 4 * node.kv_cache.pool[:, 0].size
     assert_matches_reference(branch, result)
+
+
+async def test_a_prefix_that_has_left_memory_is_read_from_disk_by_its_tenant_only(node):
+    first_request = create_first_request(0)
+    await asyncio.gather(node.generate(first_request), node.generate(create_first_request(1)))
+    for index in range(3):
+        await node.generate(create_request(f"t/other-{index}", 4600, seed=index, max_tokens=1))
+    assert node.kv_cache.count_shared_tokens(first_request.shared_prefix) == 0
+    assert (await node.generate(create_first_request(2, tenant="u"))).num_cached_tokens == 0
+    requests = [create_first_request(index) for index in (3, 4)]
+    results = await asyncio.gather(*map(node.generate, requests))
+    assert [result.num_cached_tokens for result in results] == [1024, 1100]
+    for request, result in zip(requests, results, strict=True):
+        assert_matches_reference(request, result)

@@ -1,4 +1,4 @@
-"""Fills the cache of a new branch from the cache of the dialogue whose history it imports."""
+"""Fills a new cache from that of the dialogue that it imports, or from a spilled shared prefix."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,21 @@ from stickymoe.kv_cache.manager import KvCacheManager
 
 MAX_CHUNK_BYTES = 4 << 20
 """A chunk holds the event loop for about 1 ms, and waits for one of its iterations."""
+
+
+async def copy_spilled_prefix(
+    kv_cache: KvCacheManager, lease: CacheLease, prompt_token_ids: TokenIds
+) -> int:
+    """Like `copy_prefix`, for the whole blocks of `lease.prefix` that are only in a prefix file."""
+    hashes = lease.prefix.whole_block_hashes
+    if lease.num_cached_tokens < len(hashes) * BLOCK_SIZE:
+        for key in kv_cache.list_primary_keys():
+            entry = kv_cache.get_entry(key)
+            prefix = entry and entry.file and entry.file.prefix
+            if prefix and prefix.block_hash in hashes[lease.num_cached_tokens // BLOCK_SIZE :]:
+                token_ids = prompt_token_ids[: prefix.file.token_count + 1]
+                return await copy_prefix(kv_cache, key, lease, token_ids)
+    return lease.num_cached_tokens
 
 
 async def copy_prefix(
