@@ -59,6 +59,11 @@ def pack_matrix(matrix: QuantizedMatrix) -> NDArray[np.uint8]:
 
 
 @inline_kernel
+def get_output_stride(output_size: int) -> int:
+    return output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
+
+
+@inline_kernel
 def _locate_offset(stream: _WeightStream, offset: int) -> Pointer[np.uint8]:
     weights, byte_count, next_weights = stream
     start = weights if offset < byte_count else next_weights + -byte_count
@@ -110,7 +115,7 @@ def compute_channels(
 ) -> int:
     """Compute a part of `apply_linear`. `first_channel` is a multiple of `PANEL_WIDTH`."""
     word_count = input_size // 4
-    stride = output_size + -output_size % PANEL_WIDTH + OUTPUT_PADDING
+    stride = get_output_stride(output_size)
     factors = prepare_factors(rows, input_size, row_count, workspace.row_offsets, workspace.factors)
     # Each tile of rows prefetches its share, early enough for the first tile of the next panel.
     stream_step = _STEP_BYTES // max((row_count + 3) // 4, 1)

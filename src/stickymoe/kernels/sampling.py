@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from stickymoe.kernels.linear import apply_linear
+from stickymoe.kernels.linear import apply_linear, compute_channels, get_output_stride
 from stickymoe.kernels.quantization import normalize_rows
 from stickymoe.kernels.softmax import add_vectors, compute_masses, find_argmax
 from stickymoe.kernels.structs import Decoder, Row, Workspace
@@ -152,6 +152,47 @@ def compute_logits(
 
 
 @kernel
+def compute_logit_part(
+    decoder: Decoder,
+    workspace: Workspace,
+    row_count: int,
+    hidden_states: Pointer[np.float32],
+    logits: Pointer[np.float32],
+    first_id: int,
+    end_id: int,
+) -> None:
+    """Write whole panels of `compute_logits` to `logits`, whose rows have the same stride."""
+    size, inputs, weights = decoder.hidden_size, workspace.quantized_rows, decoder.lm_head
+    normalize_rows(decoder, hidden_states, row_count, inputs)
+    stride = compute_channels(
+        workspace, weights, size, decoder.vocab_size, inputs, row_count, weights, first_id, end_id
+    )
+    for start in range(first_id, row_count * stride, stride):
+        copy_elements(logits + start, workspace.float_rows + start, end_id - first_id)
+
+
+@kernel
+def sample_logits(
+    decoder: Decoder,
+    rows: Pointer[Row],
+    row_count: int,
+    hidden_states: Pointer[np.float32],
+    logits: Pointer[np.float32],
+) -> None:
+    """Like `sample_tokens`, with the rows' result of `compute_logits`, which it overwrites."""
+    size, padded_size = decoder.hidden_size, decoder.vocab_size + -decoder.vocab_size % LANES
+    for index in range(row_count):
+        row, row_logits = rows[index], logits + index * get_output_stride(decoder.vocab_size)
+        add_vectors(row_logits, decoder.logit_bias, decoder.vocab_size)
+        if row.exports_logits:
+            offset = (row.position - row.first_position) * padded_size
+            copy_elements(row.logits + offset, row_logits, padded_size)
+        else:
+            row.sampled_token_id = select_token(decoder, row, row_logits)
+        row.state_hash = get_scalar(_hash_hidden_state(hidden_states + index * size, size))
+
+
+@kernel
 def sample_tokens(
     decoder: Decoder,
     workspace: Workspace,
@@ -160,16 +201,8 @@ def sample_tokens(
     hidden_states: Pointer[np.float32],
 ) -> None:
     """Set `sampled_token_id` and `state_hash` of each row from its final hidden state."""
-    size, padded_size = decoder.hidden_size, decoder.vocab_size + -decoder.vocab_size % LANES
     for start in range(0, row_count, MAX_LOGIT_ROWS):
-        count, states = min(MAX_LOGIT_ROWS, row_count - start), hidden_states + start * size
-        stride = compute_logits(decoder, workspace, count, states)
-        for index in range(count):
-            row, logits = rows[start + index], workspace.float_rows + index * stride
-            add_vectors(logits, decoder.logit_bias, decoder.vocab_size)
-            if row.exports_logits:
-                offset = (row.position - row.first_position) * padded_size
-                copy_elements(row.logits + offset, logits, padded_size)
-            else:
-                row.sampled_token_id = select_token(decoder, row, logits)
-            row.state_hash = get_scalar(_hash_hidden_state(states + index * size, size))
+        count = min(MAX_LOGIT_ROWS, row_count - start)
+        states = hidden_states + start * decoder.hidden_size
+        compute_logits(decoder, workspace, count, states)
+        sample_logits(decoder, rows + start, count, states, workspace.float_rows)

@@ -32,6 +32,7 @@ class BatchingParameters(NamedTuple):
     max_cohort_count: int = HOME_BATCH_COUNT
     send_interval_ns: int = 0
     max_urgent_cohort_count: int = MAX_URGENT_COHORT_COUNT
+    merges_prompts: bool = False
 
 
 def compute_headroom(sample: Sample) -> float:
@@ -54,13 +55,17 @@ def choose_batching(
 ) -> BatchingParameters:
     """Return the parameters for `running_count` sequences.
 
-    A large model's time goes to reading its weights, so all sequences share one cohort. A small
-    model's travel in four cohorts. Once those are half full, there are up to eight, one per core,
-    while there is `headroom`. Where most layers are local, each further row adds waits, so cohorts
-    are smaller. Where those waits are long, sequences travel alone and share socket writes.
+    A large model's time goes to reading its weights, so all sequences share one cohort. Short
+    prompts join it, unless they can use its waits for remote experts.
+
+    A small model's sequences travel in four cohorts. Once those are half full, there are up to
+    eight, one per core, while there is `headroom`. Where most layers are local, each further row
+    adds waits, so cohorts are smaller. Where those waits are long, sequences travel alone and share
+    socket writes.
     """
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
-        return BatchingParameters(MAX_BATCH_ROWS, 1)
+        has_waits = forecast is not None and forecast.token_gap_s > 0
+        return BatchingParameters(MAX_BATCH_ROWS, 1, merges_prompts=not has_waits)
     if running_count <= _MAX_UNBATCHED_SEQUENCES:
         return BatchingParameters()
     urgent_count = round(headroom * MAX_URGENT_COHORT_COUNT)

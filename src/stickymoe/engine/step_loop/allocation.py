@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from stickymoe.engine.speculation.drafting import create_drafter
 from stickymoe.engine.step_loop.idle_workers import MAX_WAKEUP_COUNT
 from stickymoe.engine.step_loop.state import (
+    MAX_DIVIDED_LOGIT_ROWS,
     Batch,
     CostModel,
     EngineStatistics,
@@ -15,6 +16,7 @@ from stickymoe.engine.step_loop.state import (
 )
 from stickymoe.experts.exchange.allocation import HOME_BATCH_COUNT, create_calls, has_large_experts
 from stickymoe.experts.exchange.state import NEVER_NS, Exchange
+from stickymoe.kernels.linear import OUTPUT_PADDING, round_up_to_panels
 from stickymoe.kernels.packed_model import PackedModel
 from stickymoe.kernels.structs import MAX_BATCH_ROWS, Decoder, Row
 from stickymoe.kernels.workspace import allocate_aligned
@@ -38,6 +40,7 @@ def create_scheduler(
 ) -> Scheduler:
     """Return an idle scheduler without file descriptors."""
     batches = allocate_array(Batch, batch_count)
+    logit_count = MAX_DIVIDED_LOGIT_ROWS * (round_up_to_panels(decoder.vocab_size) + OUTPUT_PADDING)
     for index in range(batch_count):
         batches[index].set_fields(
             index=index,
@@ -49,6 +52,7 @@ def create_scheduler(
             attention_outputs=allocate_aligned(
                 np.float32, MAX_BATCH_ROWS * decoder.num_attention_heads * decoder.head_dim
             ),
+            logits=allocate_aligned(np.float32, logit_count),
         )
         exchange.batches[index].sequence_indices = batches[index].sequence_indices
     exchange.call_cost_ns = int(costs.expert_call_ns)

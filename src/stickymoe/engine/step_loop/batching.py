@@ -2,13 +2,20 @@
 
 import numpy as np
 
-from stickymoe.engine.step_loop.pacing import is_pass_urgent, mark_updated
+from stickymoe.engine.step_loop.pacing import count_spare_tokens, is_pass_urgent, mark_updated
+from stickymoe.engine.step_loop.prompt_merging import (
+    awaits_cohort,
+    count_pending_rows,
+    merge_prompts,
+)
 from stickymoe.engine.step_loop.state import (
     ATTEND,
     COMBINE,
     FINISHED_LENGTH,
     FINISHED_STOPPED,
     FINISHED_UNAVAILABLE,
+    LOGITS,
+    MAX_DIVIDED_LOGIT_ROWS,
     OUTPUT,
     PROJECT,
     ROUTE,
@@ -39,6 +46,8 @@ from stickymoe.native.pointer import Pointer
 
 PASS_BUDGET_NS = 200_000_000
 _URGENT_LEAD_NS = 2_000_000_000
+_LOW_BUFFER_LEAD_NS, _LOW_BUFFER_TOKENS = 60_000_000, 2
+"""A long message slows passes to the mean reply's pace, and prompt lookup starts far below it."""
 MAX_CHUNKS_PER_SEQUENCE = 16
 _MAX_CHUNKS = 128
 _MAX_DIVIDED_ROWS_PER_WORKER = 12
@@ -66,7 +75,9 @@ def _choose_stage(scheduler: Scheduler, batch: Batch, operation: int) -> int:
     """
     decoder, experts = scheduler.decoder, batch.experts
     if experts.layer == decoder.num_layers:
-        return COMBINE | SAMPLE
+        if scheduler.fuses_stages or experts.calls.row_count > MAX_DIVIDED_LOGIT_ROWS:
+            return COMBINE | LOGITS | SAMPLE
+        return LOGITS if operation == PROJECT else operation
     if scheduler.fuses_stages:
         if operation == ATTEND:
             return ATTEND | OUTPUT | ROUTE
@@ -136,7 +147,8 @@ def create_prefill_chunks(scheduler: Scheduler) -> None:
             return
         sequence = scheduler.sequences[scheduler.prefill_sequences.values[position]]
         may_pipeline = scheduler.prefill_batch_count < sequence.max_pipelined_chunks
-        if sequence.batch_count >= (MAX_CHUNKS_PER_SEQUENCE if may_pipeline else 1):
+        is_full = sequence.batch_count >= (MAX_CHUNKS_PER_SEQUENCE if may_pipeline else 1)
+        if is_full or awaits_cohort(scheduler, sequence):
             position += 1
             continue
         token_count = sequence.prompt_length - sequence.num_scheduled_tokens
@@ -184,27 +196,39 @@ def _sort_sequences(scheduler: Scheduler, indices: Pointer[np.int64], count: int
 
 
 @kernel
+def _choose_deadline_ns(scheduler: Scheduler, sequence: Sequence) -> int:
+    """Return the deadline that a sequence of a large model needs for its cohort's first layer."""
+    if sequence.length == sequence.prompt_length:
+        return sequence.deadline_ns
+    is_low = count_spare_tokens(scheduler, sequence, sequence.length) < _LOW_BUFFER_TOKENS
+    return scheduler.exchange.now_ns - is_low * _LOW_BUFFER_LEAD_NS
+
+
+@kernel
 def _start_cohort(scheduler: Scheduler, waiting: IndexList, is_urgent: bool) -> None:
     """Take the first waiting sequences, up to `max_cohort_size`, that fit with their drafts."""
     sequence_count = row_count = 0
     while sequence_count < min(waiting.count, scheduler.max_cohort_size):
-        row_count += scheduler.sequences[waiting.values[sequence_count]].draft.token_count + 1
+        row_count += count_pending_rows(scheduler.sequences[waiting.values[sequence_count]])
         if row_count > MAX_BATCH_ROWS:
             break
         sequence_count += 1
     _sort_sequences(scheduler, waiting.values, sequence_count)
     batch = _create_batch(scheduler, 0, True)
+    batch.deadline_ns = scheduler.exchange.now_ns - is_urgent * _URGENT_LEAD_NS
     for position in range(sequence_count):
         sequence = scheduler.sequences[waiting.values[position]]
-        _add_rows(batch, batch.experts.calls.row_count, 1, sequence)
-        batch.experts.calls.row_count += 1
+        if not scheduler.fuses_stages:
+            batch.deadline_ns = min(batch.deadline_ns, _choose_deadline_ns(scheduler, sequence))
+        row_count = sequence.length - sequence.num_scheduled_tokens
+        _add_rows(batch, batch.experts.calls.row_count, row_count, sequence)
+        batch.experts.calls.row_count += row_count
         _add_draft_rows(batch, sequence, MAX_BATCH_ROWS)
     waiting.count -= sequence_count
     copy_elements(waiting.values, waiting.values + sequence_count, waiting.count)
     enqueue_stage(scheduler, batch, COMBINE)
     batch.is_urgent = is_urgent
     batch.layer_budget_ns = PASS_BUDGET_NS // scheduler.decoder.num_layers
-    batch.deadline_ns = scheduler.exchange.now_ns - is_urgent * _URGENT_LEAD_NS
     scheduler.cohort_count += not is_urgent
     scheduler.urgent_cohort_count += is_urgent
 
@@ -222,6 +246,8 @@ def create_cohorts(scheduler: Scheduler) -> None:
         has_room = is_urgent or scheduler.cohort_count < scheduler.max_cohort_count
         if waiting.count == 0 or not has_room:
             return
+        if scheduler.merges_prompts and not is_urgent:
+            merge_prompts(scheduler)
         _start_cohort(scheduler, waiting, is_urgent)
 
 
@@ -254,7 +280,7 @@ def record_used_peers(scheduler: Scheduler, batch: Batch) -> None:
 @kernel
 def _record_sampled_pass(scheduler: Scheduler, batch: Batch, sequence: Sequence) -> None:
     exchange, experts = scheduler.exchange, batch.experts
-    if experts.is_decode:
+    if sequence.length > sequence.prompt_length:
         experts.part_ns[ROWS] = experts.calls.row_count
         record_pass(exchange, experts, URGENT if batch.is_urgent else COHORT, sequence.last_pass_ns)
         return
@@ -269,15 +295,17 @@ def _record_sampled_pass(scheduler: Scheduler, batch: Batch, sequence: Sequence)
 def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
     """Free a batch that has sampled, has written all of its KV, has failed or was aborted."""
     record_used_peers(scheduler, batch)
-    row_count = batch.experts.calls.row_count
-    row_index = sequence_count = 0
-    while row_index < row_count:
+    statistics, row_index = scheduler.statistics, 0
+    while row_index < batch.experts.calls.row_count:
         sequence = scheduler.sequences[batch.sequence_indices[row_index]]
         sequence.batch_count -= 1
         if batch.stage & SAMPLE and not sequence.forced_row_count:
             _record_sampled_pass(scheduler, batch, sequence)
-        latency_ns = scheduler.exchange.now_ns - sequence.last_pass_ns
-        scheduler.statistics.decode_latency_ns += batch.experts.is_decode * latency_ns
+        end_row = find_sequence_end(batch, row_index)
+        if sequence.length > sequence.prompt_length:
+            statistics.decode_rows += 1
+            statistics.drafted_tokens += end_row - row_index - 1
+            statistics.decode_latency_ns += scheduler.exchange.now_ns - sequence.last_pass_ns
         sequence.last_pass_ns = scheduler.exchange.now_ns
         if sequence.status != RUNNING:
             mark_updated(scheduler, sequence)
@@ -293,14 +321,11 @@ def retire_batch(scheduler: Scheduler, batch: Batch) -> None:
             scheduler.is_sampler_due = True
         elif batch.stage & SAMPLE:
             commit_tokens(scheduler, sequence)
-        row_index = find_sequence_end(batch, row_index)
-        sequence_count += 1
+        row_index = end_row
     if batch.experts.is_decode:
         scheduler.cohort_count -= not batch.is_urgent
         scheduler.urgent_cohort_count -= batch.is_urgent
-        scheduler.statistics.decode_batches += 1
-        scheduler.statistics.decode_rows += sequence_count
-        scheduler.statistics.drafted_tokens += row_count - sequence_count
+        statistics.decode_batches += 1
     else:
         scheduler.prefill_batch_count -= 1
     append_index(scheduler.free_batches, batch.index)

@@ -14,6 +14,7 @@ from stickymoe.engine.step_loop.state import (
     ATTEND,
     COMBINE,
     FINISHED_LENGTH,
+    LOGITS,
     OUTPUT,
     PROJECT,
     ROUTE,
@@ -86,7 +87,8 @@ def find_runnable_batch(scheduler: Scheduler) -> int:
     for position in range(scheduler.ready_batches.count - 1, -1, -1):
         batch = scheduler.batches[scheduler.ready_batches.values[position]]
         starts_layer = batch.stage in (COMBINE, COMBINE | PROJECT) and batch.claimed_row_count == 0
-        if starts_layer and not batch.experts.is_decode:
+        has_layer = batch.experts.layer < scheduler.decoder.num_layers
+        if starts_layer and has_layer and not batch.experts.is_decode:
             sequence = scheduler.sequences[batch.sequence_indices[0]]
             if sequence.status != RUNNING:
                 remove_index(scheduler.ready_batches, batch.index)
@@ -130,7 +132,7 @@ def _count_min_dense_rows(scheduler: Scheduler, batch: Batch) -> int:
 @kernel
 def _count_head_groups(scheduler: Scheduler, batch: Batch) -> int:
     """Return how many slices each row of the stage is in."""
-    is_divided = batch.stage in (PROJECT, ATTEND, OUTPUT)
+    is_divided = batch.stage in (PROJECT, ATTEND, OUTPUT, LOGITS)
     return scheduler.decoder.num_key_value_heads if is_divided else 1
 
 
@@ -189,8 +191,10 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
         slice_ns, tile_rows = _get_decode_slice_ns(scheduler, batch), 1
     elif batch.stage & ATTEND:
         tile_rows = _PREFILL_TILE_ROWS * group_count
-    elif batch.stage in (COMBINE, PROJECT, OUTPUT):
+    elif batch.stage in (COMBINE, PROJECT, OUTPUT, LOGITS):
         tile_rows = batch.experts.calls.row_count + 1
+    elif batch.stage == SAMPLE:
+        tile_rows = 1
     if batch.running_slice_count == 0:
         record_interval(scheduler.exchange, batch.experts, HOME_QUEUE)
     batch.running_slice_count += 1
@@ -219,32 +223,45 @@ def claim_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> float:
 
 
 @kernel
-def _keep_last_rows(scheduler: Scheduler, batch: Batch, count: int) -> None:
+def _keep_sampled_rows(scheduler: Scheduler, batch: Batch) -> int:
+    """Once the last layer's KV is written, no other row has any effect. Return their count."""
     record_used_peers(scheduler, batch)
-    first_row = batch.experts.calls.row_count - count
     size, query_bytes = scheduler.decoder.hidden_size, scheduler.decoder.query_row_bytes
-    copy_elements(batch.rows, batch.rows + first_row, count)
-    copy_elements(batch.hidden_states, batch.hidden_states + first_row * size, count * size)
-    copy_elements(batch.queries, batch.queries + first_row * query_bytes, count * query_bytes)
-    batch.experts.calls.row_count = count
+    states, queries, count = batch.hidden_states, batch.queries, 0
+    for row in range(batch.experts.calls.row_count):
+        sequence = scheduler.sequences[batch.sequence_indices[row]]
+        if batch.rows[row].position < sequence.length - max(sequence.forced_row_count, 1):
+            continue
+        if count < row:
+            batch.sequence_indices[count] = sequence.index
+            batch.experts.row_peers[count] = 0
+            copy_elements(batch.rows + count, batch.rows + row, 1)
+            copy_elements(states + count * size, states + row * size, size)
+            copy_elements(queries + count * query_bytes, queries + row * query_bytes, query_bytes)
+        count += 1
+    batch.experts.calls.row_count = count or batch.experts.calls.row_count
+    return count
 
 
 @kernel
 def _finish_projection(scheduler: Scheduler, batch: Batch) -> None:
-    if not batch.experts.is_decode:
+    layer, row_count = batch.experts.layer, batch.experts.calls.row_count
+    is_last_layer = layer == scheduler.decoder.num_layers - 1
+    if batch.experts.is_decode:
+        for row in range(row_count):
+            sequence = scheduler.sequences[batch.sequence_indices[row]]
+            sequence.kv_lengths[layer] = sequence.prompt_length
+        if is_last_layer:
+            _keep_sampled_rows(scheduler, batch)
+    else:
         sequence = scheduler.sequences[batch.sequence_indices[0]]
-        layer = batch.experts.layer
-        sequence.kv_lengths[layer] += batch.experts.calls.row_count - batch.draft_row_count
-        # Once the last layer's KV is written, only rows that are sampled have any further effect.
-        if layer == scheduler.decoder.num_layers - 1:
+        sequence.kv_lengths[layer] += row_count - batch.draft_row_count
+        if is_last_layer:
             if sequence.kv_lengths[layer] == sequence.max_length and not sequence.forced_row_count:
                 finish_sequence(scheduler, sequence, FINISHED_LENGTH)
-            first_position = sequence.prompt_length - max(sequence.forced_row_count, 1)
-            count = min(sequence.kv_lengths[layer] - first_position, batch.experts.calls.row_count)
-            if sequence.status != RUNNING or count <= 0:
+            if sequence.status != RUNNING or _keep_sampled_rows(scheduler, batch) == 0:
                 retire_batch(scheduler, batch)
                 return
-            _keep_last_rows(scheduler, batch, count + batch.draft_row_count)
     enqueue_stage(scheduler, batch, ATTEND)
 
 
@@ -260,7 +277,7 @@ def finish_slice(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
         return
     if batch.stage in (PROJECT, COMBINE | PROJECT):
         _finish_projection(scheduler, batch)
-    elif batch.stage in (COMBINE, ATTEND, OUTPUT):
+    elif batch.stage in (COMBINE, ATTEND, OUTPUT, LOGITS):
         enqueue_stage(scheduler, batch, batch.stage << 1)
     elif batch.stage & ROUTE:
         batch.experts.send_interval_ns = (

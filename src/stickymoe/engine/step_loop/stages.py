@@ -3,6 +3,7 @@
 from stickymoe.engine.step_loop.state import (
     ATTEND,
     COMBINE,
+    LOGITS,
     OUTPUT,
     PROJECT,
     ROUTE,
@@ -18,20 +19,23 @@ from stickymoe.engine.step_loop.verification import (
 )
 from stickymoe.kernels.attention import attend_rows
 from stickymoe.kernels.experts import add_expert_sums
-from stickymoe.kernels.linear import PANEL_WIDTH
+from stickymoe.kernels.linear import PANEL_WIDTH, get_output_stride
 from stickymoe.kernels.projections import embed_tokens, project_qkv
 from stickymoe.kernels.routing import add_attention_outputs, route_rows
-from stickymoe.kernels.sampling import sample_tokens
+from stickymoe.kernels.sampling import compute_logit_part, sample_logits, sample_tokens
 from stickymoe.kernels.structs import Decoder
 from stickymoe.native.compiler import kernel
 from stickymoe.native.libc import get_monotonic_ns
 
 
 @kernel
-def _get_first_channel(decoder: Decoder, kv_head: int) -> int:
-    """Divide the hidden channels into one run of whole panels for each KV head."""
-    panel_count = decoder.hidden_size // PANEL_WIDTH
-    return kv_head * panel_count // decoder.num_key_value_heads * PANEL_WIDTH
+def _get_channels(decoder: Decoder, worker: Worker, size: int) -> tuple[int, int]:
+    """Divide `size` channels into a run of whole panels for each KV head; return the worker's."""
+    panel_count, head_count = -(-size // PANEL_WIDTH), decoder.num_key_value_heads
+    return (
+        worker.first_head * panel_count // head_count * PANEL_WIDTH,
+        worker.end_head * panel_count // head_count * PANEL_WIDTH,
+    )
 
 
 @kernel
@@ -66,10 +70,7 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
         )
         worker.attention_ns = get_monotonic_ns() - start_ns
     if batch.stage & OUTPUT:
-        channels = (
-            _get_first_channel(decoder, worker.first_head),
-            _get_first_channel(decoder, worker.end_head),
-        )
+        channels = _get_channels(decoder, worker, decoder.hidden_size)
         add_attention_outputs(
             decoder, workspace, layer, row_count, attention_outputs, hidden_states, *channels
         )
@@ -85,8 +86,15 @@ def run_stage(scheduler: Scheduler, batch: Batch, worker: Worker) -> None:
             calls.topk_ids + first_row * decoder.num_experts_per_tok,
             calls.topk_weights + first_row * decoder.num_experts_per_tok,
         )
+    logits = batch.logits + first_row * get_output_stride(decoder.vocab_size)
+    if batch.stage == LOGITS:
+        token_ids = _get_channels(decoder, worker, decoder.vocab_size)
+        compute_logit_part(decoder, workspace, row_count, hidden_states, logits, *token_ids)
     if batch.stage & SAMPLE:
-        sample_tokens(decoder, workspace, rows, row_count, hidden_states)
+        if batch.stage & LOGITS:
+            sample_tokens(decoder, workspace, rows, row_count, hidden_states)
+        else:
+            sample_logits(decoder, rows, row_count, hidden_states, logits)
         sequence = scheduler.sequences[batch.sequence_indices[0]]
         if sequence.forced_row_count:
             store_forced_samples(sequence, rows, row_count)

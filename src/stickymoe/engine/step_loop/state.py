@@ -1,8 +1,9 @@
 """The scheduler's shared state. The exchange's lock guards it too.
 
 A `Batch` is a set of rows that pass through the layers together: a chunk of one prompt, or a
-cohort with the last token and the draft of each of several sequences. Batches are independent,
-so a node has batches at many layers at once. A batch is in one of these states:
+cohort with the last token and the draft of each of several sequences. A short prompt may join a
+cohort whole. Batches are independent, so a node has batches at many layers at once. A batch is in
+one of these states:
 
 | State | It is in | Left through | For |
 | Free | `free_batches` | `create_prefill_chunks`, `create_cohorts` | Ready |
@@ -17,8 +18,9 @@ sampled or failed, and a ready or deferred chunk whose sequence has ended.
 
 A *stage* is a set of operations that workers run in slices of rows, and that ends when every slice
 has. A layer's operations are `COMBINE` (the embeddings or experts' sums), `PROJECT`, `ATTEND`,
-`OUTPUT` and `ROUTE`. `COMBINE` and `SAMPLE` follow the last layer. If `PROJECT`, `ATTEND` or
-`OUTPUT` is a stage by itself, each slice has only one KV head, or as large a part of the outputs.
+`OUTPUT` and `ROUTE`. `COMBINE`, `LOGITS` and `SAMPLE` follow the last layer. If `PROJECT`,
+`ATTEND`, `OUTPUT` or `LOGITS` is a stage by itself, each slice has only one KV head, or as large a
+part of the outputs.
 """
 
 import numpy as np
@@ -30,7 +32,8 @@ from stickymoe.native.index_list import IndexList
 from stickymoe.native.pointer import Pointer
 from stickymoe.native.struct import Struct
 
-COMBINE, PROJECT, ATTEND, OUTPUT, ROUTE, SAMPLE = 1, 2, 4, 8, 16, 32
+COMBINE, PROJECT, ATTEND, OUTPUT, ROUTE, LOGITS, SAMPLE = 1, 2, 4, 8, 16, 32, 64
+MAX_DIVIDED_LOGIT_ROWS = 16
 RUNNING, FINISHED_STOPPED, FINISHED_LENGTH, FINISHED_ABORTED, FINISHED_UNAVAILABLE = range(5)
 
 
@@ -86,6 +89,8 @@ class Batch(Struct):
     queries: Pointer[np.uint8]
     attention_outputs: Pointer[np.float32]
     """Unused if stages are fused."""
+    logits: Pointer[np.float32]
+    """The result of `LOGITS`, if it is a stage by itself."""
     is_urgent: bool
     """Whether a cohort is of `urgent_sequences`, and so outside `cohort_count`."""
     draft_row_count: int
@@ -176,6 +181,10 @@ class Scheduler(Struct):
     urgent_cohort_count: int
     max_urgent_cohort_count: int
     """Limits the urgent passes of replies that are past their first tokens."""
+    merges_prompts: bool
+    """Whether a short prompt may wait for the next cohort, to share its read of the weights."""
+    cohort_end_ns: int
+    """When the last cohort that started should end."""
     worker_count: int
     fuses_stages: bool
     """Whether a slice runs all the operations of a layer that need no other slice's result."""

@@ -73,11 +73,12 @@ def _unlock_for_task(
     """Release the lock, and wake idle workers if other tasks would wait long for this one.
 
     Each ready batch counts as one task. The caller's batch can use `extra_task_count` more workers.
+    With large experts they are spinning, so any task justifies a wakeup.
     """
     task_count = scheduler.exchange.local_requests.count + extra_task_count
     if find_runnable_batch(scheduler) >= 0:
         task_count += scheduler.ready_batches.count
-    is_long_wait = task_count * cost_ns >= _MIN_WAKEUP_TASK_NS
+    is_long_wait = task_count * cost_ns >= _MIN_WAKEUP_TASK_NS or scheduler.max_spin_ns > 0
     unlock_and_wake_workers(scheduler, worker, task_count if is_long_wait else 0)
 
 
