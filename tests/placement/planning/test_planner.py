@@ -235,14 +235,18 @@ def test_the_nearest_link_is_not_loaded_beyond_its_capacity():
     assert (rates * problem.request_row_s + rates.T * problem.response_row_s).max() < 0.85
 
 
-def follow_traffic(network, current, move_count=THOROUGH_MOVE_COUNT, popularity=POPULARITY):
+# As in recorded traffic, the hotter half of a layer has 83% of its calls.
+HOT_POPULARITY = POPULARITY**1.35 / (POPULARITY**1.35).sum(1, keepdims=True)
+
+
+def follow_traffic(network, current, move_count=THOROUGH_MOVE_COUNT, popularity=HOT_POPULARITY):
     problem = network.create_problem(popularity, has_backup=True)
     target = replan_placement(problem, "latency", current, move_count)
     return run_transition(problem, current, target)
 
 
 def count_sent_rows(network, placement):
-    forecasts = (compute_forecast(network, placement, POPULARITY, home) for home in range(5))
+    forecasts = (compute_forecast(network, placement, HOT_POPULARITY, home) for home in range(5))
     return np.mean([forecast.sent_rows_per_token for forecast in forecasts])
 
 
@@ -263,6 +267,6 @@ def test_a_metro_reaches_its_best_layout_with_traffic_and_after_an_outage(metro,
     rtts_ms = np.floor(1000 * network.rtts_s)[:, :, None, None]
     for placement in settled, steps[-1]:
         assert np.where(placement, rtts_ms, np.inf).min(1).max(2).sum(1).mean() < 1.05 * min_wait_ms
-        assert count_sent_rows(network, placement) < 0.93 * count_sent_rows(network, initial)
-    shifted_popularity = 0.8 * POPULARITY + 0.2 * create_skewed_popularity(seed=1)
+        assert count_sent_rows(network, placement) < 0.87 * count_sent_rows(network, initial)
+    shifted_popularity = 0.7 * HOT_POPULARITY + 0.3 * create_skewed_popularity(seed=1)
     assert len(follow_traffic(network, settled, QUICK_MOVE_COUNT, shifted_popularity)) == 1

@@ -18,8 +18,9 @@ from stickymoe.placement.planning.search import optimize_placement
 
 THOROUGH_MOVE_COUNT = 150_000
 QUICK_MOVE_COUNT = 20_000
-# Hysteresis: the fraction of the cost that a new placement must save.
-_MIN_IMPROVEMENT = 0.01
+# Hysteresis: the fraction of the cost that a new placement must save. A transition lengthens passes
+# by a tenth for seconds, and following a shift of topics would save about 2%.
+_MIN_IMPROVEMENT = 0.025
 # The same where the objective is the share of remote calls.
 _MIN_REMOTE_CALL_REDUCTION = 0.05
 
@@ -75,11 +76,10 @@ def replan_placement(
     if (policy == "striped" and current.any(0).all()) or (move_count == 0 and is_covered):
         return current
     _, current_cost = optimize_placement(problem, current, current, 0)
-    max_cost = current_cost * (1 - _MIN_IMPROVEMENT)
     target = construct_placement(problem, policy, current)
     _, cost = optimize_placement(problem, target, current, 0)
     restores_central_copies = _covers_more(target[problem.is_central], current[problem.is_central])
-    if _covers_more(target, current) or (restores_central_copies and cost < max_cost):
+    if _covers_more(target, current) or (restores_central_copies and cost < current_cost):
         return target
     if move_count == 0:
         return current
@@ -93,7 +93,7 @@ def replan_placement(
         )
         target, cost = optimize_placement(problem, initial, current, move_count, seed)
         target = add_replicas(problem, target, current, np.ones_like(problem.is_central))
-        is_better = cost < max_cost
+        is_better = cost < current_cost * (1 - _MIN_IMPROVEMENT)
     else:
         target = plan_placement(problem, policy)
         is_better = _reduces_remote_calls(problem, target, current, problem.is_central)
