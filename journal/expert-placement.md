@@ -133,3 +133,48 @@ stops earlier on thin links, and planning for an impossible load would only leng
 
 These are computed, not run. A thin link's plan is slower while the cluster is idle. Planning for the measured
 load would avoid that, but would move experts at the peak. Flows that share a relay's link are not added up.
+
+## Layouts: the same round trips with a tenth fewer bytes
+
+A pass on 43 sites spent 86 ms in configured round trips, and 18 in links' queues. The figures below are computed, as means over the eight metros of `dunmere.toml`.
+They follow the dispatcher's choice for cohorts of 96 rows, drawn from routing that was recorded on 16 topics. There the hotter half of a layer has 83% of its calls.
+Utilization is at 32,000 rows per site and second, which is 145 dialogues per core.
+
+**Round trips were already at their limit.** `python -m benchmarks.placement_bound` gives 79, 86, 67, 84, 89, 82, 86 and 77 ms, a mean of **81.3**. With the worst home
+weighted like the mean, it is 82.1, and 92.5 at the worst home. Frames are at their limit too: a site holds 12 half layers, so its 24 layers need 36 requests.
+A layer with one peer at every home would need 768 slots per site.
+
+**Bytes were not.** The objective had no transfer time, and charged each load so much that three metros never followed their traffic. A home that
+holds a layer's hotter half sends 30% of its rows, and one that holds an arbitrary half 75%.
+
+| State | Round trips, ms: mean / worst home | Rows sent per row | Busiest link | Steps; loads |
+| --- | --- | --- | --- | --- |
+| With traffic, before | 83.3 / 96.0 | 25.1 | 0.49 | 6; 637 |
+| **Now** | 82.9 / 96.3 | **22.4** | **0.44** | 7; 1,582 |
+| Topics reversed, before | 83.3 / 96.0 | 25.3 | 0.49 | None at the edges |
+| Now | 82.9 / 96.3 | 23.0 | 0.45 | None at the edges |
+| One site lost, before | 93.0 / 103.9 | 25.4 | 0.52 | 1; 252 |
+| Now | 93.6 / 104.7 | 23.0 | 0.52 | 1; 252 |
+| Back for 10 s, before | 84.2 / 97.8 | 23.2 | 0.47 | 7; 706 |
+| Now | 83.0 / 96.3 | 22.4 | 0.45 | 6; 490 |
+
+The search now places blocks of 16 popularity ranks, for a fixed Zipf popularity. That layout is one more starting point of every replanning, so a group finds
+its way back after an outage. A site that has just returned holds arbitrary halves. No other home calls it, because it covers no layer's rest, but its own
+homes need 48 requests per pass until the replanning.
+
+At 290 per core with the same drafts, the busiest link would be at 0.89, and it was at 0.98.
+
+| Tried | Result |
+| --- | --- |
+| Threshold accepting on blocks, from 0.3% to 2% | 82.6-84.6 ms, against 82.7 for hill climbing. Again no gain |
+| An exact model: per layer, the soft maximum over peers of round trip, queues, transfer and compute, annealed over half layers | 103.3 ms against the planner's 104.3 at 145 per core, but 129 against 119 at 1.75 times that load. Annealed for 1.4 times the load: 103.8 and 117.4. Not built |
+| **Planning queues for 1.25 times the load** | 104.3 and 117.3 ms by that model. At 1.5 times: 104.9 and 116.5 |
+| A search over which site loads each missing half in a repair | 92.4 ms instead of 93.0. It also left only copies in a cloud, and took up to 54 steps. Removed |
+| The best layout for four sites | 90.0 / 99.8 ms, and a busiest link of 0.46. Every slot then holds an only copy, so each exchange would send a layer to the backup group. Not built |
+| A hysteresis of 1% | Each change of a dominant topic moved 830-990 experts to save 2 rows, and the round trips were up to 16 ms longer meanwhile. Such shifts gain up to 3.1% and the first traffic 4.8-8.5%, so the threshold is 2.5% plus the loads |
+
+**A bug that this showed.** A site whose nearest neighbor was above the median delay counted as distant. In one metro the other four then held exactly one copy,
+so a transition after an outage stopped half-way and was never resumed: 99 ms and 45 requests instead of 87 and 36.
+
+The first transition still lengthens round trips to about 100 ms for its seven steps. Moving a few layers at a time would lower that peak, but each step costs every
+node of the group an inventory exchange with each peer.

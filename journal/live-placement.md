@@ -81,3 +81,9 @@ changed once per topic shift, by 130-170 loads.
 A round trip is now the lesser of the ping time and the expert-call latency, because a busy event
 loop delays only pings. The returns of a flapping site no longer start a round. Neither change was
 measured alone.
+
+## Siblings that suspect each other
+
+A node ignores a sibling that it believes dead and cannot reach, or one dead machine would block every repair. So its load could precede the drop of a sibling that the
+coordinator still reached. A step now has two rounds: all drops, then all loads. A test with siblings that never see each other fails without that.
+A node that nobody reaches still keeps its old experts: it cannot be told from a dead one.

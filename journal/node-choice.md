@@ -67,3 +67,42 @@ An excluded site's delay falls to that of its probes, so it returns at a lower t
 the site's delay was 11-21 ms against about 1 for the others. It left the plan at the first round after 10 s and stayed out. Turns that neither entered nor
 lived there were 93% and 95% good, of under 100 each. Its own dialogues were 0% good, which placement cannot change.
 In a third run the slow site was the coordinator. It excluded itself as soon, its experts had moved 15 s later, and those turns were 91% good.
+
+## Four candidates, each for its own layers
+
+With four nodes per site, a caller replaced one candidate every 3 s, so it could take 12 s to leave the starved nodes of four sites. A simulation had one caller,
+600 requests per second, and four nodes with log-normal steal (median 8%). Stalls either stop a whole machine, or half of them hit single wakeups.
+Mean lateness per request in ms, over 120 seeds:
+
+| Policy | Whole machines | Half on wakeups | At the layer's own node | Probes; hedges per 100 requests |
+| --- | --- | --- | --- | --- |
+| Two candidates and rotation, smoothing 1/16 | 0.57 | 1.38 | 25% | 1-2; 1 |
+| Four candidates | 0.55 | 1.34 | 25% | 6-8; 1 |
+| Smoothing 1/64 | 0.51 | 1.31 | 25% | 5-7; 1 |
+| Smoothing 1/32, and a preference of 0.5 ms for the layer's node | 0.53 | 1.33 | 46% | 5-6; 1 |
+| A preference of 1 ms | 0.55 | 1.37 | 61% | 3-4; 1 |
+| 0.5 ms, and hedges after two latencies instead of three | 0.52 | 1.31 | 46% | 5-6; 1.5-3 |
+| 0.5 ms, and hedges after three deviations | 0.52 | 1.31 | 46% | 5-6; 3-5 |
+
+**The choice was near its limit.** What remains is the caller's own stalls, and single wakeups that nothing predicts. Earlier hedges buy 0.02 ms for 2-4% more frames, so they were not built.
+Four candidates were kept because they react within 32 requests and need no rotation. The preference is 0.75 ms.
+
+The preference is for the processor's caches: a request reads up to 32 experts of 103 KB, and a node then cycles through 10 MB instead of 38, four times as often.
+**That gain is not shown.** The one-core nodes below share their caches, and their peer compute stayed at 2.1-2.3 ms per pass. The preference also makes a node's share of a link uneven:
+computed for 145 per core, the busiest share is 0.57 instead of 0.44 if no request deviates, and the mean node's 0.43 instead of 0.42.
+
+`noisy-quad-metro.toml` with `flat-workload.toml`, 90 dialogues per core and 0.7 of the stalls, on 32 quiet cores. Three alternating runs of 20 s each, with sampled replies verified.
+The second column also has the [layouts](expert-placement.md#layouts-the-same-round-trips-with-a-tenth-fewer-bytes).
+
+| | Two candidates | Four |
+| --- | --- | --- |
+| Good turns, of about 310 | 69.9, 65.9, 65.7% | 69.8, 70.9, 77.3% |
+| Cohort pass, ms | 169.8, 175.1, 173.7 | 169.3, 170.4, 164.6 |
+| Its configured round trips | 77.5, 77.5, 77.0 | 74.8, 76.3, 76.2 |
+| Late requests of a short first pass, ms | 7.8, 8.0, 8.2 | 5.6, 5.6, 5.6 |
+| First token, median ms | 180, 179, 182 | 176, 172, 168 |
+| Expert traffic per node, Mbit/s | 30.4, 28.2, 30.6 | 27.5, 28.3, 28.7 |
+| TCP segments of the whole run, millions | 5.86, 5.83, 5.87 | 5.92, 5.95, 6.09 |
+
+Not built, after an estimate: a second connection per peer, to avoid pure acknowledgements (3-4% of a machine's packets), and copies of the colder halves' requests (26% more bytes and 53% more frames).
+A lost packet at 0.01% costs a pass 0.5 ms.
