@@ -141,6 +141,10 @@ async def test_abort_during_verification_leaves_a_valid_cache(tmp_path, monkeypa
         assert_matches_reference(request, result)
 
 
+def get_threshold(parameters):
+    return parameters.min_probability + parameters.row_delay
+
+
 def choose_parameters(policy="auto", is_paced=False, is_mostly_local=False, headroom=1.0, **fields):
     monitor = SimpleNamespace(
         **{"decode_utilization": 0.1, "pass_s": 0.08, "expert_wait_s": 0.07} | fields
@@ -166,7 +170,7 @@ def test_speculation_is_disabled_by_policy_and_until_a_pass_is_measured(fields):
     ],
 )
 def test_threshold_rises_with_the_cost_of_a_draft_row(fields):
-    assert choose_parameters().min_probability < choose_parameters(**fields).min_probability < 1
+    assert get_threshold(choose_parameters()) < get_threshold(choose_parameters(**fields)) < 1
 
 
 def test_mostly_local_home_drafts_freely_once_its_cohorts_wait_at_most_layers():
@@ -176,7 +180,7 @@ def test_mostly_local_home_drafts_freely_once_its_cohorts_wait_at_most_layers():
 @pytest.mark.parametrize("fields", [{"is_paced": True}, {"policy": "always"}])
 def test_long_passes_do_not_raise_the_threshold_if_paced_or_always(fields):
     parameters = choose_parameters(pass_s=0.14, **fields)
-    assert parameters.min_probability <= choose_parameters().min_probability
+    assert get_threshold(parameters) <= get_threshold(choose_parameters())
 
 
 def test_refill_drafts_end_with_the_headroom():
@@ -185,9 +189,9 @@ def test_refill_drafts_end_with_the_headroom():
     assert choose_parameters(headroom=0) == options[2]  # A full link counts like full workers.
 
 
-def get_thresholds(position, spare_count):
+def get_thresholds(position, spare_count, row_delay=0.0):
     thresholds = np.zeros(MAX_DRAFT_TOKENS + 1)
-    drafter = Drafter(min_probability=0.25, refill_value=16.0)
+    drafter = Drafter(min_probability=0.25, refill_value=16.0, row_delay=row_delay)
     choose_thresholds(drafter, Draft(thresholds=thresholds), position, spare_count)
     return thresholds
 
@@ -201,6 +205,10 @@ def test_thresholds_are_lowest_for_the_tokens_that_a_low_buffer_needs_first():
     assert get_thresholds(5800, np.inf) == pytest.approx(0.25)
 
 
+def test_a_low_buffer_does_not_lower_a_threshold_below_the_delay_of_its_row():
+    assert get_thresholds(5800, 0.0, row_delay=0.2)[0] == pytest.approx(0.25)
+
+
 def test_a_low_buffer_lowers_the_thresholds_of_a_long_context_less():
     assert get_thresholds(100, 0.0)[0] < 0.05 < get_thresholds(30_000, 0.0)[0] < 0.25
 
@@ -211,7 +219,7 @@ def test_a_row_of_a_large_model_must_repay_only_its_share_of_the_cohorts_pass():
         monitor = SimpleNamespace(cohort_size=cohort_size, pass_s=pass_s, core_count=6, **fields)
         forecast = SimpleNamespace(is_mostly_local=True, cohort_token_gap_s=0.0)
         config = SYNTHETIC_MODELS["synthetic-large"].config
-        return choose_speculation("auto", config, monitor, forecast, True, 0.0).min_probability
+        return get_threshold(choose_speculation("auto", config, monitor, forecast, True, 0.0))
 
     assert choose_probability(1, 0.06) < choose_probability(20, 0.06) < 0.3
     assert choose_probability(20, 0.06) < choose_probability(20, 0.01)

@@ -29,7 +29,8 @@ class SpeculationParameters(NamedTuple):
 
     is_enabled: bool
     min_probability: float = 1.0
-    min_probability_per_position: float = 0.0
+    row_delay: float = 0.0
+    row_delay_per_position: float = 0.0
     refill_value: float = 0.0
     pass_ns: int = 0
 
@@ -70,14 +71,15 @@ def choose_speculation(
     probability = _interpolate_probability(load)
     row_s, position_s = estimate_draft_row_s(config)
     if config.expert_bytes >= LARGE_EXPERT_BYTES:
-        probability, refill_value = _IDLE_PROBABILITY, 0.0
+        probability = _IDLE_PROBABILITY
         row_s, position_s = _estimate_cohort_rows_s(config, monitor)
     elif forecast is not None and _do_rows_add_waits(monitor, forecast):
         probability, refill_value = _MOSTLY_LOCAL_PROBABILITY, 0.0
     return SpeculationParameters(
         is_enabled=True,
-        min_probability=probability + row_s / monitor.pass_s,
-        min_probability_per_position=position_s / monitor.pass_s,
+        min_probability=probability,
+        row_delay=row_s / monitor.pass_s,
+        row_delay_per_position=position_s / monitor.pass_s,
         refill_value=refill_value,
         pass_ns=pass_ns,
     )

@@ -79,7 +79,9 @@ class Drafter(Struct):
     table: LogitTable
     is_enabled: bool
     min_probability: float
-    min_probability_per_position: float
+    row_delay: float
+    row_delay_per_position: float
+    """What a row adds to the pass, as a fraction of it. No token's value makes up for that."""
     refill_value: float
     """What a token that keeps a jitter buffer from underflow adds to 1 / `min_probability`."""
     pass_ns: int
@@ -98,10 +100,11 @@ def choose_thresholds(drafter: Drafter, draft: Draft, position: int, spare_count
     """
     row_cost = (position + _ROW_COST_POSITIONS) / (_MEAN_POSITION + _ROW_COST_POSITIONS)
     refill_value = drafter.refill_value / math.sqrt(row_cost)
+    row_delay = drafter.row_delay + position * drafter.row_delay_per_position
     for depth in range(MAX_DRAFT_TOKENS + 1):
         urgency = math.exp(-max(spare_count + depth, 0.0) / _REFILL_DECAY_TOKENS)
-        probability = 1 / (1 / drafter.min_probability + refill_value * urgency)
-        draft.thresholds[depth] = probability + position * drafter.min_probability_per_position
+        token_value = 1 / drafter.min_probability + refill_value * urgency
+        draft.thresholds[depth] = 1 / token_value + row_delay
 
 
 @kernel
