@@ -20,8 +20,8 @@ async def test_duplicate_after_a_deletion_does_not_join_the_saved_turn(
 ):
     is_saved, may_complete, append = asyncio.Event(), asyncio.Event(), DialogueLog.append
 
-    async def append_with_late_votes(view, index, payload):
-        result = await append(view, index, payload)
+    async def append_with_late_votes(*arguments):
+        result = await append(*arguments)
         is_saved.set()
         await may_complete.wait()
         return result
