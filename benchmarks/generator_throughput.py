@@ -15,7 +15,8 @@ from stickymoe.bench.capacity import LoadSteps
 from stickymoe.bench.load.cpu_steal import steal_cpu_time
 from stickymoe.bench.options import BenchOptions
 from stickymoe.bench.report.json_report import build_report
-from stickymoe.bench.report.number_format import format_percent, format_percentiles
+from stickymoe.bench.report.number_format import format_percentiles
+from stickymoe.bench.report.summary import format_outcomes
 from stickymoe.bench.runner import run_benchmark
 from tests.support.mock_cluster import MockCluster, run_mock_cluster
 from tests.support.workloads import load_standard_workload
@@ -56,7 +57,7 @@ async def measure_generator(
     generator = report.generator
     print(
         f"{dialogue_count} dialogues: {event_rate:.0f} events/s, "
-        f"{format_percent(report.good_fraction)} good of {report.offered_turns}, "
+        f"{format_outcomes(report)}, "
         f"CPU {generator.cpu_utilization:.0%}, p99 loop lag {generator.loop_lag_p99_ms:.1f} ms, "
         f"ttft {format_percentiles(report.ttft_ms)} ms, itl {format_percentiles(report.itl_ms)} ms"
     )
