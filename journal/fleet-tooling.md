@@ -16,35 +16,25 @@ Two mistakes were found before the first large run. Every shard sampled every no
 only shard 0's samples were used. And `wait` blocked on every generator, so a runner that returns when
 all machines have would have shown a planned fault only after its time.
 
-It has run only with processes on one machine: two real builds from a real archive, with templates and
-two generators, and a wiped site in `tests/bench/test_fleet.py`.
+## One run that must explain itself
 
-## The steps for 43 sites
+A full-size cluster can be rented once, for under half an hour. The first version ran a fixed list of loads in one process, ended every shard
+when one failed, and reported turns by site, so a slow machine's cost had to be guessed.
 
-With two nodes per site there are 86 servers of 8 cores. Allow a generator of 8 cores per 12,000 dialogues.
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| Each `load` is a process that restores the dialogues and saves them at its exit | A shard that waits for commands | That is an agent. Restoring deletes the file, since a crashed shard's older state would fail the audit |
+| Dialogue ids are fixed until the first window, so a spare replays a shard's histories | Choosing generators only at the start | Steal's correlation is 0.3 after seven minutes, which is how long the histories take |
+| Each shard samples a share of the nodes | Shard 0 samples all | Whole statuses would fill its share of a copy's size limit, and its failure would lose them all |
+| Turns by column, in milliseconds | Compressed JSON | 19 bytes a turn, on a million synthetic turns. Their report takes 35 s |
+| The topics shift when the standard window ends | A load of its own | Replies of 2,000 tokens make the drain last minutes, at full load. The measured turns' ends can only suffer from it |
+| Overload raises the turn rate by half | 100,000 more dialogues | Their histories cost three minutes or more. It adds no pressure on KV memory, which the report must say |
+| Long histories start in the first 80% of the load | Slot order | One of 32,000 tokens takes 14 core-seconds against a mean of 1.4. The gain is not measured |
 
-```sh
-python -m benchmarks.fleet bundle build/fleet new=. old=../control      # 2-4 minutes; 170 MB
-python -m benchmarks.fleet configure build/fleet --topology scenarios/dunmere.toml \
-    --nodes-per-site 2 --generator-count 8 --history-templates --hosts $(cat hosts.txt)
-```
+**Verification** costs about as much as a history's prefill: an estimated 24,000 core-seconds for 5% of 310,000 dialogues, from 0.08, 0.46, 1.3 and 4.2 s
+for 1,000, 4,000, 8,000 and 16,000 tokens on Zen 5. The generators have the sample and nothing else to do, so they verify it after the servers are
+released. Elsewhere it would cost the same core-hours, after copying about 100 MB.
 
-Do that before renting machines. Copy `build/fleet/bundle`, `build/fleet/configuration` and `scenarios`
-to all of them. Run each line on every machine, and let it return everywhere before the next:
+**Not recorded per turn:** whether a cache came from memory or from disk. The trace lacks it, and a reload took 5 ms on average; each node has a count.
 
-```sh
-M="python3 build/fleet/configuration/machine.py $INDEX /tmp/fleet $OUTPUT_DIRECTORY"
-$M install
-$M start new-1 new
-$M load scenarios/flat-workload.toml,55040,90 scenarios/flat-workload.toml,99760,90 \
-    --lead-in 45 --drain 10 --verify-fraction 0.005 --no-resume
-$M wait                  # if it prints a `fault` step, run that, and wait again
-$M wait --all-shards
-$M stop
-$M start old-1 old       # and so on, in alternation
-```
-
-Then copy the output directories back, and run `python -m benchmarks.fleet report reports DIRECTORY...`.
-A server writes about 10 KB a minute, and a generator an estimated 1.3 MB per load. For a contract run, leave out
-`--nodes-per-site`, `--history-templates`, the loads' seconds and the options of `load`. A control
-needs the templates' commit, and 8a7cc97 needs `--no-resume`.
+[The manual](../docs/load-testing.md#many-machines) has the steps.

@@ -126,6 +126,7 @@ async def run_step(
     run = await population.start_run(options, workload)
     run.steps.append(await population.run_step(step.dialogue_count, print_faults))
     deviations = options.list_deviations(workload, step.dialogue_count)
+    deviations += ["the drain was interrupted"] * population.coordinator.was_drain_ended
     run.description = msgspec.structs.replace(
         run.description, contract_deviations=(*deviations, *population.cluster_deviations)
     )

@@ -53,12 +53,12 @@ class Coordinator:
         self._session = session
         self._workers = workers
         self.barrier = barrier
-        self._is_draining = False
+        self._is_draining = self.was_drain_ended = False
 
     def end_drain(self) -> bool:
         """Stop waiting for the measured turns. Return False unless a step is in its drain."""
-        was_draining, self._is_draining = self._is_draining, False
-        return was_draining
+        self.was_drain_ended, self._is_draining = self._is_draining, False
+        return self.was_drain_ended
 
     async def set_workload(self, options: BenchOptions, config: generator.GeneratorConfig) -> None:
         self._options, self._config = options, config
@@ -85,7 +85,7 @@ class Coordinator:
                 measure_server_usage(self._session, self._get_sampled_nodes(), clock),
                 self._wait_for_window(clock),
             )
-            self._is_draining = True
+            self._is_draining, self.was_drain_ended = True, False
             await self._wait_for_measured_turns(clock)
             await self.barrier.wait_for_shards()  # Keep the load on other shards' measured turns.
             processes = await self._broadcast_command(generator.StopStep(), ProcessResult)
