@@ -31,6 +31,14 @@ when one failed, and reported turns by site, so a slow machine's cost had to be 
 | Overload raises the turn rate by half | 100,000 more dialogues | Their histories cost three minutes or more. It adds no pressure on KV memory, which the report must say |
 | Long histories start in the first 80% of the load | Slot order | One of 32,000 tokens takes 14 core-seconds against a mean of 1.4. The gain is not measured |
 
+**On 64 servers and seven generators of five cores,** 10,600 dialogues kept 2.1-2.9 cores of a generator busy, of which its two processes used about one;
+the rest is the kernel and the network's tunnel. Six shards saw 95.7-96.2% good turns, and one 92.9%, with 1% of steal: low steal does not rule out a bad machine.
+Loading histories from templates left the servers 70% idle: each sent 400 Mbit/s, and a fifth of the turns waited 1.5 s for their ballot. Real histories
+arrive at half of that rate or less, so the concurrency stays at two per core; that is not measured.
+
+Between loads, the prefill that replaces the interrupted turns took 18-21 s. `--shorten-interrupted-turns` sends one token instead; its gain is not measured.
+Resuming those turns in the lead-in would be more faithful, but starts a fifth of all dialogues' streams within seconds, and was not tried.
+
 **Verification** costs about as much as a history's prefill: an estimated 24,000 core-seconds for 5% of 310,000 dialogues, from 0.08, 0.46, 1.3 and 4.2 s
 for 1,000, 4,000, 8,000 and 16,000 tokens on Zen 5. The generators have the sample and nothing else to do, so they verify it after the servers are
 released. Elsewhere it would cost the same core-hours, after copying about 100 MB.

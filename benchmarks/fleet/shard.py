@@ -63,6 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("settings", type=json.loads, help="see `Machine.load`")
     parser.add_argument("steps", nargs="*", type=parse_step, metavar=STEP_METAVAR)
     parser.add_argument("--history-only", action="store_true")
+    parser.add_argument("--shorten-interrupted-turns", action="store_true")
     parser.add_argument("--audit", action="store_true")
     parser.add_argument("--api", choices=get_args(Api), default="dialogue")
     parser.add_argument("--no-resume", action="store_true", help="for a build that cannot resume")
@@ -98,6 +99,7 @@ def create_options(arguments: argparse.Namespace, workload_path: Path) -> BenchO
         barrier_address=(layout["machines"][generators[0]]["host"], layout["barrier_port"]),
         tolerates_shard_failures=True,
         external_faults=True,
+        shortens_interrupted_turns=arguments.shorten_interrupted_turns,
         api=arguments.api,
         resumes_streams=not arguments.no_resume,
         history_templates=layout["history_templates"],
@@ -123,10 +125,13 @@ async def run_step(
     overrides = {name: value for name, value in step._asdict().items() if value is not None}
     del overrides["dialogue_count"]
     options = dataclasses.replace(options, **overrides)
+    is_continued = options.run_id is None or any(directory.glob("step-*"))
     run = await population.start_run(options, workload)
     run.steps.append(await population.run_step(step.dialogue_count, print_faults))
     deviations = options.list_deviations(workload, step.dialogue_count)
     deviations += ["the drain was interrupted"] * population.coordinator.was_drain_ended
+    if options.shortens_interrupted_turns and is_continued:
+        deviations.append("the previous load's interrupted turns were shortened")
     run.description = msgspec.structs.replace(
         run.description, contract_deviations=(*deviations, *population.cluster_deviations)
     )

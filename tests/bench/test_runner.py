@@ -280,6 +280,19 @@ async def test_a_later_step_keeps_the_dialogues_and_loads_only_what_is_missing(c
     assert Counter(itertools.chain(*dialogue_numbers.values()))[0] == 12
 
 
+async def test_interrupted_turns_can_be_replaced_by_one_token(cluster):
+    cluster.before_turn = lambda request: asyncio.sleep(60 * (request.body.max_tokens > 1))
+    workload = create_short_workload(
+        turn_count=create_constant(300), message_tokens=create_constant(93)
+    )
+    options = {"drain_s": 0.0, "shortens_interrupted_turns": True}
+    run = await run_steps(cluster, workload, FixedSteps(4, 5), **options)
+    assert not run.audit.violations
+    histories = [[len(turn.message) for turn in turns] for turns in cluster.dialogues.values()]
+    assert min(lengths[0] for lengths in histories) > 93
+    assert {length for lengths in histories for length in lengths[1:]} == {1}
+
+
 async def test_shards_divide_the_slots_and_merge(cluster):
     runs = await asyncio.gather(
         *(

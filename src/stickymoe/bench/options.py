@@ -41,6 +41,12 @@ class BenchOptions:
     start_at: float | None = None
     external_faults: bool = False
     history_templates: bool = False
+    shortens_interrupted_turns: bool = False
+    """Replace a turn that the previous step interrupted by one of a single token, not of its size.
+
+    That saves most of 20 s of prefill per step. It is off because contexts lose about 3% per step:
+    use it where machines are rented by the minute (journal/fleet-tooling.md).
+    """
     api: Api = "dialogue"
     resumes_streams: bool = True
 

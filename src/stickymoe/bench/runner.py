@@ -177,6 +177,7 @@ async def _configure_generator(
         judge_partial_turns=options.drain_s is not None,
         request_concurrency=options.get_history_concurrency(cluster),
         history_templates=options.history_templates,
+        shortens_interrupted_turns=options.shortens_interrupted_turns,
         api=options.api,
         resumes_streams=options.resumes_streams,
     )

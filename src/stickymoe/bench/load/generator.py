@@ -39,6 +39,7 @@ class GeneratorConfig(Struct, frozen=True):
     request_concurrency: int
     """The limit on this process's untimed requests: history loads and the final reads."""
     history_templates: bool = False
+    shortens_interrupted_turns: bool = False
     api: Api = "dialogue"
     resumes_streams: bool = True
     first_slot: int = 0
@@ -138,6 +139,7 @@ class LoadGenerator:
             ),
             config.judge_partial_turns,
             config.history_templates,
+            config.shortens_interrupted_turns,
         )
         self._slots: list[DialogueSlot] = []
         self._active_slots: list[DialogueSlot] = []

@@ -33,6 +33,7 @@ class SlotContext:
     judge_partial_turns: bool
     """Whether turns that are running when a step stops are judged so far, or as unfinished."""
     history_templates: bool = False
+    shortens_interrupted_turns: bool = False
 
 
 @dataclass
@@ -88,6 +89,8 @@ class DialogueSlot:
     async def _send_history(self, turn: PlannedTurn, dialogue: LiveDialogue) -> None:
         loaded_tokens = dialogue.context_tokens or self._context.schedule.system_tokens
         missing_tokens = turn.prompt_tokens + turn.shape.reply_tokens - loaded_tokens
+        if self._context.shortens_interrupted_turns and dialogue.next_index:
+            missing_tokens = 0
         request = self._context.requests.create_request(
             self._context.schedule.get_topic_index(turn.dialogue.topic_quantile, -1),
             message_tokens=max(1, missing_tokens - self._context.schedule.framing_tokens - 1),
