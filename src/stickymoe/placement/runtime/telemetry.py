@@ -62,7 +62,10 @@ class Telemetry:
 
     def _record_rtt(self, site: str, sample_s: float) -> float:
         """Return the round trip to `site`."""
-        link = self._neighborhood.topology.get_link(self._neighborhood.site.name, site)
+        topology = self._neighborhood.topology
+        link = topology.get_link(self._neighborhood.site.name, site)
+        if topology.emulate_links:  # Only a wrong clock offset can deliver a frame early.
+            sample_s = max(sample_s, link.rtt_ms / 1000)
         samples_s = self._rtt_samples_s.setdefault(site, deque(maxlen=_RTT_SAMPLE_COUNT))
         samples_s.append(sample_s)
         rtt_s = min(samples_s)
