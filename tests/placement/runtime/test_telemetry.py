@@ -43,7 +43,7 @@ def test_only_a_large_deviation_overrides_the_configured_round_trip(telemetry):
 
 @pytest.mark.parametrize(("emulate_links", "expected"), [(True, {}), (False, {"edge-2": 0.001})])
 def test_only_a_real_link_can_be_faster_than_configured(dispatcher, emulate_links, expected):
-    topology = create_topology(2, link_fields={"rtt_ms": 5}, emulate_links=emulate_links)
+    topology = create_topology(3, link_fields={"rtt_ms": 5}, emulate_links=emulate_links)
     view = SimpleNamespace(topology=topology, site=topology.sites[0], model_config=MODEL_CONFIG)
     telemetry = Telemetry(view, dispatcher, lambda _node: 0.001)
     telemetry.record_sample({"edge-2": ["edge-2-0"]}, elapsed_s=3)
