@@ -106,3 +106,15 @@ The second column also has the [layouts](expert-placement.md#layouts-the-same-ro
 
 Not built, after an estimate: a second connection per peer, to avoid pure acknowledgements (3-4% of a machine's packets), and copies of the colder halves' requests (26% more bytes and 53% more frames).
 A lost packet at 0.01% costs a pass 0.5 ms.
+
+### On 64 machines
+
+Three metros with four nodes per site, at 145 per core with almost no steal, in one window of 75 s. There is no control for this change alone.
+
+- A token sent 11.5 KB, against 13.6 on 43 sites before. A cohort's pass had 36 requests, 80 ms of configured round trips and 10 ms of link queue, serialization, jitter and loss.
+- **The preference did not make peers fast:** their compute was 7 ms per pass, and 1.8 µs per call.
+- The choice is far from even: of 30 edge nodes, one served 16,000 requests and another 531,000. The least used had late frames themselves, and the most used had short passes.
+- The real path added 25 ms per pass even so. It was 15 ms at a site whose links all have 3-5 ms, and 19-42 at one whose links all have 2 ms, which the bare round trip of 3.1 ms exceeds.
+- Workers waited for the exchange's lock for 0.3-0.7 of a core. Packing and combining still run under it.
+- Two metros moved over 1,000 experts each while some forecasts were below what the configured round trips allow. The probable cause is a clock offset that is biased by a late event loop, which delivers
+  frames early. Samples below an emulated link's round trip are now ignored.
