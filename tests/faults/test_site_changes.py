@@ -14,6 +14,7 @@ from benchmarks.audit.runner import check_record, read_all_dialogues
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.cluster.local import LocalCluster
 from stickymoe.config.cluster_file import load_cluster_file
+from stickymoe.config.node_config import load_node_config
 from stickymoe.schema import TurnRequest
 from tests.support.cluster import TIMEOUT_S, RunningCluster, run_cluster
 from tests.support.commands import (
@@ -160,6 +161,8 @@ async def test_promises_hold_while_sites_are_added_retired_lost_and_replaced(tmp
         )
         cluster.local.start_cluster()
         recorder = await verify_operation(cluster, partial(replace_two_sites, deployment))
+    config = load_node_config(ClusterDirectory(tmp_path).get_config_file("edge-3-0"))
+    assert config.certificate_generations == {"edge-1-0": 1, "edge-2-0": 1}
     sites = {site for item in recorder.operations if item.event for site in item.event.saved_on}
     assert len(sites) == 5
 

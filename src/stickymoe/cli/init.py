@@ -51,13 +51,21 @@ def initialize_cluster(
     change_sites: Annotated[
         bool, typer.Option("--change-sites", help="Add or remove sites of the running cluster.")
     ] = False,
+    revoked_nodes: Annotated[
+        list[str] | None,
+        typer.Option("--revoke", metavar="NODE", help="Refuse this node's earlier certificates."),
+    ] = None,
 ) -> None:
     """Write each node's configuration and credentials.
 
     Run again, it keeps all keys and data, and the earlier value of each omitted option.
     """
     from stickymoe.cluster.preflight import check_capacity
-    from stickymoe.cluster.provision import provision_cluster, resolve_addresses
+    from stickymoe.cluster.provision import (
+        provision_cluster,
+        resolve_addresses,
+        revoke_certificates,
+    )
     from stickymoe.cluster.site_changes import check_shard_holders
     from stickymoe.model.registry import load_model, resolve_revision
 
@@ -72,6 +80,9 @@ def initialize_cluster(
     if base_port is None:
         base_port = min(node.http_port for node in earlier.nodes) if earlier else DEFAULT_BASE_PORT
     node_names = [address.name for address in assign_addresses(topology, base_port)]
+    earlier_names = {node.name for node in earlier.nodes} if earlier else set()
+    if unknown_names := set(revoked_nodes or ()) - earlier_names:
+        raise UsageError(f"--revoke {min(unknown_names)}: {directory.root} has no such node")
     revision = read_model_revision(directory, topology.model)
     model = load_model(topology.model, revision)
     revision = revision or resolve_revision(topology.model)
@@ -81,6 +92,10 @@ def initialize_cluster(
         if change_sites:
             asyncio.run(check_shard_holders(load_cluster_file(directory.root), node_names))
         update_manifest(directory, topology, model.fingerprint, change_sites, revision)
+        # A later site may take a removed node's name.
+        revoke_certificates(
+            directory, [*earlier_names.difference(node_names), *(revoked_nodes or ())]
+        )
         cluster = provision_cluster(topology, directory, base_port, https=https)
         write_json_file(directory.cluster_file, cluster)
     print(

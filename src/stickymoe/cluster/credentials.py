@@ -27,16 +27,16 @@ class Credential:
 
 def create_certificate_authority() -> Credential:
     key = ec.generate_private_key(ec.SECP256R1())
-    builder = _create_builder(AUTHORITY_NAME, key, issuer_key=key)
+    builder = _create_builder(_create_name(AUTHORITY_NAME), key, issuer_key=key)
     return Credential(builder.sign(key, hashes.SHA256()), key)
 
 
-def issue_node_credential(authority: Credential, node_name: str) -> Credential:
+def issue_node_credential(authority: Credential, node_name: str, generation: int = 0) -> Credential:
     """Issue a client and server certificate with `node_name` as its CN and DNS SAN."""
     key = ec.generate_private_key(ec.SECP256R1())
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = (
-        _create_builder(node_name, key, issuer_key=authority.private_key)
+        _create_builder(_create_name(node_name, generation), key, issuer_key=authority.private_key)
         .add_extension(x509.SubjectAlternativeName([x509.DNSName(node_name)]), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     )
@@ -66,8 +66,15 @@ def load_credential(certificate_file: Path, key_file: Path) -> Credential:
     return Credential(certificate, key)
 
 
+def _create_name(common_name: str, generation: int = 0) -> x509.Name:
+    attributes = [x509.NameAttribute(NameOID.COMMON_NAME, common_name)]
+    if generation:
+        attributes.append(x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation)))
+    return x509.Name(attributes)
+
+
 def _create_builder(
-    common_name: str, key: ec.EllipticCurvePrivateKey, issuer_key: ec.EllipticCurvePrivateKey
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, issuer_key: ec.EllipticCurvePrivateKey
 ) -> x509.CertificateBuilder:
     """Start a certificate with the extensions that strict X.509 verification requires."""
     is_authority = key is issuer_key
@@ -86,8 +93,8 @@ def _create_builder(
     issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
     return (
         x509.CertificateBuilder()
-        .subject_name(x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)]))
-        .issuer_name(x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, AUTHORITY_NAME)]))
+        .subject_name(subject)
+        .issuer_name(_create_name(AUTHORITY_NAME))
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - MAX_CLOCK_SKEW)

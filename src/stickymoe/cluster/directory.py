@@ -19,6 +19,7 @@ class ClusterDirectory:
         self.operator_keys_file = self.secrets_directory / "operator-keys.json"
         self.ca_file = self.secrets_directory / "ca.pem"
         self.ca_key_file = self.secrets_directory / "ca-key.pem"
+        self.generations_file = self.secrets_directory / "certificate-generations.json"
         self.api_keys_file = self.secrets_directory / API_KEYS_FILE_NAME
 
     def get_config_file(self, node_name: str) -> Path:

@@ -1,5 +1,6 @@
 """Writes each node's configuration and credentials. Repeating it keeps all keys and data."""
 
+from collections import Counter
 from collections.abc import Collection
 
 from msgspec import UNSET
@@ -15,7 +16,7 @@ from stickymoe.cluster.manifest import (
 )
 from stickymoe.cluster.process import build_command
 from stickymoe.config.cluster_file import ClusterFile, ClusterNode
-from stickymoe.config.files import write_json_file, write_private_file
+from stickymoe.config.files import load_file, write_json_file, write_private_file
 from stickymoe.config.node_config import HttpsConfig, NodeAddress, NodeConfig, load_node_config
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
@@ -40,6 +41,18 @@ def resolve_addresses(
     return assign_addresses(topology, base_port, retained)
 
 
+def revoke_certificates(directory: ClusterDirectory, node_names: Collection[str]) -> None:
+    """Make the next `provision_cluster` refuse every certificate so far for `node_names`."""
+    if node_names:
+        generations = Counter(_load_generations(directory)) + Counter(set(node_names))
+        write_json_file(directory.generations_file, dict(generations))
+
+
+def _load_generations(directory: ClusterDirectory) -> dict[str, int]:
+    path = directory.generations_file
+    return load_file(path, dict[str, int], "json") if path.exists() else {}
+
+
 def provision_cluster(
     topology: Topology,
     directory: ClusterDirectory,
@@ -55,6 +68,7 @@ def provision_cluster(
         _create_secrets(directory)
     operator_keys = KeyEditor(directory).operator_keys
     authority = credentials.load_credential(directory.ca_file, directory.ca_key_file)
+    generations = _load_generations(directory)
     nodes = []
     for address, cpu_ids in zip(addresses, assign_cpus(topology, allowed_cpu_ids), strict=True):
         node_directory = directory.get_config_file(address.name).parent
@@ -69,6 +83,7 @@ def provision_cluster(
             cpu_ids=cpu_ids,
             model_revision=model_revision or UNSET,
             model_fingerprint=model_fingerprint or UNSET,
+            certificate_generations=generations or UNSET,
             nodes=addresses,
             topology=topology,
         )
@@ -94,7 +109,8 @@ def _write_node_files(
 ) -> None:
     config_file = directory.get_config_file(config.name)
     config_file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    credential = credentials.issue_node_credential(authority, config.name)
+    generation = config.get_certificate_generation(config.name)
+    credential = credentials.issue_node_credential(authority, config.name, generation)
     credentials.save_credential(credential, config.certificate_file, config.key_file)
     write_private_file(config.ca_file, directory.ca_file.read_bytes())
     write_private_file(config.api_keys_file, directory.api_keys_file.read_bytes())

@@ -35,7 +35,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     `api_keys_file` holds the hashed tenant and admin keys. Empty `cpu_ids` means unpinned.
     `is_joining` is ignored, and occurs only in files of earlier releases.
     `model_revision` is the commit of a Hugging Face model, and `model_fingerprint` is that
-    commit's fingerprint.
+    commit's fingerprint. `certificate_generations` counts each node name's revocations.
     """
 
     name: str
@@ -49,6 +49,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     is_joining: bool | msgspec.UnsetType = msgspec.UNSET
     model_revision: str | msgspec.UnsetType = msgspec.UNSET
     model_fingerprint: str | msgspec.UnsetType = msgspec.UNSET
+    certificate_generations: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     nodes: tuple[NodeAddress, ...]
     topology: Topology
 
@@ -66,6 +67,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def get_node(self, name: str) -> NodeAddress:
         return self._nodes_by_name[name]
+
+    def get_certificate_generation(self, name: str) -> int:
+        """Return the lowest generation at which a certificate for `name` is valid."""
+        return (self.certificate_generations or {}).get(name, 0)
 
     @cached_property
     def _nodes_by_name(self) -> dict[str, NodeAddress]:

@@ -71,7 +71,11 @@ class Transport:
         )
         listeners = self._create_listeners() if is_listening else []
         self._context = ConnectionContext(
-            self.fingerprint, PreciseTimer(), self.loop_delay, HandshakeLimiter(self.loop_delay)
+            self.config,
+            self.fingerprint,
+            PreciseTimer(),
+            self.loop_delay,
+            HandshakeLimiter(self.loop_delay),
         )
         self._server = Acceptor(listeners, _LISTEN_BACKLOG, serve_socket, self._context.tasks)
         self._is_running = True

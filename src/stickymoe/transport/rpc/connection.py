@@ -8,6 +8,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from typing import cast
 
+from stickymoe.config.node_config import NodeConfig
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.emulation.link_emulator import schedule_frame
 from stickymoe.transport.emulation.timer import PreciseTimer
@@ -39,6 +40,7 @@ _TCP_NOTSENT_LOWAT = 25  # `socket` omits it if Python was built against old Lin
 class ConnectionContext:
     """What all connections of a node share. `tasks` are cancelled when the transport closes."""
 
+    config: NodeConfig
     fingerprint: str
     timer: PreciseTimer
     loop_delay: LoopDelay

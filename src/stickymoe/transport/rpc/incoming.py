@@ -19,7 +19,7 @@ from stickymoe.transport.rpc.connection import (
 )
 from stickymoe.transport.rpc.methods import PeerUnavailableError, Registration
 from stickymoe.transport.rpc.peer import Peer
-from stickymoe.transport.rpc.tls import get_peer_name
+from stickymoe.transport.rpc.tls import authenticate_peer
 
 logger = logging.getLogger(__name__)
 
@@ -54,10 +54,10 @@ class IncomingConnection(Connection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         try:
-            self.peer = self._get_peer(get_peer_name(transport))
-        except PeerUnavailableError as error:
-            logger.info("connection refused", extra={"reason": error.message})
-            self.close(error.message)
+            self.peer = self._get_peer(authenticate_peer(self._context.config, transport))
+        except (PeerUnavailableError, ConnectionError) as error:
+            logger.info("connection refused", extra={"reason": str(error)})
+            self.close(str(error))
             cast(asyncio.Transport, transport).abort()
             return
         self._context.connections.add(self)

@@ -32,7 +32,7 @@ from stickymoe.transport.rpc.methods import (
 )
 from stickymoe.transport.rpc.peer import Peer
 from stickymoe.transport.rpc.resolver import Resolver
-from stickymoe.transport.rpc.tls import get_peer_name
+from stickymoe.transport.rpc.tls import authenticate_peer
 
 _RTT_REFRESH_INTERVAL_S = 20.0
 _UNREACHABLE_TIMEOUT_S = 1.3
@@ -158,9 +158,11 @@ class OutgoingConnection(Connection):
             self.send_ping()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        name = get_peer_name(transport)
-        if name != self.peer.name:
-            self._reject_peer(frames.ProtocolError(f"its certificate names {name!r}"))
+        try:
+            if (name := authenticate_peer(self._context.config, transport)) != self.peer.name:
+                raise ConnectionError(f"its certificate names {name!r}")
+        except ConnectionError as error:
+            self._reject_peer(frames.ProtocolError(str(error)))
         if self.is_closed:
             cast(asyncio.Transport, transport).abort()
         else:

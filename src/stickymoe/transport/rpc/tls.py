@@ -3,6 +3,9 @@
 import asyncio
 import ssl
 
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import UsageError
 
@@ -11,7 +14,7 @@ def create_tls_context(config: NodeConfig, *, is_server: bool) -> ssl.SSLContext
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
-    # Connections compare `get_peer_name` with the node name, which need not be a valid hostname.
+    # `authenticate_peer` returns the node name, which need not be a valid hostname.
     context.check_hostname = False
     if is_server:
         context.num_tickets = 0
@@ -24,7 +27,16 @@ def create_tls_context(config: NodeConfig, *, is_server: bool) -> ssl.SSLContext
     return context
 
 
-def get_peer_name(stream: asyncio.BaseTransport) -> str:
-    """Return the DNS name in the peer's verified certificate, or "" if it has none."""
-    names = (stream.get_extra_info("peercert") or {}).get("subjectAltName", ())
-    return next((str(value) for kind, value in names if kind == "DNS"), "")
+def authenticate_certificate(config: NodeConfig, certificate: x509.Certificate) -> str:
+    """Return the node that a verified `certificate` names. Raises ConnectionError if revoked."""
+    subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    name = subject.get(NameOID.COMMON_NAME, "")
+    if int(subject.get(NameOID.GENERATION_QUALIFIER, 0)) < config.get_certificate_generation(name):
+        raise ConnectionError(f"the certificate of node {name!r} is revoked")
+    return name
+
+
+def authenticate_peer(config: NodeConfig, stream: asyncio.BaseTransport) -> str:
+    """Like `authenticate_certificate`, for the peer of `stream`."""
+    data = stream.get_extra_info("ssl_object").getpeercert(binary_form=True)
+    return authenticate_certificate(config, x509.load_der_x509_certificate(data))

@@ -9,10 +9,10 @@ import asyncio
 import socket
 from collections.abc import Collection, Sequence
 
-from cryptography import x509
 from OpenSSL import SSL
 
 from stickymoe.config.node_config import NodeConfig
+from stickymoe.transport.rpc.tls import authenticate_certificate
 
 
 async def _wait_for_socket(fd: int, is_write: bool) -> None:
@@ -29,6 +29,7 @@ class Handshaker:
     """Accepts the ALPN names that `protocols` then holds, and prefers the first."""
 
     def __init__(self, config: NodeConfig, protocols: Collection[bytes]) -> None:
+        self._config = config
         self._protocols = protocols
         context = self._context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
@@ -73,5 +74,4 @@ class Handshaker:
         if certificate is None or session.get_alpn_proto_negotiated() not in protocols:
             names = b", ".join(protocols).decode()
             raise ConnectionError(f"the peer has another wire version or model than {names}")
-        common_name = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0]
-        return session, str(common_name.value)
+        return session, authenticate_certificate(self._config, certificate)
