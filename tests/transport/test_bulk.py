@@ -46,7 +46,7 @@ async def test_concurrent_calls_get_their_own_responses_on_threads_of_low_priori
     async with start_pair(tmp_path) as (client, _):
         responses = await asyncio.gather(*(call_server(client, size) for size in sizes))
         assert responses == [b"edge-1-0 hello %d" % size for size in sizes]
-        niceness = min(os.getpriority(os.PRIO_PROCESS, 0) + BACKGROUND_NICENESS, 19)
+        niceness = min(max(os.getpriority(os.PRIO_PROCESS, 0), 0) + BACKGROUND_NICENESS, 19)
         thread_id = list_threads()[-1].native_id
         assert os.getpriority(os.PRIO_PROCESS, thread_id) == niceness
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import socket
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
@@ -29,6 +28,7 @@ from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.relay.channel import Channel, DirectChannel, HandlerTable, SocketChannel
 from stickymoe.errors import UnavailableError
 from stickymoe.model.registry import Model
+from stickymoe.native.scheduling import has_batch_policy
 from stickymoe.tasks import TaskSet
 from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.rpc.methods import Method, RequestT
@@ -86,7 +86,7 @@ class EntryGroup:
             channels.append(channel)
             self._exit_stack.callback(channel.close)
             self._tasks.spawn_essential_task(self._update_process(channel))
-        setup = EntrySetup(peer_fingerprint, list(self.admin_handlers), os.sched_getscheduler(0))
+        setup = EntrySetup(peer_fingerprint, list(self.admin_handlers), has_batch_policy())
         await asyncio.gather(*(channel.call(SET_UP_ENTRY, setup) for channel in channels))
         for channel in channels:
             self._add_channel(channel)

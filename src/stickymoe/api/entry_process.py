@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import multiprocessing
-import os
 import socket
 from dataclasses import dataclass, field
 
@@ -17,6 +16,7 @@ from stickymoe.dialogues.entry.shedding import NodeCondition, TurnShedder
 from stickymoe.dialogues.entry.tenant_usage import TenantUsageTable
 from stickymoe.dialogues.relay.channel import HandlerTable, SocketChannel
 from stickymoe.model.registry import load_pinned_model
+from stickymoe.native.scheduling import configure_event_loop_thread
 from stickymoe.tasks import stop_on_failure
 from stickymoe.ticks import get_aligned_delay_s
 from stickymoe.transport.emulation.site_link import SharedLinkStates
@@ -35,8 +35,8 @@ class EntrySetup(msgspec.Struct, frozen=True):
 
     peer_fingerprint: str
     admin_routes: list[Route]
-    scheduling_policy: int
-    """That of the node's event loop, which may leave the CPU to a worker until its task ends."""
+    has_batch_policy: bool
+    """Whether the node's event loop leaves the CPU to a worker until its task ends."""
 
 
 SET_UP_ENTRY: Method[EntrySetup, None] = Method("entry.set_up", EntrySetup, type(None))
@@ -85,8 +85,8 @@ class EntryProcess:
         Entry(dialogues, transport, setup.admin_routes, self._handlers)
         await transport.start(is_listening=False)
         dialogues.tasks.spawn_essential_task(_keep_peers_connected(transport))
-        if setup.scheduling_policy == os.SCHED_BATCH:
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        if setup.has_batch_policy:
+            configure_event_loop_thread()
         gc.freeze()
         gc.set_threshold(GC_ALLOCATION_THRESHOLD)
 

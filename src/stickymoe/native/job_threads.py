@@ -77,7 +77,8 @@ class JobThreads:
         request_fd, self._request_fd = os.pipe()
         self._result_fd, result_fd = os.pipe()
         asyncio.get_running_loop().add_reader(self._result_fd, self._finish_jobs)
-        niceness = min(os.getpriority(os.PRIO_PROCESS, 0) + self._niceness, _MAX_NICENESS)
+        base_niceness = max(os.getpriority(os.PRIO_PROCESS, 0), 0)  # Not the event loop's own.
+        niceness = min(base_niceness + self._niceness, _MAX_NICENESS)
         for _ in range(self.thread_count):
             descriptors = os.dup(request_fd), os.dup(result_fd)
             thread = threading.Thread(None, self._run_thread, self._name, descriptors, daemon=True)

@@ -28,7 +28,7 @@ print(*(os.sched_getscheduler(thread.native_id) for thread in threads[:2]))
 @pytest.mark.parametrize(
     ("worker_count", "expected"),
     [
-        (1, [True, os.SCHED_BATCH, os.SCHED_BATCH, os.SCHED_OTHER]),
+        (1, [True, os.SCHED_BATCH | os.SCHED_RESET_ON_FORK, os.SCHED_BATCH, os.SCHED_OTHER]),
         (2, [False, os.SCHED_OTHER, os.SCHED_OTHER, os.SCHED_OTHER]),
     ],
 )

@@ -5,6 +5,8 @@ import os
 import threading
 from collections.abc import Sequence
 
+from stickymoe.native.scheduling import configure_event_loop_thread, has_batch_policy
+
 WORKER_THREAD_NAME = "worker"
 
 
@@ -25,4 +27,5 @@ def configure_threads(workers: Sequence[threading.Thread]) -> bool:
             # The thread may have ended, and some sandboxes allow only the default policy.
             with contextlib.suppress(OSError):
                 os.sched_setscheduler(thread.native_id, os.SCHED_BATCH, os.sched_param(0))
-    return os.sched_getscheduler(0) == os.SCHED_BATCH
+    configure_event_loop_thread()
+    return has_batch_policy()
