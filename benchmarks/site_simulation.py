@@ -142,7 +142,9 @@ class Simulation:
         machines = self._machines
         for index, name in enumerate(self._names):
             gap_s = machines.token_gap_s[index] * self._rng.lognormvariate(0, REPORT_NOISE)
-            saturation = selection.compute_saturation(gap_s, machines.utilization[index])
+            saturation = selection.compute_saturation(
+                gap_s, machines.utilization[index], machines.get_load(index)
+            )
             deviation = saturation - self._mean_saturation[index]
             self._mean_saturation[index] += deviation / selection.SATURATION_TIME_CONSTANT_S
             if machines.is_lost[index]:
@@ -251,7 +253,9 @@ class Simulation:
         if mirror and mirrors.prefers_mirror(
             turn_key, reports[home], reports[mirror], rtts_ms[mirror] - rtts_ms[home]
         ):
-            may_fetch = reports[home].saturation > 1 and reports[mirror].has_room
+            may_fetch = (
+                reports[home].saturation > moves.MIN_FETCH_SATURATION and reports[mirror].has_room
+            )
             may_fetch &= "fallback" in self._features
             if (dialogue.has_mirror or may_fetch) and self._is_admitted(dialogue, mirror):
                 return self._switch_home(dialogue, mirror, dialogue.has_mirror)

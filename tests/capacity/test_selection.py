@@ -132,7 +132,7 @@ def test_only_lasting_saturation_above_the_typical_moves_dialogues_to_a_clearly_
     assert count_due_moves(replace(AVERAGE, mean_saturation=2.0), 0.7, 1000) == 0
     assert count_due_moves(replace(AVERAGE, **saturated), 0.9, 1000) == 0
     assert 0 < count_due_moves(replace(AVERAGE, **saturated), 0.7, 1000) < 10
-    reports = create_reports(3, n0=saturated, n1={"mean_saturation": 0.85})
+    reports = create_reports(3, n0=saturated, n1={"mean_saturation": 0.86})
     get_rtt_ms = {"n0": 0, "n1": 2, "n2": 30}.get
     assert {select_move_target(key, "n0", reports, get_rtt_ms) for key in KEYS} == {"n2"}
     reports["n2"] = reports["n1"]
@@ -145,6 +145,8 @@ def test_a_refused_turn_tries_its_mirror_else_a_node_with_room_and_none_in_a_gen
     reports["n2"] = replace(AVERAGE, is_overloaded=True)
     assert select_fallback("key", "n0", "n2", reports, get_rtt_ms) == "n1"
     reports["n1"] = replace(AVERAGE, saturation=0.95)
+    assert select_fallback("key", "n0", "n2", reports, get_rtt_ms) is None
+    reports = create_reports(3, n0={"saturation": 1.0}, n1={"saturation": 1.0})
     assert select_fallback("key", "n0", "n2", reports, get_rtt_ms) is None
 
 

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickymoe.api.entry_group import EntryGroup
+from stickymoe.capacity.selection import MIN_SATURATION
 from stickymoe.client import NodeClient, create_session
 from stickymoe.config.api_keys import ApiKeys, Tenant, hash_key
 from stickymoe.config.cluster_file import CLUSTER_FILE_NAME, load_cluster_file
@@ -293,7 +294,7 @@ async def cluster(tmp_path, caplog):
 
 async def set_token_gap(cluster, node, token_gap_s):
     node.engine.token_gap_s = token_gap_s
-    expected = pytest.approx(max(token_gap_s / 0.11, 0.55), rel=0.04)
+    expected = pytest.approx(max(token_gap_s / 0.11, MIN_SATURATION), rel=0.04)
     for observer in cluster.nodes:
         get_report = observer.dialogues.balancer._get_report
         await wait_until(lambda get=get_report: get(node.config.name).saturation == expected)

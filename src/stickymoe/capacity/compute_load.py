@@ -1,14 +1,13 @@
 """Forecasts how near its admitted turns bring a node to saturation (journal/admission.md)."""
 
-from stickymoe.capacity.interface import SMOOTHING, Sample
+from stickymoe.capacity.interface import SATURATED_UTILIZATION, SMOOTHING, Sample
 
 _MAX_TOKEN_GAP_S = 0.095
 """A busy node gains no throughput from slower tokens, and its streams get slow gaps."""
 _EXTRA_GAP_WHEN_IDLE_S = 0.05
 """Raises that limit per unit of spare utilization, because such a node gains less by refusing."""
-_SATURATED_UTILIZATION = 0.8
 _SATURATED_QUEUE_FRACTION = 0.1
-"""Below both, the network causes the slow passes, and fewer turns would not shorten them."""
+"""Below it and `SATURATED_UTILIZATION`, fewer turns would not shorten the slow passes."""
 _MAX_EVENT_LOOP_DELAY_S = 0.1
 """A first token waits for several iterations, so with this mean delay no turn meets the SLO."""
 _LONG_SMOOTHING = 1 / 16
@@ -50,9 +49,9 @@ class ComputeLoad:
         # Far more queueing than the node's own turns cost is caused by stalls, or by other nodes.
         queue_s = min(self._queue_s + extra_queue_s, 2 * cost_s)
         busy_ratio = max(
-            utilization / _SATURATED_UTILIZATION, queue_s / pass_s / _SATURATED_QUEUE_FRACTION
+            utilization / SATURATED_UTILIZATION, queue_s / pass_s / _SATURATED_QUEUE_FRACTION
         )
-        spare_utilization = max(_SATURATED_UTILIZATION - utilization, 0.0)
+        spare_utilization = max(SATURATED_UTILIZATION - utilization, 0.0)
         max_gap_s = _MAX_TOKEN_GAP_S + _EXTRA_GAP_WHEN_IDLE_S * spare_utilization
         return max(
             min(token_gap_s / max_gap_s, busy_ratio),

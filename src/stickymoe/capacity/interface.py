@@ -10,6 +10,8 @@ TARGET_TOKEN_GAP_S = 0.11
 """The longest mean time per token, before pacing, at which streams still meet the SLO."""
 BUSY_UTILIZATION = 0.7
 """Above this utilization, queueing lengthens a node's passes."""
+SATURATED_UTILIZATION = 0.8
+"""Above this utilization, more turns add no throughput."""
 MAX_SHORT_PREFILL_S = 2.0
 """Longer background prefills queue apart, because the longest costs 25 times the mean."""
 

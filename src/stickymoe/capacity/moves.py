@@ -17,13 +17,17 @@ from stickymoe.capacity.selection import (
 
 MOVE_INTERVAL_S = 1.0
 # A source must exceed the typical saturation by this much, so that no move is soon undone.
-MIN_MOVE_GAIN = 0.15
+MIN_MOVE_GAIN = 0.1
 # Per unit by which the source's saturation exceeds that threshold, and per `MOVE_INTERVAL_S`.
-MOVED_FRACTION = 0.02
+MOVED_FRACTION = 0.04
+OVERLOAD_SATURATION = 0.92
+"""At this typical saturation, the few nodes with room would get every other node's refusals."""
+MIN_FETCH_SATURATION = 1.25
+"""A turn that waits for its cache is late, which only on a slower home loses nothing."""
 
 
 def compute_typical_saturation(reports: Reports) -> float:
-    return median(report.mean_saturation for report in reports.values())
+    return median(report.peak_saturation for report in reports.values())
 
 
 def count_due_moves(report: LoadReport, typical_saturation: float, dialogue_count: int) -> float:
@@ -49,6 +53,8 @@ def select_fallback(
     get_entry_rtt_ms: Callable[[str], float],
 ) -> str | None:
     """Return the one other node that is tried after `home` has refused a turn."""
+    if not reports or compute_typical_saturation(reports) > OVERLOAD_SATURATION:
+        return None
     if mirror and mirror in reports and reports[mirror].has_room:
         return mirror
     return _select_below_limit(key, home, reports, get_entry_rtt_ms, math.inf)

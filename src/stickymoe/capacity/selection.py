@@ -12,7 +12,7 @@ from statistics import fmean
 import msgspec
 import xxhash
 
-from stickymoe.capacity.interface import BUSY_UTILIZATION, TARGET_TOKEN_GAP_S
+from stickymoe.capacity.interface import SATURATED_UTILIZATION, TARGET_TOKEN_GAP_S
 from stickymoe.config.topology import Site
 
 REPORT_TOLERANCE = 0.03
@@ -35,9 +35,9 @@ LIGHT_COMMITTED_TOKENS_PER_CORE = 250_000
 # No node's share of a lost site's dialogues exceeds 1.25 / 0.75 of its fair share.
 MIN_SCATTER_WEIGHT, MAX_SCATTER_WEIGHT = 0.75, 1.25
 # Differences in saturation below this level cost no good turns, and so move nothing.
-MIN_SATURATION = 0.55
-# Above it a node takes no other's dialogues. In a general overload, none does.
-MAX_HEALTHY_SATURATION = 0.9
+MIN_SATURATION = 0.7
+# Above it a node takes no other's dialogues, because it would soon refuse them.
+MAX_HEALTHY_SATURATION = 0.85
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -93,12 +93,13 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
 Reports = Mapping[str, LoadReport]
 
 
-def compute_saturation(token_gap_s: float, utilization: float) -> float:
-    """Return a figure that passes 1 on a node that is too slow or too busy.
+def compute_saturation(token_gap_s: float, utilization: float, pressure: float) -> float:
+    """Return a figure that passes 1 on a node that is too slow, too busy, or refuses turns.
 
     Utilization alone would not do: a starved machine is slow, but looks idle.
     """
-    return max(token_gap_s / TARGET_TOKEN_GAP_S, utilization / BUSY_UTILIZATION, MIN_SATURATION)
+    slowness, busyness = token_gap_s / TARGET_TOKEN_GAP_S, utilization / SATURATED_UTILIZATION
+    return max(slowness, busyness, pressure, MIN_SATURATION)
 
 
 def select_new_home(

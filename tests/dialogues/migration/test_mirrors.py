@@ -108,7 +108,7 @@ async def test_a_mirror_with_a_wrong_history_leaves_the_turn_to_the_home(cluster
     await verify_history(other, "a", 2)
 
 
-async def test_a_slow_copy_delays_the_next_to_that_node(cluster, monkeypatch):
+async def test_a_slow_copy_delays_the_next_to_a_node_that_was_unavailable(cluster, monkeypatch):
     home, mirror, _ = await start_mirrored_dialogue(cluster)
     send_cache, start_times_s = home.copier.send_cache, []
 
@@ -118,9 +118,15 @@ async def test_a_slow_copy_delays_the_next_to_that_node(cluster, monkeypatch):
         return await send_cache(*arguments)
 
     monkeypatch.setattr(home.copier, "send_cache", send_slowly)
-    for index in (1, 2):
-        await home.put_turn("a", index)
-        await wait_until(lambda count=index: len(start_times_s) == count)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            home.dialogues.balancer, "is_available", lambda node: node != mirror.config.name
+        )
+        await home.put_turn("a", 1)
+        await wait_until(lambda: home.dialogues.home._standby._refill_end_times_s)
+    await wait_until(lambda: start_times_s)
+    await home.put_turn("a", 2)
+    await wait_until(lambda: len(start_times_s) == 2)
     assert start_times_s[1] - start_times_s[0] > 0.45
     await wait_until(lambda: mirror.caches.count_tokens(KEY) == home.caches.count_tokens(KEY))
 
@@ -167,7 +173,7 @@ async def test_a_mirror_fetches_its_cache_from_a_home_that_cannot_serve_the_turn
     if cause == "refusal":
         home.engine.refusal = BusyError("full")
     else:
-        await set_token_gap(cluster, home, 0.12)
+        await set_token_gap(cluster, home, 0.15)
     assert (await other.put_turn("a", 1)).usage.cached_tokens > 1000
     assert count_requests(home, mirror) == [1, 1]
     counts = mirror.dialogues.get_turn_counts()

@@ -70,7 +70,9 @@ class HomeBalancer:
             # With large experts, even a single stream occupies every worker.
             worker_utilization = 0.0 if load.stream_model else load.decode_utilization
             utilization = max(worker_utilization, load.event_loop_utilization)
-            self._saturation = selection.compute_saturation(load.token_gap_s, utilization)
+            self._saturation = selection.compute_saturation(
+                load.token_gap_s, utilization, load.pressure
+            )
             # Starts as a running mean, or a restarted node would look idle at first.
             weight = max(1 / (poll_index + 1), POLL_INTERVAL_S / SATURATION_TIME_CONSTANT_S)
             self._mean_saturation += weight * (self._saturation - self._mean_saturation)
@@ -197,14 +199,17 @@ class HomeBalancer:
         """Return the node that is tried after `home` has refused a turn, if any has room."""
         if self._policy != "balanced":
             return None
-        mirror, reports = self.get_mirror(key, home), self._collect_reports({declined_node or home})
+        mirror, reports = (
+            self.get_mirror(key, home),
+            self._collect_reports({home, declined_node or home}),
+        )
         if not self._config.topology.policies.handover:
             reports = {node: report for node, report in reports.items() if node == mirror}
         return moves.select_fallback(key, home, mirror, reports, self._rtts_ms.__getitem__)
 
-    def is_saturated(self, node: str) -> bool:
+    def is_too_slow(self, node: str) -> bool:
         report = self._get_report(node)
-        return report is not None and (report.saturation > 1 or report.is_overloaded)
+        return report is not None and report.saturation > moves.MIN_FETCH_SATURATION
 
     def get_mirror(self, key: str, home: str) -> str | None:
         """Return the node that has a copy of the cache at `home`. Every node agrees on it."""

@@ -143,7 +143,7 @@ class HomeResolver:
             return None
         if is_excluded:
             return node, replace(call, history_hint=min(call.history_hint, HistoryHint.FETCHED))
-        may_fetch_cache = self._balancer.is_saturated(home)
+        may_fetch_cache = self._balancer.is_too_slow(home)
         return node, replace(call, replaced_home=home, may_fetch_cache=may_fetch_cache)
 
     async def _find_homes(

@@ -67,6 +67,7 @@ class StandbyCaches:
         self._costs = costs
         self._tasks = tasks
         self._pending_token_counts: dict[tuple[str, str], int] = {}
+        self._refill_end_times_s: dict[str, float] = {}
         self._restore_tasks: dict[str, asyncio.Task[None]] = {}
         self._copy_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
@@ -208,11 +209,14 @@ class StandbyCaches:
         sufficient_count = token_count if is_mirror else self._count_sufficient_tokens(token_count)
         async with self._copy_locks[node]:
             start_s = time.monotonic()
+            if not self._balancer.is_available(node):
+                self._refill_end_times_s[node] = start_s + ACTIVE_WINDOW_S
             is_copied = (
                 self._caches.has_primary_cache(key)
                 and self._balancer.accepts_copies(node)
                 and await self._names.send_name(node, key)
                 and await self._copier.send_cache(node, key, True, sufficient_count, is_mirror)
             )
-            await asyncio.sleep(compute_copy_pause_s(time.monotonic() - start_s))
+            if start_s < self._refill_end_times_s.get(node, 0.0):
+                await asyncio.sleep(compute_copy_pause_s(time.monotonic() - start_s))
         return is_copied

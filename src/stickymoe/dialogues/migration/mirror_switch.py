@@ -98,7 +98,7 @@ class MirrorSwitch:
         self.counters["missing_mirrors"] += is_mirror
         if call.may_fetch_cache:
             token_s = self._costs.estimate_copy_s(former_home, 1)
-            max_token_count = MAX_FETCH_S / 2 / token_s if token_s else math.inf
+            max_token_count = MAX_FETCH_S / 3 / token_s if token_s else math.inf
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(MAX_FETCH_S):
                     if await self._copier.fetch_cache(former_home, call.key, max_token_count):
