@@ -17,8 +17,8 @@ SAME_ZONE_COST_MS, SAME_SITE_COST_MS = 15.0, 50.0
 # The share of a home's turns that go to their mirrors rises from 0 to 1 between these differences
 # in saturation. Reports are seconds old, so a single threshold would overshoot.
 MIN_SWITCH_GAIN, MAX_SWITCH_GAIN = 0.03, 0.18
-SATURATION_PER_RTT_MS = 0.004
-"""A first token waits for the round trip from its entry node as it does for a longer pass."""
+SATURATION_PER_RTT_MS = 0.006
+"""A far home delays the first token as a longer pass does, and its tokens share fewer frames."""
 
 
 class MirrorMap:
