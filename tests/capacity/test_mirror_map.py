@@ -82,7 +82,7 @@ def test_a_single_node_or_one_without_a_disk_has_no_mirror(fields):
         ({"saturation": 1.1}, {"is_draining": True}, 0, 0),
         ({"saturation": 1.1}, {"has_expert_coverage": False}, 0, 0),
         ({"is_overloaded": True}, {}, 0, 1),
-        ({"is_overloaded": True}, {"saturation": 1.5}, 0, 0),
+        ({"is_overloaded": True, "saturation": 1.01}, {"saturation": 0.99}, 0, 0),
         ({"is_draining": True}, {}, 0, 1),
     ],
 )

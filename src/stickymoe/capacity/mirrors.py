@@ -69,8 +69,8 @@ def prefers_mirror(
     """Return whether a turn runs at its mirror, which is `extra_rtt_ms` farther from its entry."""
     if mirror.eligibility[:2] != home.eligibility[:2]:
         return mirror.eligibility > home.eligibility
-    if mirror.is_overloaded != home.is_overloaded and mirror.saturation < 1:
-        return home.is_overloaded
+    if home.is_overloaded and mirror.has_room:
+        return True
     gain = home.saturation - mirror.saturation - SATURATION_PER_RTT_MS * extra_rtt_ms
     share = (gain - MIN_SWITCH_GAIN) / (MAX_SWITCH_GAIN - MIN_SWITCH_GAIN)
     return not mirror.is_overloaded and draw_uniform(turn_key, "") < share
