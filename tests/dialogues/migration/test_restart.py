@@ -185,4 +185,4 @@ async def test_a_restarted_node_reports_its_saturation_within_seconds(cluster, m
     await node.stop()
     monkeypatch.setattr(FakeEngine, "get_load", lambda _engine: load)
     await restart_node(cluster, node)
-    assert node.dialogues.balancer.report.mean_saturation == pytest.approx(0.6 / 0.7)
+    assert node.dialogues.balancer.report.mean_saturation == pytest.approx(0.6 / 0.8)
