@@ -3,7 +3,7 @@
     python -m benchmarks.site_simulation scenarios/dunmere.toml --dialogues-per-core 145
 
 The policies in `stickymoe.capacity` are the real code, and see reports that are noisy and seconds
-old. The machines are a model that is fitted to the runs on 43 sites (journal/mirrors.md). It ranks
+old. The machines are a model that is fitted to the runs on 43 sites (journal/partners.md). It ranks
 policies, and predicts no capacity.
 """
 

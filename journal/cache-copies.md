@@ -121,3 +121,19 @@ to the copy, also for chat completions, whose replacement ignored that hash. `py
 
 The control already left the home open to others, so this entry changed nothing there. The faster load did not shorten the turn after a restart. That was not traced;
 the pool's pages are new then, and the history is tokenized again.
+
+## Mirrors take the space of resident caches
+
+With [mirrors at other sites](partners.md) there are no standby copies, but ended dialogues took their space, and 15% of the mirrors were still missing. A third of the disk
+duplicated the memory. A node's own writes already took such files' space, and copies now do too. `python -m benchmarks.kv_cache_occupancy`, with 12 GiB:
+
+| Dialogues | A copy's idle time counts | Copies displace resident caches' files | Turns that rebuild | Mirrors missing | Blocks written per turn |
+| --- | --- | --- | --- | --- | --- |
+| 1,160 | 4 times | No | 0.04% | 14.7% | 3.1 |
+| 1,160 | Twice | No | 0.25% | 9.1% | 3.1 |
+| **1,160** | **4 times** | **Yes** | **0** | **3.3%** | **5.6** |
+| 1,160 | 3 times | Yes | 0 | 1.9% | 6.2 |
+| 1,400 | 4 times | No | 0.20% | 27.7% | 3.0 |
+| 1,400 | 4 times | Yes | 0 | 9.5% | 11.7 |
+
+A cache without a file is written whole when it must leave memory, and a crash loses it. Its mirror remains.

@@ -1,5 +1,7 @@
 # Mirrors, moves and selection on machines that are slow at random
 
+Mirrors have since moved to other sites, and the simulation has gained admission: see [partners.md](partners.md).
+
 ## Problem
 
 In [full-size.md](full-size.md), one machine in ten was starved for minutes and kept its dialogues, because it

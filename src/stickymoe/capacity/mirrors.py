@@ -1,4 +1,4 @@
-"""Assigns each dialogue a second node, and chooses between the two (journal/mirrors.md)."""
+"""Assigns each dialogue a second node, and chooses between the two (journal/partners.md)."""
 
 import math
 from collections.abc import Callable, Mapping, Sequence

@@ -1,6 +1,6 @@
 """Selects a node for a dialogue that neither its home nor its mirror serves well.
 
-Unlike a switch to the mirror, this copies the cache (journal/mirrors.md).
+Unlike a switch to the mirror, this copies the cache (journal/partners.md).
 """
 
 import math
