@@ -68,7 +68,9 @@ the site's delay was 11-21 ms against about 1 for the others. It left the plan a
 lived there were 93% and 95% good, of under 100 each. Its own dialogues were 0% good, which placement cannot change.
 In a third run the slow site was the coordinator. It excluded itself as soon, its experts had moved 15 s later, and those turns were 91% good.
 
-## Four candidates, each for its own layers
+## Four candidates, each for its own layers: withdrawn
+
+`patches/four-candidates.patch` has this design. It gained 2 ms on one machine, and showed no gain on separate ones.
 
 With four nodes per site, a caller replaced one candidate every 3 s, so it could take 12 s to leave the starved nodes of four sites. A simulation had one caller,
 600 requests per second, and four nodes with log-normal steal (median 8%). Stalls either stop a whole machine, or half of them hit single wakeups.
@@ -85,7 +87,7 @@ Mean lateness per request in ms, over 120 seeds:
 | 0.5 ms, and hedges after three deviations | 0.52 | 1.31 | 46% | 5-6; 3-5 |
 
 **The choice was near its limit.** What remains is the caller's own stalls, and single wakeups that nothing predicts. Earlier hedges buy 0.02 ms for 2-4% more frames, so they were not built.
-Four candidates were kept because they react within 32 requests and need no rotation. The preference is 0.75 ms.
+Four candidates were built because they react within 32 requests and need no rotation. The preference is 0.75 ms.
 
 The preference is for the processor's caches: a request reads up to 32 experts of 103 KB, and a node then cycles through 10 MB instead of 38, four times as often.
 **That gain is not shown.** The one-core nodes below share their caches, and their peer compute stayed at 2.1-2.3 ms per pass. The preference also makes a node's share of a link uneven:
@@ -109,12 +111,25 @@ A lost packet at 0.01% costs a pass 0.5 ms.
 
 ### On 64 machines
 
-Three metros with four nodes per site, at 145 per core with almost no steal, in one window of 75 s. There is no control for this change alone.
+Three metros with four nodes per site, at 145 per core with almost no steal. Each build had one window of 75 s on the same machines, the control second.
+The new build also had other changes, among them a backlog of mirror copies that added 34 Mbit/s per node.
 
-- A token sent 11.5 KB, against 13.6 on 43 sites before. A cohort's pass had 36 requests, 80 ms of configured round trips and 10 ms of link queue, serialization, jitter and loss.
-- **The preference did not make peers fast:** their compute was 7 ms per pass, and 1.8 µs per call.
+| | Four candidates, and layouts | Control |
+| --- | --- | --- |
+| A cohort's pass, ms | 173 | 158 |
+| - configured round trips; link; peer's compute | 80; 10; 7 | 83; 10; 7 |
+| - real path | **25** | 16 |
+| Expert traffic per node, Mbit/s | 294 | 302 |
+| Expert frames per node, thousands | 444 | 475 |
+| Packets per machine and second; bare round trip, median ms | 13,600; 3.1 | 12,300; 2.6 |
+| Expert time per call; prefill attention per position, median ns | 2,490; 1.86 | 2,230; 1.73 |
+
+**The preference did not make peers faster.** Unchanged kernels were 8-14% slower in that window, and responses were as much later as requests, so the real path's 9 ms are probably
+the machines' or the copies'. But each node also used about twice as many paths, and on these machines an idle path is slower than a busy one. One pair of windows cannot
+exclude that, and nothing showed a gain, so the two candidates stay. In the new build's window:
+
 - The choice is far from even: of 30 edge nodes, one served 16,000 requests and another 531,000. The least used had late frames themselves, and the most used had short passes.
-- The real path added 25 ms per pass even so. It was 15 ms at a site whose links all have 3-5 ms, and 19-42 at one whose links all have 2 ms, which the bare round trip of 3.1 ms exceeds.
+- The real path was 15 ms at a site whose links all have 3-5 ms, and 19-42 at one whose links all have 2 ms, which the bare round trip of 3.1 ms exceeds.
 - Workers waited for the exchange's lock for 0.3-0.7 of a core. Packing and combining still run under it.
 - Two metros moved over 1,000 experts each while some forecasts were below what the configured round trips allow. The probable cause is a clock offset that is biased by a late event loop, which delivers
   frames early. Samples below an emulated link's round trip are now ignored.

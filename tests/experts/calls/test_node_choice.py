@@ -68,26 +68,10 @@ async def test_the_node_with_the_least_expected_wait_is_chosen(tmp_path, field):
         indices = [dispatcher.get_peer_index(node.name) for node in holders]
         for index in indices:
             dispatcher.exchange.peers[index].next_hop_index = index
-        for slow_index, expected_index, value in ((*indices, 2**21), (*indices[::-1], 10**7)):
+        for slow_index, expected_index, value in ((*indices, 10**6), (*indices[::-1], 10**7)):
             dispatcher.exchange.peers[slow_index].set_fields(**{field: value})
             reachable_peers = sum(1 << index for index in indices)
-            for layer in range(2):
-                chosen_peers = choose_nodes(dispatcher.exchange, reachable_peers, layer)
-                assert chosen_peers == 1 << expected_index
-
-
-async def test_equally_fast_nodes_divide_their_sites_layers(tmp_path):
-    async with start_home_and_holders(tmp_path) as (home, holders):
-        dispatcher, layers = home.engine.dispatcher, [1, 3, 5, 6]
-        mask = ALL_EXPERTS & np.isin(np.arange(len(ALL_EXPERTS)), layers)[:, None]
-        indices = [dispatcher.get_peer_index(node.name) for node in holders]
-        for node, index in zip(holders[::-1], indices[::-1], strict=True):
-            dispatcher.set_peer_experts(node.name, mask)
-            dispatcher.exchange.peers[index].next_hop_index = index
-        dispatcher.exchange.peers[indices[0]].latency_ns += 300_000
-        peer_bits = [1 << index for index in indices]
-        choices = [choose_nodes(dispatcher.exchange, sum(peer_bits), layer) for layer in layers]
-        assert choices == 2 * peer_bits
+            assert choose_nodes(dispatcher.exchange, reachable_peers) == 1 << expected_index
 
 
 async def test_a_node_that_lacks_an_expert_is_bypassed_for_it(tmp_path):

@@ -66,6 +66,7 @@ def test_only_a_lasting_delay_overrides_the_round_trip(telemetry, dispatcher):
 def test_only_a_lasting_latency_is_a_site_delay(telemetry, dispatcher):
     dispatcher.peer_min_latencies_s = dict.fromkeys(NODES, 0.003)
     record_latencies(telemetry, dispatcher, [1.0, 0.003, 0.003], sample_count=2)
+    assert telemetry.node_delays_s["edge-2-0"] == pytest.approx(0.997)
     assert telemetry.site_delays_s["edge-2"] == 0
     record_latencies(telemetry, dispatcher, [0.013, 0.003, 0.003])
     assert telemetry.site_delays_s["edge-2"] == pytest.approx(0.01)

@@ -10,9 +10,7 @@ from stickymoe.transport.emulation.link_emulator import LinkState
 
 FRAME_COST_NS = 100_000
 """The CPU time that a frame costs its sender and its receiver."""
-_SMOOTHING = 32
-_LAYER_PREFERENCE_NS = 750_000
-"""How much longer the wait may be at the node whose processor caches hold the layer's weights."""
+_SMOOTHING = 16
 _MIN_OUTLIER_NS = 1_000_000
 _TYPICAL_SUM_BYTES = 2
 
@@ -71,27 +69,26 @@ def _estimate_wait_ns(exchange: Exchange, peer: Peer) -> int:
 
 
 @kernel
-def _find_best_node(exchange: Exchange, nodes: int, layer: int) -> int:
+def _find_best_node(exchange: Exchange, nodes: int) -> int:
     best_index, best_wait_ns = NO_PEER, NEVER_NS
     for index in range(1, exchange.peer_count):
         if nodes >> index & 1:
             next_hop = exchange.peers[exchange.peers[index].next_hop_index]
             wait_ns = _estimate_wait_ns(exchange, next_hop)
-            wait_ns -= (exchange.preferred_peers[layer] >> index & 1) * _LAYER_PREFERENCE_NS
             if wait_ns < best_wait_ns:
                 best_index, best_wait_ns = index, wait_ns
     return best_index
 
 
 @kernel
-def choose_nodes(exchange: Exchange, reachable_peers: int, layer: int) -> int:
+def choose_nodes(exchange: Exchange, reachable_peers: int) -> int:
     """Return `reachable_peers`, whose `next_hop_index` is set, with one node of each site."""
     chosen_peers = reachable_peers
     for index in range(1, exchange.peer_count):
         others = exchange.peers[index].site_peers & chosen_peers
         if chosen_peers >> index & 1 and others:
             nodes = others | 1 << index
-            chosen_peers = chosen_peers & ~nodes | 1 << _find_best_node(exchange, nodes, layer)
+            chosen_peers = chosen_peers & ~nodes | 1 << _find_best_node(exchange, nodes)
     return chosen_peers
 
 
@@ -103,7 +100,7 @@ def choose_copy_node(exchange: Exchange, request: Request) -> int:
     node is. It must save more than the time for which it occupies the link.
     """
     peer = exchange.peers[request.peer_index]
-    index = _find_best_node(exchange, peer.site_peers, request.batch.layer)
+    index = _find_best_node(exchange, peer.site_peers)
     if request.is_relayed or not (peer.has_spare_bandwidth and exchange.channels[index].is_open):
         return NO_PEER
     other, link = exchange.peers[index], exchange.channels[index].link

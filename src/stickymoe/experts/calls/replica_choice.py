@@ -65,7 +65,7 @@ def choose_replicas(
     choices = exchange.expert_choices
     holders = exchange.holders + batch.layer * exchange.num_experts
     reachable = _price_peers(exchange, batch.allowed_peers & ~excluded_peers, not batch.is_served)
-    candidates = choose_nodes(exchange, reachable, batch.layer)
+    candidates = choose_nodes(exchange, reachable)
     for expert in range(exchange.num_experts):
         choices[expert] = _NOT_CALLED
 

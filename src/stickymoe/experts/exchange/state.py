@@ -213,8 +213,6 @@ class Exchange(Struct):
 
     holders: Pointer[np.int64]
     """The mask of peers that hold each expert, by [layer, expert]."""
-    preferred_peers: Pointer[np.int64]
-    """By layer, the mask of each site's node that serves it unless another is clearly faster."""
     routing_counts: Pointer[np.int64]
     peers: Pointer[Peer]
     peer_count: int

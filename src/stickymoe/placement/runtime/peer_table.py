@@ -2,11 +2,13 @@
 
 import bisect
 import itertools
+import math
 import time
 from collections.abc import Mapping
 
 import numpy as np
 
+from stickymoe.config.topology import Site
 from stickymoe.placement.interface import MAX_PEER_COUNT, Dispatcher, ExpertMask
 from stickymoe.placement.planning.forecast import Forecast, compute_forecast
 from stickymoe.placement.planning.network import Network
@@ -17,15 +19,18 @@ from stickymoe.placement.runtime.neighborhood import Neighborhood
 
 # A live node counts as lost after this time without an expert connection.
 _CONNECTION_TIMEOUT_S = 5.0
-_MAX_CANDIDATE_COUNT = 4
+_CANDIDATE_COUNT = 2
+_MAX_CANDIDATE_DELAY_S = 0.0015
 _MAX_SIBLING_COUNT = 5
+# Leaves a slot for a replaced candidate, until its requests have been answered.
+_MAX_CANDIDATE_TOTAL = MAX_PEER_COUNT - 1
 
 
 class PeerTable:
     """`peers` maps each nearby site's name to the nodes that this node calls there.
 
-    A site of this node's group has up to four such *candidates*, and the dispatcher chooses one for
-    each request. A site of the backup group has one.
+    A site of this node's group has two such *candidates*, and the dispatcher chooses one for each
+    request. A site of the backup group has one.
     """
 
     def __init__(
@@ -38,6 +43,8 @@ class PeerTable:
         self._encoded_masks: dict[str, bytes] = {}
         self._relays: dict[str, str] = {}
         self._disconnection_times: dict[str, float] = {}
+        self._replacement_times: dict[str, float] = {}
+        self._replaced_node: str | None = None
         shape = neighborhood.model_config.num_layers, neighborhood.model_config.num_experts
         self._empty_mask = encode_mask(np.zeros(shape, bool))
         self._network = self._create_network()
@@ -45,6 +52,23 @@ class PeerTable:
     def list_subscribed_nodes(self) -> list[str]:
         """Return the nodes whose inventories `update_dispatcher` needs."""
         return [node for nodes in self._list_site_nodes().values() for node in nodes]
+
+    def rotate_candidate(self, delays_s: Mapping[str, float]) -> None:
+        """Replace the most delayed candidate that is the worse one of a site with a third node.
+
+        One replacement per call bounds the handshakes when every node is delayed.
+        """
+        get_site = self._neighborhood.topology.get_site
+        worse_nodes = [
+            max(nodes, key=delays_s.__getitem__)
+            for site, nodes in self.peers.items()
+            if delays_s.keys() >= set(nodes)
+            and 1 < len(nodes) < len(self._get_connected_nodes(get_site(site)))
+        ]
+        node = max(worse_nodes, key=delays_s.__getitem__, default=None)
+        self._replaced_node = node if node and delays_s[node] > _MAX_CANDIDATE_DELAY_S else None
+        if self._replaced_node:
+            self._replacement_times[self._replaced_node] = time.monotonic()
 
     def update_unconnected_nodes(self) -> bool:
         """Return whether `unconnected_nodes` changed, which requires `update_dispatcher`."""
@@ -105,12 +129,13 @@ class PeerTable:
     def _list_site_nodes(self) -> dict[str, list[str]]:
         """Return the live nodes of each peer site, up to its last candidate."""
         sites = self._neighborhood.get_peer_sites()
-        own_count = sum(site in self._neighborhood.group for site in sites)
-        spare_count = (MAX_PEER_COUNT - _MAX_SIBLING_COUNT - len(sites)) // max(own_count, 1)
-        candidate_count, site_nodes = min(1 + max(spare_count, 0), _MAX_CANDIDATE_COUNT), {}
+        spare_count, site_nodes = _MAX_CANDIDATE_TOTAL - len(sites), {}
         for site in sites:
-            missing_count = candidate_count if site in self._neighborhood.group else 1
+            has_choice = site in self._neighborhood.group and spare_count >= _CANDIDATE_COUNT - 1
+            missing_count = _CANDIDATE_COUNT if has_choice else 1
+            spare_count -= missing_count - 1
             nodes = self._neighborhood.get_live_nodes(site)
+            nodes.sort(key=self._get_replacement_time)
             counts = itertools.accumulate(map(self._is_serving, nodes))
             site_nodes[site.name] = nodes[: bisect.bisect_left(list(counts), missing_count) + 1]
         return site_nodes
@@ -118,13 +143,21 @@ class PeerTable:
     def _list_dialed_nodes(self) -> list[str]:
         """Return the nodes that get a connection but no expert calls, most important first.
 
-        An unconnected node's recovery must be noticed, and the nodes of this site compute segments
-        of long prompts.
+        A replaced candidate may still answer, an unconnected node's recovery must be noticed, and
+        the nodes of this site compute segments of long prompts.
         """
-        neighborhood, nodes = self._neighborhood, sorted(self.unconnected_nodes)
+        neighborhood = self._neighborhood
+        nodes = [node for node in self._encoded_masks if node == self._replaced_node]
+        nodes += sorted(self.unconnected_nodes)
         if neighborhood.topology.policies.parallel_prefill:
             nodes += neighborhood.get_live_nodes(neighborhood.site)[1 : _MAX_SIBLING_COUNT + 1]
         return [node for node in nodes if node != neighborhood.node_name]
+
+    def _get_replacement_time(self, node: str) -> float:
+        return self._replacement_times.get(node, -math.inf)
+
+    def _get_connected_nodes(self, site: Site) -> set[str]:
+        return set(self._neighborhood.get_live_nodes(site)) - self.unconnected_nodes
 
     def _is_serving(self, node: str) -> bool:
         return any(self._get_served(node)) and node not in self.unconnected_nodes

@@ -153,6 +153,7 @@ class PlacementService:
         """Take measurements and renew the subscriptions. Return whether every peer answered."""
         previous_time, self._sample_time = self._sample_time, time.monotonic()
         self._telemetry.record_sample(self._peer_table.peers, self._sample_time - previous_time)
+        self._peer_table.rotate_candidate(self._telemetry.node_delays_s)
         nodes = self._peer_table.list_subscribed_nodes()
         inventories = await self._exchange.exchange_inventories(nodes)
         self._update_peers()

@@ -20,8 +20,8 @@ _MIN_RTT_DEVIATION_S = 0.002
 class Telemetry:
     """`rtts_s` lists only the sites that deviate from the topology.
 
-    A *delay* is a peer's mean latency above its link's round trip. `site_delays_s` has the lasting
-    delay of each site's best candidate.
+    A *delay* is a peer's mean latency above its link's round trip. `node_delays_s` has those of the
+    last sample, and `site_delays_s` the lasting delay of each site's best candidate.
     """
 
     def __init__(
@@ -30,6 +30,7 @@ class Telemetry:
         model_config = neighborhood.model_config
         self.routing_counts = np.zeros((model_config.num_layers, model_config.num_experts))
         self.rtts_s: dict[str, float] = {}
+        self.node_delays_s: dict[str, float] = {}
         self.site_delays_s: dict[str, float] = {}
         self._neighborhood, self._dispatcher, self._get_rtt_s = neighborhood, dispatcher, get_rtt_s
         self._cumulative_counts = self.routing_counts.copy()
@@ -42,7 +43,7 @@ class Telemetry:
         self.routing_counts *= 0.5 ** (elapsed_s / _COUNT_HALF_LIFE_S)
         self.routing_counts += cumulative_counts - self._cumulative_counts
         self._cumulative_counts[:] = cumulative_counts
-        self.rtts_s, self.site_delays_s = {}, {}
+        self.rtts_s, self.node_delays_s, self.site_delays_s = {}, {}, {}
         for site, nodes in peers.items():
             min_latencies_s = {
                 node: latency_s
@@ -52,12 +53,13 @@ class Telemetry:
             # Both are upper bounds. A slow node delays every ping, but answers some calls at once.
             bounds_s = [*map(self._get_rtt_s, nodes), *min_latencies_s.values()]
             rtt_s = self._record_rtt(site, min(bounds_s))
-            delays_s = [
-                max(0.0, (self._dispatcher.get_peer_latency_s(node) or 0.0) - rtt_s)
+            delays_s = {
+                node: max(0.0, (self._dispatcher.get_peer_latency_s(node) or 0.0) - rtt_s)
                 for node in min_latencies_s
-            ]
+            }
+            self.node_delays_s |= delays_s
             samples_s = self._delay_samples_s.setdefault(site, deque([0.0], _DELAY_SAMPLE_COUNT))
-            samples_s.append(min(delays_s, default=0.0))
+            samples_s.append(min(delays_s.values(), default=0.0))
             self.site_delays_s[site] = min(samples_s)
 
     def _record_rtt(self, site: str, sample_s: float) -> float:
