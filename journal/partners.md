@@ -62,9 +62,14 @@ The trial showed five faults that the simulation could not. Their fixes together
 | A fetched cache makes its turn late | Late short turns spent 303 ms outside the home | It is fetched only after a refusal, or from a home above 1.25 |
 | Paced copies left a backlog | 13% of the offered turns found no mirror, two minutes after the history load | Only copies to a node that has returned are paced |
 
+On 43 sites of four nodes, the simulation with these fixes gives 91.7% and 94.3% at 145 with the burst. Through the loss of the busiest entry site, the other dialogues are 91.8% and 94.9% good, those
+in its zone 90.2% and 92.3%, and all after its return 91.0% and 94.0%. At 217 per core, 65% and 70% are good.
+
+An audit on `benchmarks/audit/partners.toml` had 8,289 turns, eight faults, 980 switches, 131 moves and five fetched caches, without a violation. No refused turn ran at a second node in it.
+
 ## What routing cannot do
 
-In the local reproduction partners raised good turns from 78.9% to 84.0%, in one run each. Turns that entered at the three other sites were 98% good. Those that entered at the stalled site were
+In the local reproduction partners raised good turns from 78.9% to 84.0%, in one run each. A later run with the fixes gave 79.0%, while a token cost 17% more CPU time on a busier machine. In the 84.0% run, turns that entered at the three other sites were 98% good. Those that entered at the stalled site were
 61% good, wherever they ran: **a stalled entry node releases its paced tokens late.** Such a node fails `/health`, which the generator ignores. That is probably also why stragglers cost so much in
 `benchmarks.stragglers`, whose severe stalls are 65%. On virtual machines, entry nodes that lost over 25% were 82-97% good.
 

@@ -36,7 +36,13 @@ STATUS_COUNTERS = {
         "refused_requests",
         "timed_out_requests",
     ),
-    "turn_counts": ("home_failures",),
+    "turn_counts": (
+        "home_failures",
+        "mirror_turns",
+        "fallback_turns",
+        "fetched_caches",
+        "moved_dialogues",
+    ),
     "kv_cache": ("loaded_bytes", "failed_loads", "failed_writes"),
 }
 SLOW_MESSAGE = "node is slow"
