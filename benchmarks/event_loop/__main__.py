@@ -1,6 +1,6 @@
-"""Measures one real node's event loop among the sites of dunmere.toml. The defaults need 8 CPUs.
+"""Measures one real node's event loop among the sites of dunmere.toml. It needs 16 or more CPUs.
 
-    python -m benchmarks.event_loop [--entry-turns N] [--sites N] [--profile] [--https]
+    python -m benchmarks.event_loop [--entry-turns N] [--sites N] [--profile FILE] [--https]
 
 The load is what touches that node at 145 dialogues per core: the turns that it is the home of, its
 sibling's mirror copies, the turns whose log replica it holds, and those that enter there. The
@@ -42,7 +42,7 @@ from stickymoe.config.topology import LinkRule, load_topology
 
 TOPOLOGY_FILE = Path(__file__).parents[2] / "scenarios" / "dunmere.toml"
 RAMP_S, LEAD_IN_S = 10, 10
-CREATION_CONCURRENCY = 32
+CREATION_CONCURRENCY = 64
 LOG_SHARD_COUNT = 256
 """A quarter of the default, so that the nodes that share a process catch up quickly."""
 EXPERT_RTT_MS = 25
@@ -135,7 +135,7 @@ async def add_dialogues(populations, options):
         while names:
             await populations[names.pop()].add_dialogue()
 
-    await asyncio.gather(*(add_remaining() for _ in range(4 * CREATION_CONCURRENCY)))
+    await asyncio.gather(*(add_remaining() for _ in range(CREATION_CONCURRENCY)))
 
 
 async def measure_node(configs, shard_map, pid, options):

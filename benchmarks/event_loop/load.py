@@ -21,17 +21,21 @@ _TOKEN_COUNT_PATTERN = re.compile(rb'"token_count":(\d+)')
 
 class TurnConnection(asyncio.Protocol):
     def __init__(self, results):
-        self._results = results
+        self._results, self._ended = results, asyncio.Event()
 
     def connection_made(self, transport):
         self.transport = transport
 
+    def connection_lost(self, _error):
+        self._ended.set()
+
     async def put_turn(self, dialogue_id, index, message_tokens, reply_tokens):
-        """Return whether the turn was saved."""
-        message = "".join(random.choices("abcdefgh ", k=message_tokens))
+        """Return whether the turn was saved. A retry has the same message."""
+        rng = random.Random(f"{dialogue_id}/{index}")
+        message = "".join(rng.choices("abcdefgh ", k=message_tokens))
         body = json.dumps({"message": message, "max_tokens": reply_tokens, "ignore_eos": True})
         self._times_s, self._is_saved, start_s = [], False, time.monotonic()
-        self._ended = asyncio.Event()
+        self._ended.clear()
         self.transport.write(
             f"PUT /v1/dialogues/{dialogue_id}/turns/{index} HTTP/1.1\r\nHost: node\r\n"
             f"Authorization: Bearer alice\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
