@@ -200,3 +200,49 @@ Event loop ms per MB, for calls of 2 MiB on loopback, two to four runs each:
 I expected whole payloads to be cheapest, and they are the worst. The receiver's low values had glibc's mmap and trim thresholds raised, so its
 cost is largely page faults. The larger fragments also ran with a larger `TCP_NOTSENT_LOWAT`, which alone changed nothing. Virtual machines showed about
 10 ms per MB, which this does not explain. Taking copies off the loop would.
+
+## What the timed engines left out
+
+Virtual machines showed 0.34-0.37 of a core at 145 dialogues per core, and the benchmark 0.15-0.17. `python -m benchmarks.event_loop` now runs the measured node and its
+sibling whole, with a model of three layers, among 168 timed nodes. It replaces `benchmarks.average_node`. **The difference was the home's work per turn,** about 12 ms
+with cold caches, and not the peer count: 17 nodes gave 0.28-0.38 on a busy machine. Standby copies and the `balanced` policy are still left out.
+
+The busiest entry node of 171, on a quiet machine, by `benchmarks/event_loop/profiler.py` at b66f05f:
+
+| Callbacks | ms per s |
+| --- | --- |
+| A turn at its home: admission, lease, sequence, quorum read, record and save | 60 |
+| Receiving frames, with the emulator's timer | 35 |
+| Sending frames | 35 |
+| uvloop, TLS and the kernel | 34 |
+| Calls of the entry processes: 45 routes a second, and local turns | 25 |
+| Mirror copies and spill files | 25 |
+| The engine's tokens | 18 |
+| Periodic: load samples, reports, the weights' scrub, timeouts of 700 connections | 20 |
+| The log's replica, and the rest | 23 |
+
+What grows with the peer count is small: the timeouts take 3-4 ms/s, and `select_new_home` and `select_standby_nodes` 0.5 ms per call. Gossip floods at a bounded rate.
+
+| Change | Effect by itself |
+| --- | --- |
+| **No reference cycles.** Two timers scheduled themselves, and a sequence kept its token callback | They left 2,300 objects a second, whose collection stopped the loop for 170-190 ms every 17 s. Now only aborted turns leave any, about 60 each |
+| **Tokens every 500 ms** while the buffer is full | [A quarter fewer items](token-pacing.md#when-the-home-sends), in a model |
+| **Niceness -15** for the event loops | On 64 virtual machines, runnable time fell from 0.15 to 0.08 of a core, the median save from 44 to 37 ms and the ballot's confirmation from 36 to 29. One short window, on the same population |
+
+RESULTS
+
+The profile in `full-size.md` called garbage collection negligible. It was 1% of the time, but all in pauses that a first token cannot absorb.
+`tests/test_reference_cycles.py` now looks for cycles, and the profiler reports each collection.
+
+| Not kept | Why |
+| --- | --- |
+| Debian's Python, built with profile-guided optimization | 0.29-0.34 of a core against 0.28-0.38, in one run side by side. I expected a quarter less; the loop waits for memory |
+| A CPU for the loop alone | 0.24-0.27 and saves of 30 ms, against 0.37-0.42 (partly under `perf`) and 49-54 ms, in one run each. It would take an eighth of the workers from long messages, and was not tried on a cluster |
+| Frequent small collections | They promote a running turn's objects, so an aborted turn's arrays would wait for a full collection |
+| [No home lookup for a first turn](patches/first-turn-without-lookup.patch) | It saves a twelfth of the turns one round trip to a replica, an estimated 0.1 points of good turns. But each repeated first turn then starts a prefill at a second node |
+
+### The first token outside its pass
+
+On 64 virtual machines at 145 per core, a turn that was in time took 169 ms: 140 in the engine, 1 for the lookup at its home, and 27 between the client and the home. That
+part has two real round trips of about 4 ms, the emulated link of a relayed turn, and five wakeups of two processes. The ballot's confirmation took 35 ms beside the prefill, and delayed no
+first token on average. At one and a half times the load it took 85 ms, and the slow turns waited 132 ms for it: the loop then ran for 0.46 and was runnable for 0.25.
