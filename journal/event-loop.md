@@ -229,8 +229,6 @@ What grows with the peer count is small: the timeouts take 3-4 ms/s, and `select
 | **Tokens every 500 ms** while the buffer is full | [A quarter fewer items](token-pacing.md#when-the-home-sends), in a model |
 | **Niceness -15** for the event loops | On 64 virtual machines, runnable time fell from 0.15 to 0.08 of a core, the median save from 44 to 37 ms and the ballot's confirmation from 36 to 29. One short window, on the same population |
 
-RESULTS
-
 The profile in `full-size.md` called garbage collection negligible. It was 1% of the time, but all in pauses that a first token cannot absorb.
 `tests/test_reference_cycles.py` now looks for cycles, and the profiler reports each collection.
 
