@@ -1,13 +1,14 @@
 """The work of a lookup, a listing and a copy, in decoded heads, when one bucket has many keys."""
 
+import shutil
 from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
 
-from stickymoe.turn_log import head_table, key_hashes, sqlite_store
+from stickymoe.turn_log import digest_tables, head_table, sqlite_store
 from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
-from stickymoe.turn_log.scrubber import copy_store
+from stickymoe.turn_log.scrubber import copy_store, verify_store
 from stickymoe.turn_log.sqlite_database import CorruptLogError
 from tests.support.log_stores import create_log_file, dump_logs, write_payload
 
@@ -77,13 +78,15 @@ def test_hidden_key_is_detected_after_a_rollback_and_a_copy(log_file, store):
 
 
 def test_keys_with_equal_hashes_are_distinct(tmp_path, monkeypatch):
-    monkeypatch.setattr(key_hashes.KeyHashes, "_hash_key", lambda _hashes, _key: 1)
+    for module in (digest_tables, head_table, sqlite_store):
+        monkeypatch.setattr(module, "compute_key_hash", lambda _key: 1)
     with closing(create_log_file(tmp_path).open_store()) as store:
         for module in (head_table, sqlite_store):
             monkeypatch.setattr(module, "get_bucket", lambda _key: BUCKET)
-        for key, head in [("hidden", PURGED_HEAD), ("erased", PURGED_HEAD), ("erased", EMPTY_HEAD)]:
-            store.put_head(key, head)
-        assert store.get_head("erased") == EMPTY_HEAD
+        store.put_head("hidden", PURGED_HEAD)
+        assert store.get_head("other") == EMPTY_HEAD
+        store.put_head("other", PURGED_HEAD)
+        assert store.get_head("other") == PURGED_HEAD
         store.connection.execute("DELETE FROM heads")
         with pytest.raises(CorruptLogError):
             store.get_head("hidden")
@@ -102,3 +105,47 @@ def test_copy_under_writes_has_short_steps_and_reads_a_bucket_once(log_file, sto
         assert len(keys) - copied_count < len(KEYS) / 4
         assert decode_head.call_count < 4 * len(KEYS)
         assert dump_logs(copy, keys) == dump_logs(store, keys)
+
+
+def test_start_after_a_crash_reads_no_head(log_file, store, decode_head, tmp_path, monkeypatch):
+    monkeypatch.setattr(head_table, "MAX_VERIFIED_KEY_COUNT", len(KEYS) - 1)
+    write_payload(store, "new", b"turn")
+    store.commit()
+    crash_path = shutil.copytree(log_file.path.parent, tmp_path / "crash")
+    decode_head.reset_mock()
+
+    with closing(create_log_file(crash_path).open_store()) as restarted:
+        assert not decode_head.call_count
+        assert restarted.digests.shards == store.digests.shards
+        assert restarted.list_ranges(BUCKET) == store.list_ranges(BUCKET)
+
+
+def test_scan_reads_one_key_range_per_step(store, decode_head):
+    for _ in store.verify_bucket(BUCKET):
+        assert decode_head.call_count < len(KEYS) / 4
+        decode_head.reset_mock()
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM range_digests WHERE start_key = (SELECT max(start_key) FROM range_digests)",
+        "UPDATE range_digests SET digest = digest - 1 WHERE start_key = ''",
+        "UPDATE range_digests SET start_key = start_key || '0' WHERE start_key > ''",
+    ],
+)
+def test_scan_finds_a_damaged_range(store, statement):
+    store.connection.execute(statement)
+
+    with pytest.raises(CorruptLogError):
+        list(verify_store(store))
+
+
+def test_scan_has_the_file_copied_if_a_key_hash_is_missing(store):
+    store.connection.execute(
+        "DELETE FROM key_hashes WHERE hash = (SELECT min(hash) FROM key_hashes)"
+    )
+
+    list(verify_store(store))
+
+    assert store.has_orphaned_entries

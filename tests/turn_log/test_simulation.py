@@ -3,6 +3,7 @@
 import pytest
 
 from tests.turn_log.simulation import (  # noqa: F401
+    expiry_races,
     failed_write_races,
     history_races,
     quorum_races,
@@ -53,6 +54,21 @@ def test_schedules_with_five_replicas_have_no_violation(first_seed):
         violation, counts = find_violation(seed, has_damage=seed % 5 == 0, replica_count=5)
         assert violation is None, f"seed={seed}"
         assert not counts["recoveries"], f"seed={seed}"
+
+
+@pytest.mark.parametrize(
+    ("first_seed", "replica_count"), [(600, 3), (630, 3), (660, 3), (700, 5), (730, 5)]
+)
+def test_schedules_with_expiring_tombstones_have_no_violation(first_seed, replica_count):
+    expiry_count = 0
+    for seed in range(first_seed, first_seed + 30):
+        violation, counts = find_violation(
+            seed, None, seed % 5 == 0, seed % 7 == 0, replica_count, has_expiry=True
+        )
+        assert violation is None, f"seed={seed}"
+        assert not counts["recoveries"], f"seed={seed}"
+        expiry_count += counts["expiries"]
+    assert expiry_count
 
 
 def test_schedule_is_deterministic():

@@ -89,6 +89,7 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # Deletes dialogues that are idle this long, which bounds the log's size. Off because deletion
     # is permanent; set it where a policy or the disk requires it: journal/retention.md.
     retention_days: Annotated[float, Meta(gt=0, le=36_500)] | None = None
+    tombstone_days: Annotated[float, Meta(gt=0, le=36_500)] = 30.0
     log_shards: Literal[16, 32, 64, 128, 256, 512, 1024] = 1024
     log_replicas: Literal[3, 5] | None = None
     replace_after_s: Annotated[float, Meta(ge=1)] = 600.0

@@ -141,6 +141,7 @@ class DialogueLayer:
             tasks.create_task(self._hints.share_periodically())
             tasks.create_task(self.clock.sample_periodically())
             tasks.create_task(self.retention.sweep_periodically())
+            tasks.create_task(self._turn_log.expire_tombstones(self.clock.fetch_confirmed_time))
             tasks.create_task(self._rebuilder.rebuild_after_recoveries())
             tasks.create_task(self.drainer.move_dialogues_while_draining())
             tasks.create_task(self.drainer.move_dialogues_while_saturated())

@@ -27,7 +27,7 @@ MAX_WAL_BYTES = 384 << 20
 _RESERVE_FRACTION_OF_LOG = 1 / 16
 _MAX_CHECKPOINT_BYTES = 4 << 20
 _ROW_BYTES = 32 << 10
-_PAGE_SPLIT_BYTES = 12 * PAGE_BYTES  # The most that b-tree splits add to one write.
+_PAGE_SPLIT_BYTES = 16 * PAGE_BYTES  # The most that b-tree splits add to one write.
 _GROWTH_STEP_BYTES = 64 << 10
 _NO_SPACE_CODES = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 

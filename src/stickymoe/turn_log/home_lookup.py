@@ -34,7 +34,10 @@ async def _request_first_vote(
         return next((vote for vote in votes if vote.generation is not None), None)
 
     requests = dict.fromkeys(
-        nodes, Read(key, start_index=None, timeline=environment.shard_map.timeline)
+        nodes,
+        Read(
+            key, None, timeline=environment.shard_map.timeline, period=environment.shard_map.period
+        ),
     )
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):

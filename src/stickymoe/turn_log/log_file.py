@@ -37,7 +37,6 @@ from stickymoe.turn_log.salvage import copy_intact_records, read_identity
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import PageReader, open_pages
 from stickymoe.turn_log.sqlite_store import SqliteStore
-from stickymoe.turn_log.start_cache import load_start_cache, save_start_cache, take_start_cache
 
 logger = logging.getLogger(__name__)
 
@@ -75,13 +74,6 @@ class LogFile:
                 self.report_damage(str(error))
             self.rename_corrupt_file()
             return self._open_verified_store()
-
-    def close_store(self, store: SqliteStore) -> None:
-        """Close `store`, which has no known damage, and prepare a fast start."""
-        store.roll_back()
-        store.close()
-        with suppress(OSError):
-            save_start_cache(self.path, store)
 
     def has_earlier_format(self) -> bool:
         with translate_errors():
@@ -160,7 +152,7 @@ class LogFile:
                 with translate_errors(), ExitStack() as cleanup:
                     store = cleanup.enter_context(closing(SqliteStore(self._directory / name)))
                     store.load_metadata(self._identity)
-                    store.load_digests()
+                    store.verify_small_log()
                     cleanup.pop_all()
             except CorruptLogError as error:
                 self._keep_unreadable_file(self._directory / name, f"it is corrupt ({error})")
@@ -233,8 +225,7 @@ class LogFile:
         with ExitStack() as cleanup:
             installed = cleanup.enter_context(closing(SqliteStore(self.path)))
             installed.load_metadata(self._identity)
-            installed.digests, installed.dialogue_row_ids = copy.digests, copy.dialogue_row_ids
-            installed.key_hashes, installed.tombstoned_keys = copy.key_hashes, copy.tombstoned_keys
+            installed.tombstoned_keys = copy.tombstoned_keys
             cleanup.pop_all()
         return installed
 
@@ -259,14 +250,10 @@ class LogFile:
             delete_database(self._copy_path)
         with translate_errors(), ExitStack() as cleanup:
             self.classify_corrupt_file()
-            start_cache = take_start_cache(self.path)
             store = cleanup.enter_context(closing(SqliteStore(self.path)))
             self.path.chmod(0o600)
             store.load_metadata(self._identity)
-            if start_cache is None:
-                store.load_digests()
-            else:
-                load_start_cache(store, start_cache)
+            store.verify_small_log()
             is_new = store.shard_map == UNKNOWN_SHARD_MAP and not self.list_quarantined()
             if is_new and (shard_map := self._create_initial_map()) != UNKNOWN_SHARD_MAP:
                 if not self._corrupt_path.exists():

@@ -13,7 +13,7 @@ from stickymoe.turn_log.core.shard_map import (
     decode_shard_map,
     encode_shard_map,
 )
-from stickymoe.turn_log.core.store import RangeDigests
+from stickymoe.turn_log.core.store import BucketDigests
 from stickymoe.turn_log.log_identity import (
     FORMAT_VERSION,
     LogIdentity,
@@ -42,7 +42,7 @@ class MetadataTables(SqliteDatabase):
         self.shard_map = UNKNOWN_SHARD_MAP
         self.fences: FenceTable = {}
         self.metadata = ReplicaMetadata()
-        self.digests = RangeDigests()
+        self.digests = BucketDigests()
 
     def _load_tables(self, expected: LogIdentity, schema: str) -> None:
         """Create or identify the file. Raises UsageError for a foreign one."""

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from stickymoe.errors import UnavailableError
 from stickymoe.tasks import contain_failure
 from stickymoe.turn_log.core.proposer import Proposer
-from stickymoe.turn_log.core.quarantine import is_redundant
-from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD, Head
+from stickymoe.turn_log.core.quarantine import has_outlived_tombstones, is_redundant
+from stickymoe.turn_log.core.records import EMPTY_HEAD, Head
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY
+from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap
 from stickymoe.turn_log.data_directory import QUARANTINED_FILE_PREFIX
 from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.node_environment import NodeEnvironment
@@ -66,18 +66,23 @@ class QuarantineEraser:
                 purged_keys = [self._purged_keys.pop() for _ in range(count)]
                 for other_name in self._list_files():
                     await run_job(partial(self._erase_local_keys, other_name, purged_keys))
-            moved = await run_job(partial(self._erase_local_keys, name, [key for _, key in rows]))
+            file_map, moved = await run_job(
+                partial(self._erase_local_keys, name, [key for _, key in rows])
+            )
             pause_s = (time.monotonic() - start_s) * (1 / DUTY_CYCLE - 1)
-            is_held = await asyncio.gather(*map(self._is_held_by_quorum, moved, moved.values()))
+            check_key = partial(self._is_redundant_at_quorum, file_map)
+            is_held = await asyncio.gather(*map(check_key, moved, moved.values()))
             held = {key: EMPTY_HEAD for key, flag in zip(moved, is_held, strict=True) if flag}
             await run_job(partial(self._replace_heads, name, held))
             await asyncio.sleep(min(pause_s, PASS_INTERVAL_S))
         await run_job(partial(self._delete_empty_file, name))
 
-    async def _is_held_by_quorum(self, key: str, head: Head) -> bool:
+    async def _is_redundant_at_quorum(self, file_map: ShardMap, key: str, head: Head) -> bool:
         proposer = Proposer(self._environment, key)
         with suppress(UnavailableError):
             await proposer.read()
+            if has_outlived_tombstones(file_map, self._environment.shard_map):
+                return True
             digests = [entry.digest for entry in proposer.entries[head.length - 1 : head.length]]
             return proposer.is_deleted or not head.length or digests == [head.digest]
         return False
@@ -89,18 +94,22 @@ class QuarantineEraser:
         with self._open_file(name) as store:
             return store.list_keys(after_id, KEYS_PER_PAGE)
 
-    def _erase_local_keys(self, name: str, keys: list[str], replica: Replica) -> dict[str, Head]:
-        """Return the heads of the keys whose shards this node does not hold."""
+    def _erase_local_keys(
+        self, name: str, keys: list[str], replica: Replica
+    ) -> tuple[ShardMap, dict[str, Head]]:
+        """Return the file's map, and the heads of the keys whose shards this node does not hold."""
         with self._open_file(name) as store:
             heads = {key: head for key in keys if (head := store.get_head(key)) != EMPTY_HEAD}
         get_shard = replica.store.shard_map.get_shard
         redundant = {
-            key: PURGED_HEAD if get_shard(key) in replica.catching_up else EMPTY_HEAD
+            key: replica.store.get_head(key)
+            if get_shard(key) in replica.catching_up
+            else EMPTY_HEAD
             for key, head in heads.items()
-            if is_redundant(replica, key, head)
+            if is_redundant(replica, store.shard_map, key, head)
         }
         self._replace_heads(name, redundant, replica)
-        return {
+        return store.shard_map, {
             key: head
             for key, head in heads.items()
             if get_shard(key) not in replica.shards and not key.startswith(SHARD_MAP_KEY)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import shutil
 import time
@@ -67,6 +68,8 @@ class ReplicaWorker:
         self.on_status_change: Callable[[ReplicaStatus], None] = lambda previous: None
         self.on_purge: Callable[[set[str]], None] = lambda keys: None
         """Gets the keys that a batch purged. Their deletion is decided even if it rolled back."""
+        self.absence_count = 0
+        """How often the node has got a map after so long that it may have missed an expiry."""
         self._name = name
         self._site = site
         self._log_file = log_file
@@ -84,6 +87,7 @@ class ReplicaWorker:
         self._replica: Replica | None = None  # None while the file is closed.
         self._latest_replica: Replica | None = None
         self._open_error, self._next_open_s = "", 0.0
+        self._last_period = math.inf
         self.store: SqliteStore
         self.structural_damage: str | None = None  # Describes damage outside any key's entries.
 
@@ -219,7 +223,7 @@ class ReplicaWorker:
             with suppress(UnavailableError):
                 await drained
         self._is_drained = True
-        self._thread.submit_function(self._close_for_restart)
+        self._thread.submit_function(self._close_replica)
         self._thread.submit_function(self._log_file.close_quarantined)
         await self._thread.close()
 
@@ -277,6 +281,7 @@ class ReplicaWorker:
     def _capture_status(self) -> None:
         if (replica := self._replica) is None:
             return
+        self._record_period()
         damaged_shards = self.find_damaged_shards()
         is_damaged = bool(damaged_shards or self.structural_damage)
         if is_damaged and not self._captured_status.is_damaged:
@@ -369,7 +374,13 @@ class ReplicaWorker:
     def _set_replica(self, replica: Replica) -> None:
         self._replica = self._latest_replica = replica
         self.structural_damage = None
+        self._record_period()
         self.measure_disk()
+
+    def _record_period(self) -> None:
+        if (shard_map := self.store.shard_map).shards:
+            self.absence_count += shard_map.first_period > self._last_period
+            self._last_period = shard_map.period
 
     def _reopen_store(self) -> SqliteStore:
         """An attempt can read the whole file, so the jobs that follow a failed one fail too."""
@@ -381,12 +392,6 @@ class ReplicaWorker:
                 self._open_error = str(error)
                 self._next_open_s = time.monotonic() + REOPEN_INTERVAL_S
         raise UnavailableError(self._open_error)
-
-    def _close_for_restart(self) -> None:
-        if self._replica is not None and not (self.structural_damage or self.find_damaged_shards()):
-            self._replica = None
-            self._log_file.close_store(self.store)
-        self._close_replica()
 
     def _close_replica(self) -> None:
         if self._replica is not None:

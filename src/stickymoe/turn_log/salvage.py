@@ -154,6 +154,8 @@ def copy_dialogue(
 
     A shortened log has only decided entries, which are valid under any ballot.
     """
+    if head.is_expired(destination.shard_map.first_period):
+        return 0
     entries = index.read_intact_prefix(head, head_position)
     if len(entries) < head.length:
         if not entries:

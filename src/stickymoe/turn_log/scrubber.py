@@ -235,11 +235,11 @@ def verify_store(store: SqliteStore) -> Steps:
     for key in store.iterate_keys():
         with suppress(DamagedEntriesError):
             store.get_entries(key, 0)
+        _verify_replaceable_row(store, partial(store.has_key_hash, key))
         yield 0
     for shard in list(store.digests.shards):
         for bucket in list(store.digests.buckets[shard]):
-            store.read_bucket(bucket)
-            yield 0
+            yield from store.verify_bucket(bucket)
     for row_id in store.reserve.list_row_ids():
         _verify_replaceable_row(store, partial(store.reserve.is_row_intact, row_id))
         yield 0
@@ -266,10 +266,9 @@ def _find_damaged_heads(store: SqliteStore) -> Steps:
         for bucket in list(store.digests.buckets[shard]):
             try:
                 with translate_errors():
-                    store.read_bucket(bucket)
+                    yield from store.verify_bucket(bucket)
             except CorruptLogError:
                 damaged_shards.add(shard)
-            yield 0
     store.damaged_shards = damaged_shards
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -25,6 +25,7 @@ from stickymoe.turn_log.core.reconfiguration import (
     RebalanceGoal,
     RebalanceStatus,
     advance_shard_map,
+    read_shard_map,
 )
 from stickymoe.turn_log.core.records import TOMBSTONE, Entry, get_last_digest
 from stickymoe.turn_log.core.shard_map import (
@@ -54,6 +55,7 @@ from stickymoe.turn_log.shared_proposer import (
 from stickymoe.turn_log.sqlite_store import MAX_ENTRY_COUNT
 from stickymoe.turn_log.statistics import LogStatistics
 from stickymoe.turn_log.synchronizer import SEED_NODE_COUNT, Synchronizer
+from stickymoe.turn_log.tombstone_expirer import TombstoneExpirer
 from stickymoe.turn_log.tombstone_sweeper import TombstoneSweeper
 from stickymoe.turn_log.watch_server import WatchServer
 
@@ -64,6 +66,7 @@ HINT_TIMEOUT_MARGIN_S = 0.025
 HINT_FALLBACK_TIMEOUT_S = 0.5
 SCAN_PAGE_INTERVAL_S = 0.02
 PEER_MAP_INTERVAL_S = 5.0
+SECONDS_PER_DAY = 86_400
 
 
 class HistoryToken(NamedTuple):
@@ -252,6 +255,8 @@ class TurnLog:
             get_locations(config),
             config.topology.replace_after_s,
         )
+        lifetime_s = config.topology.tombstone_days * SECONDS_PER_DAY
+        self._expirer = TombstoneExpirer(self._environment, membership, lifetime_s)
         self._proposers = ProposerPool(self._environment)
         self._synchronizer = Synchronizer(self._environment, self._worker, self._list_other_nodes)
         self._scrubber = Scrubber(self._environment, self._worker, self._log_file)
@@ -307,6 +312,7 @@ class TurnLog:
         tasks.spawn_essential_task(self._healer.heal_periodically())
         tasks.spawn_essential_task(self._eraser.erase_periodically())
         tasks.spawn_essential_task(self._quarantine_eraser.erase_periodically())
+        tasks.spawn_essential_task(self._expirer.erase_periodically())
         tasks.spawn_essential_task(TombstoneSweeper(self._environment).sweep_periodically())
         await asyncio.gather(self._synchronizer.start(), self._scrubber.start())
 
@@ -333,6 +339,20 @@ class TurnLog:
     def get_recovery_version(self) -> int:
         """Return the timeline if it began with a recovery, or 0."""
         return self._environment.shard_map.get_recovery_version()
+
+    @property
+    def absence_count(self) -> int:
+        """Grows when this node returns too late to learn of every deletion."""
+        return self._worker.absence_count
+
+    async def expire_tombstones(self, fetch_time: Callable[[], Awaitable[float]]) -> None:
+        """Runs until cancelled. `fetch_time` returns a Unix time that is not in the future."""
+        await self._expirer.advance_periodically(fetch_time)
+
+    async def confirm_first_period(self, first_period: int) -> bool:
+        """Return whether a quorum shows that no tombstone of `first_period` has expired."""
+        shard_map, proposer = await read_shard_map(self._environment)
+        return proposer is not None and shard_map.first_period == first_period
 
     async def list_keys(self, shard: int) -> set[str]:
         """Return at least the keys of `shard` that have payloads. Raises UnavailableError."""

@@ -63,13 +63,16 @@ class SharedProposer:
         self._sequence = 0
 
     def is_valid(self, snapshot: LogSnapshot) -> bool:
-        """Return False if a data loss may have removed entries of `snapshot` from the log."""
-        return snapshot.reset_count == self.proposer.reset_count and self._has_current_timeline()
+        """Return False if a data loss or an expiry may have ended the history of `snapshot`."""
+        return (
+            snapshot.reset_count == self.proposer.reset_count
+            and self.proposer.has_current_history()
+        )
 
     def select_append_operation(self, parents: list[Entry], payload: bytes) -> Operation:
         """Return an operation that decides the slot after `parents`, and gives a fresh snapshot."""
         is_decided = self.proposer.is_deleted or len(self.proposer.entries) > len(parents)
-        if is_decided and self._has_current_timeline():
+        if is_decided and self.proposer.has_current_history():
             return self.proposer.read
         return partial(self._append_after, parents, payload)
 
@@ -116,9 +119,6 @@ class SharedProposer:
         for node in self._get_members():
             if self._environment.full_queue_times_s.get(node, -math.inf) >= since_s:
                 raise LogQueueError(f"the turn log replica {node} is overloaded") from None
-
-    def _has_current_timeline(self) -> bool:
-        return self.proposer.timeline == self.proposer.get_current_timeline()
 
     async def _append_after(self, parents: list[Entry], payload: bytes) -> None:
         digest = get_last_digest(self.proposer.entries[: len(parents)])
@@ -182,7 +182,7 @@ class SharedProposer:
     async def _execute_operation(self, operation: Operation) -> LogSnapshot | UnavailableError:
         """Return an expected error, since the last caller may leave without retrieving it."""
         proposer = self.proposer
-        if not self._has_current_timeline():
+        if not self.proposer.has_current_history():
             proposer.reset_history()
         try:
             await (self._read_in_order() if operation == proposer.read else operation())

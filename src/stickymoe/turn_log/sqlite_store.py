@@ -5,6 +5,7 @@ import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import partial
+from itertools import count
 from operator import ne
 from pathlib import Path
 
@@ -25,9 +26,10 @@ from stickymoe.turn_log.core.shard_map import (
     get_bucket,
 )
 from stickymoe.turn_log.core.store import DamagedEntriesError
+from stickymoe.turn_log.digest_tables import DIGEST_SCHEMA, compute_key_hash
 from stickymoe.turn_log.directory_id import read_directory_id
 from stickymoe.turn_log.disk_reserve import PAGE_BYTES, ReserveFloor
-from stickymoe.turn_log.head_table import RECORD_KEY_MARKER, HeadTable
+from stickymoe.turn_log.head_table import IS_TOMBSTONE, RECORD_KEY_MARKER, HeadTable
 from stickymoe.turn_log.log_identity import LogIdentity
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, OVERFLOW_PAGE_BYTES
@@ -38,8 +40,10 @@ MAX_ENTRY_COUNT = 1 << 16
 _MAX_FLIPPED_BYTES = 8
 
 _SELECT_TOMBSTONES = "SELECT id FROM entries INDEXED BY tombstones WHERE length(payload) = 0"
+# Only the entries of dialogues have padding.
+_IS_FIRST_TURN = f"entries.id % {MAX_ENTRY_COUNT} = 0 AND length(padding) > 0"
 # entries.id is heads.id * MAX_ENTRY_COUNT + the slot index, so a log is one range of rows.
-_SCHEMA = """
+_SCHEMA = f"""
 CREATE TABLE heads (
     id INTEGER PRIMARY KEY, bucket INTEGER, key TEXT, head BLOB, checksum INTEGER,
     UNIQUE (bucket, key)
@@ -48,6 +52,9 @@ CREATE TABLE entries (
     id INTEGER PRIMARY KEY, parent_digest BLOB, digest BLOB, padding BLOB, payload BLOB
 );
 CREATE INDEX tombstones ON entries (id) WHERE length(payload) = 0;
+CREATE INDEX first_turns ON entries (id) WHERE {_IS_FIRST_TURN};
+CREATE INDEX purges ON heads (head) WHERE {IS_TOMBSTONE};
+{DIGEST_SCHEMA}
 """
 
 
@@ -72,6 +79,9 @@ class SqliteStore(HeadTable):
     def load_metadata(self, expected: LogIdentity) -> None:
         """Create or identify the file. Raises UsageError for a foreign one."""
         self._load_tables(expected, _SCHEMA)
+        self._load_digests()
+        [(last_id,)] = self.connection.execute("SELECT coalesce(max(id), 0) FROM heads").fetchall()
+        self._head_ids = count(msgspec.convert(last_id, int) + 1)
 
     def has_intact_tombstone_index(self) -> bool:
         return all(
@@ -91,7 +101,27 @@ class SqliteStore(HeadTable):
 
     def get_head(self, key: str) -> Head:
         self._last_lookup = {key: (found := self._find_head(key))}
-        return found[1]
+        return EMPTY_HEAD if found[1].is_expired(self.shard_map.first_period) else found[1]
+
+    def list_dialogue_keys(self, after_id: int, limit: int) -> list[tuple[int, str]]:
+        """Like `list_keys`, without reading index records or keys that have no entries."""
+        return self.connection.execute(
+            "SELECT heads.id, key FROM entries INDEXED BY first_turns "
+            f"CROSS JOIN heads ON heads.id = entries.id / {MAX_ENTRY_COUNT} "
+            f"WHERE {_IS_FIRST_TURN} AND entries.id > ? AND typeof(key) = 'text' "
+            "ORDER BY entries.id LIMIT ?",
+            (after_id * MAX_ENTRY_COUNT, limit),
+        ).fetchall()
+
+    def erase_expired_keys(self, limit: int) -> bool:
+        keys = self._list_expired_keys(limit)
+        for key in keys:
+            if not self._find_head(key)[1].is_expired(self.shard_map.first_period):
+                raise CorruptLogError("index purges names a head that has not expired")
+            self.put_head(key, EMPTY_HEAD)
+        if keys and not self._list_expired_keys(1):
+            self._delete_empty_digests()
+        return len(keys) == limit
 
     def roll_back(self) -> None:
         self._last_lookup = {}
@@ -155,9 +185,6 @@ class SqliteStore(HeadTable):
             if key in self.damaged_keys and len(last_entries) == head.length:
                 orphaned_id, old_head = self._find_head(key)
                 self._orphan_entries(key)
-                if old_head.length:
-                    self._toggle_dialogue(orphaned_id, key, is_added=False)
-                    self._toggle_dialogue(self._find_head(key)[0], key, is_added=True)
             self._replace_head(key, head, last_entries)
         self.on_write((key, head))
         if can_commit and orphaned_id is not None:
@@ -168,37 +195,25 @@ class SqliteStore(HeadTable):
             return ReserveFloor.ESSENTIAL
         if any(entry.payload for entry in entries):
             return ReserveFloor.PAYLOAD
-        is_stored = self.key_hashes.may_contain(get_bucket(key), key)
-        return ReserveFloor.ESSENTIAL if is_stored else ReserveFloor.NEW_KEY
+        head_id, _ = self._last_lookup.get(key) or self._find_head(key)
+        return ReserveFloor.NEW_KEY if head_id is None else ReserveFloor.ESSENTIAL
 
     def _replace_head(self, key: str, head: Head, last_entries: Sequence[Entry]) -> None:
         lookup, self._last_lookup = self._last_lookup, {}
         head_id, old_head = lookup.get(key) or self._find_head(key)
-        bucket, checksum = get_bucket(key), compute_head_checksum(key, head)
-        if head == EMPTY_HEAD:
-            self.digests.get_ranges(bucket).merge_ranges(key)
-        elif head_id is None and is_range_start(key):
-            self._split_range(bucket, key)
-        if head_id is not None:
-            self._toggle_checksum(bucket, key, compute_head_checksum(key, old_head))
-        if (head_id is None) != (head == EMPTY_HEAD):
-            self._toggle_key(bucket, key, is_added=head_id is None)
+        bucket, old_checksum = get_bucket(key), 0
         if bucket in self.uncopied_keys:
             self.uncopied_keys[bucket].add(key)
             if old_head.length and not head.length:
                 self.uncopied_erasures.add(key)
-        if head == EMPTY_HEAD:
+        if head_id is not None:
+            old_checksum = compute_head_checksum(key, old_head)
+            self._toggle_checksum(bucket, old_head, old_checksum)
+        if head != EMPTY_HEAD:
+            head_id = self._write_head(head_id, bucket, key, head, old_checksum)
+        elif head_id is not None:
             self.connection.execute("DELETE FROM heads WHERE id = ?", (head_id,))
-        else:
-            self._toggle_checksum(bucket, key, checksum)
-            cursor = self.connection.execute(
-                "INSERT INTO heads VALUES (?, ?, ?, ?, ?) "
-                "ON CONFLICT (id) DO UPDATE SET head = excluded.head, checksum = excluded.checksum",
-                (head_id, bucket, key, msgspec.msgpack.encode(head), checksum),
-            )
-            head_id = head_id or cursor.lastrowid
-        if bool(head.length) != bool(old_head.length):
-            self._toggle_dialogue(head_id, key, is_added=head.length > 0)
+            self._remove_key(bucket, key, old_checksum)
         if head_id is not None:
             start_index = head.length - len(last_entries)
             with self._record_damage(key):
@@ -206,11 +221,28 @@ class SqliteStore(HeadTable):
         if head.is_purged and old_head.length:
             self._move_to_last_row(key)  # For the order of `list_purges`.
 
+    def _write_head(
+        self, head_id: int | None, bucket: int, key: str, head: Head, old_checksum: int
+    ) -> int:
+        """Return the id of the row, which is a new one if `head_id` is None."""
+        checksum, new_hash = compute_head_checksum(key, head), None
+        if head_id is None:
+            head_id, new_hash = next(self._head_ids), compute_key_hash(key)
+            if is_range_start(key):
+                self._split_range(bucket, key)
+        self._toggle_checksum(bucket, head, checksum)
+        row = head_id, bucket, key, msgspec.msgpack.encode(head), checksum
+        self.connection.execute(
+            "INSERT INTO head_writes VALUES (?, ?, ?, ?, ?, ?, ?)",
+            (*row, new_hash, checksum ^ old_checksum),
+        )
+        return head_id
+
     def _move_to_last_row(self, key: str) -> None:
         self._last_lookup = {}
         self.connection.execute(
-            "UPDATE heads SET id = (SELECT max(id) + 1 FROM heads) WHERE bucket = ? AND key = ?",
-            (get_bucket(key), key),
+            "UPDATE heads SET id = ? WHERE bucket = ? AND key = ?",
+            (next(self._head_ids), get_bucket(key), key),
         )
 
     def _orphan_entries(self, key: str) -> None:

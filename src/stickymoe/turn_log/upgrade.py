@@ -5,7 +5,6 @@ modified, and may be damaged or have an unfinished WAL.
 """
 
 import shutil
-import time
 import zlib
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -40,7 +39,6 @@ from stickymoe.turn_log.sqlite_database import translate_errors
 from stickymoe.turn_log.sqlite_pages import MIN_LOCAL_BYTES, PageReader, open_pages
 from stickymoe.turn_log.sqlite_store import SqliteStore
 
-_DAY_S = 86_400
 # Shared by all files of format 2, which have passed the check of their authority.
 _BOUND_ORIGIN_ID = -1
 _RECOVERY_EPOCH_INDEX = 6
@@ -175,8 +173,7 @@ def _decode_shard_map(data: bytes, model: str) -> ShardMap:
 
 
 def _iterate_heads(pages: PageReader, index: RowIndex) -> Iterator[tuple[str, Head, int]]:
-    """A deletion counts as made on the day of the upgrade, so that replicas stay equal."""
-    deletion_time_s = (int(time.time()) // _DAY_S + 1) * _DAY_S
+    """A deletion counts as made in period 0, which begins with the upgrade."""
     for position in index.head_positions:
         match pages.read_row(position):
             case [_, _, str(key), bytes(data), checksum]:
@@ -184,10 +181,7 @@ def _iterate_heads(pages: PageReader, index: RowIndex) -> Iterator[tuple[str, He
                     checksum
                     == xxh3_64_intdigest(msgspec.msgpack.encode((key, msgspec.Raw(data)))) >> 1
                 ):
-                    head = msgspec.msgpack.decode(data, type=Head)
-                    if head.is_purged:
-                        head = msgspec.structs.replace(head, deletion_time_s=deletion_time_s)
-                    yield key, head, position
+                    yield key, msgspec.msgpack.decode(data, type=Head), position
 
 
 def _freeze_copy(

@@ -18,6 +18,7 @@ def main():
     parser.add_argument("--mutation", nargs="+", choices=[*MUTATIONS, "all"], default=[None])
     parser.add_argument("--damage", action="store_true", help="also damage stored entries")
     parser.add_argument("--small-pages", action="store_true", help="read one entry per request")
+    parser.add_argument("--expiry", action="store_true", help="expire tombstones, and reuse keys")
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3)
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.schedules)
@@ -31,6 +32,7 @@ def main():
                 has_damage=options.damage,
                 has_small_pages=options.small_pages,
                 replica_count=options.replicas,
+                has_expiry=options.expiry,
             )
             results = pool.map(run_seed, seeds, chunksize=20)
             for seed, (violation, counts) in zip(seeds, results, strict=True):

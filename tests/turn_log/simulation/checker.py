@@ -24,8 +24,9 @@ def can_vote_together(first, second):
 class KeyChecker:
     """Runs a proposer's operations, and raises AssertionError on a violation."""
 
-    def __init__(self, key, network):
+    def __init__(self, key, network, covers_period=lambda _period: True):
         self.key = key
+        self._covers_period = covers_period
         self.decided = []
         self.is_deleted = False
         self._network = network
@@ -84,7 +85,8 @@ class KeyChecker:
         self.check_voters()
 
     def _check_request(self, node, request, response):
-        if isinstance(request, Accept) and request.key == self.key:
+        is_accept = isinstance(request, Accept) and request.key == self.key
+        if is_accept and self._covers_period(request.period):
             slot = request.start_index + len(request.entries) - 1
             entry = self._proposals.setdefault((request.ballot, slot), request.entries[-1])
             assert entry == request.entries[-1], "two values under one ballot"
@@ -99,6 +101,7 @@ class KeyChecker:
             (process, state)
             for process in self._network.list_processes()
             if process.name in process.store.shard_map.get_members(self.key)
+            and self._covers_period(process.store.shard_map.period)
             and not process.replica.monitor.describe_refusal()
             and (state := process.replica.shards[get_shard(self.key)]).is_caught_up(
                 self.key, process.store.durable_image.get_head

@@ -3,10 +3,9 @@
 import enum
 import math
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Mapping
-from functools import reduce
-from itertools import accumulate, starmap
-from operator import xor
+from itertools import accumulate, pairwise
 from types import MappingProxyType
 from typing import NamedTuple
 
@@ -17,7 +16,7 @@ from stickymoe.turn_log.core.key_ranges import KeyRange, is_range_start
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import EMPTY_HEAD, compute_head_checksum
 from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, UNKNOWN_SHARD_MAP, ShardMap, get_bucket
-from stickymoe.turn_log.core.store import DamagedEntriesError, DiskFullError, RangeDigests
+from stickymoe.turn_log.core.store import BucketDigests, DamagedEntriesError, DiskFullError
 
 
 class DiskState(enum.Enum):
@@ -39,7 +38,8 @@ class DiskImage(NamedTuple):
 
     def get_log(self, key):
         """Return (head, entries)."""
-        return self.logs.get(key, (EMPTY_HEAD, []))
+        head, entries = self.logs.get(key, (EMPTY_HEAD, []))
+        return EMPTY_HEAD if head.is_expired(self.shard_map.first_period) else head, entries
 
     def get_head(self, key):
         return self.get_log(key)[0]
@@ -59,7 +59,7 @@ class MemoryStore:
         self.metadata = image.metadata
         self.quarantined = image.quarantined
         self.shard_map = image.shard_map
-        self.digests = RangeDigests()
+        self.digests = BucketDigests()
         self.damaged_keys = set()
         self.damaged_shards = set()
         self.unreadable_slots = frozenset()
@@ -97,7 +97,8 @@ class MemoryStore:
         return image._replace(logs=logs, unreadable_slots=frozenset())
 
     def get_head(self, key):
-        return self._logs[key][0] if key in self._logs else EMPTY_HEAD
+        head = self._logs[key][0] if key in self._logs else EMPTY_HEAD
+        return EMPTY_HEAD if self._is_expired(head) else head
 
     def get_entries(self, key, start_index, max_bytes=math.inf):
         if self._find_unreadable_slots(key, start_index):
@@ -117,16 +118,45 @@ class MemoryStore:
     def _find_unreadable_slots(self, key, start_index):
         return {slot for slot in self.unreadable_slots if slot[0] == key and slot[1] >= start_index}
 
+    def _list_rows(self, bucket):
+        """Includes expired tombstones."""
+        return sorted((key, log[0]) for key, log in self._logs.items() if get_bucket(key) == bucket)
+
+    def _is_expired(self, head):
+        return head.is_expired(self.shard_map.first_period)
+
     def list_heads(self, bucket, after_key, limit, key_range=None):
         _, start_key, end_key = key_range or KeyRange(0)
-        keys = sorted(key for key in self._logs if get_bucket(key) == bucket and key > after_key)
-        keys = [key for key in keys if start_key <= key and (end_key is None or key < end_key)]
-        return [(key, self.get_head(key)) for key in keys[:limit]]
+        return [
+            (key, head)
+            for key, head in self._list_rows(bucket)
+            if key > after_key and start_key <= key and (end_key is None or key < end_key)
+            if not self._is_expired(head)
+        ][:limit]
 
-    def _split_range(self, bucket, key):
-        key_range = next(self.digests.get_ranges(bucket).iterate_ranges(key))
-        heads = self.list_heads(bucket, "", None, key_range._replace(start_key=key))
-        self.digests.split_range(bucket, key, reduce(xor, starmap(compute_head_checksum, heads), 0))
+    def list_ranges(self, bucket):
+        digests, start_key = defaultdict(int), ""
+        for key, head in self._list_rows(bucket):
+            start_key = key if is_range_start(key) else start_key
+            digests[start_key] ^= compute_head_checksum(key, head)
+        return [KeyRange(digests[start], start, end) for start, end in pairwise([*digests, None])]
+
+    def compute_tombstone_digests(self, end_period):
+        digests = defaultdict(int)
+        for key, (head, _) in self._logs.items():
+            if head.is_expired(end_period) and not self._is_expired(head):
+                digests[self.shard_map.get_shard(key)] ^= compute_head_checksum(key, head)
+        return dict(digests)
+
+    def erase_expired_keys(self, limit):
+        keys = [key for key, (head, _) in self._logs.items() if self._is_expired(head)][:limit]
+        for key in keys:
+            self.put_head(key, EMPTY_HEAD)
+        return len(keys) == limit
+
+    def _toggle_head(self, key, head):
+        if not self._is_expired(head):
+            self.digests.toggle_checksum(get_bucket(key), compute_head_checksum(key, head))
 
     def put_head(self, key, head, last_entries=()):
         self._check_writable()
@@ -142,19 +172,18 @@ class MemoryStore:
             self.damaged_keys.discard(key)
         assert len(entries) == head.length, f"the log of key={key} has a gap"
         self.written_heads.append((key, head))
-        bucket = get_bucket(key)
         if key in self._logs:
-            old_head, _ = self._logs.pop(key)
-            self.digests.toggle_checksum(bucket, key, compute_head_checksum(key, old_head))
-        elif is_range_start(key):
-            self._split_range(bucket, key)
+            self._toggle_head(key, self._logs.pop(key)[0])
         if head != EMPTY_HEAD:
             self._logs[key] = head, entries
-            self.digests.toggle_checksum(bucket, key, compute_head_checksum(key, head))
+            self._toggle_head(key, head)
 
     def commit_shard_map(self, shard_map):
         self._check_writable()
-        self.shard_map = shard_map
+        for item in (self.shard_map, shard_map):
+            self.shard_map = item
+            for key, (head, _) in self._logs.items():
+                self._toggle_head(key, head)
         self.commit()
 
     def commit_fences(self, fences):

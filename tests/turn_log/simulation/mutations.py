@@ -11,6 +11,7 @@ from stickymoe.turn_log.core import (
     catch_up,
     disk_monitor,
     divergence,
+    expiry,
     proposer,
     quorum,
     reconfiguration,
@@ -24,6 +25,7 @@ from stickymoe.turn_log.core.messages import Purge
 from stickymoe.turn_log.core.missing_keys import KeyFilter, MissingKeys
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.records import EMPTY_HEAD, NO_BALLOT, Head, get_last_digest
+from stickymoe.turn_log.core.recovery.inventory import Inventory
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import ReplicaSet
 from stickymoe.turn_log.core.shard_planner import _StepPlanner
@@ -165,7 +167,7 @@ def compare_third_fence(original, vote, witness):
     return vote.fences != witness.fences
 
 
-@register_mutation(reconfiguration, "_read_shard_map")
+@register_mutation(reconfiguration, "read_shard_map")
 async def ignore_log_behind_map(original, environment):
     current, log = await original(environment)
     return current, log if log and len(log.entries) >= current.log_index else None
@@ -358,8 +360,8 @@ def replace_working_node_before_copy(original, current, targets, failed, reports
     return original(current, targets, current.locations.keys() - targets, reports)
 
 
-@register_mutation(reconfiguration, "_collect_reports")
-async def count_earlier_reports(original, environment, current, nodes):
+@register_mutation(reconfiguration, "collect_reports")
+async def count_earlier_reports(original, environment, current, nodes, request):
     def has_same_shards(report):
         shards = current.shards.items()
         return report.shards.keys() == {
@@ -368,7 +370,7 @@ async def count_earlier_reports(original, environment, current, nodes):
 
     return [
         replace(report, map_version=current.version) if has_same_shards(report) else report
-        for report in await original(environment, current, nodes)
+        for report in await original(environment, current, nodes, request)
     ]
 
 
@@ -390,7 +392,8 @@ def keep_old_copy_on_rejoining(original, self, shard_map):
 
 @register_mutation(Proposer, "reset_history")
 def keep_history_after_recovery(original, self):
-    self.timeline = self.get_current_timeline()
+    self._attempt_map = self._environment.shard_map
+    self.timeline = self._attempt_map.timeline
 
 
 @register_mutation(AcceptOrder, "record_head")
@@ -560,3 +563,61 @@ def keep_cached_fences(original, self, voters, heads):
 @register_mutation(reconfiguration, "_select_targets")
 def heal_onto_any_node(original, goal, _target_nodes):
     return original(goal, goal.targets)
+
+
+@register_mutation(expiry, "_find_common_digest")
+def expire_unequal_tombstones(original, shard, replicas, reports):
+    return reports[replicas.members[0]].tombstone_digests.get(shard, 0)
+
+
+@register_mutation(expiry, "_has_replaced_process")
+def trust_tombstones_of_replaced_process(original, shard, reports):
+    return False
+
+
+@register_mutation(Replica, "_check_expired_tombstones")
+def trust_file_that_missed_an_expiry(original, *_):
+    pass
+
+
+@register_mutation(Replica, "_cast_vote")
+def vote_across_periods(original, self, request):
+    return original(self, replace(request, period=self.store.shard_map.period))
+
+
+@register_mutation(Proposer, "has_current_history")
+def keep_history_after_expiry(original, self):
+    return self.timeline == self._environment.shard_map.timeline
+
+
+@register_mutation(Proposer, "_try_purge")
+async def date_tombstone_by_its_reader(original, self):
+    is_purged = await original(self)
+    self._min_deletion_period = self._attempt_map.period
+    return is_purged
+
+
+@register_mutation(Proposer, "_send_requests")
+def change_period_within_attempt(original, self, requests):
+    self._attempt_map = self._environment.shard_map
+    return original(self, requests)
+
+
+@register_mutation(catch_up, "merge_heads")
+def keep_later_tombstone(original, first, second):
+    return first if first.is_purged else original(first, second)
+
+
+@register_mutation(Inventory, "is_obsolete")
+def recover_expired_tombstones(original, self, file, key, head):
+    return original(self, file, key, EMPTY_HEAD)
+
+
+@register_mutation(Inventory, "_find_expired_shards")
+def recover_file_that_missed_an_expiry(original, self, file):
+    return set()
+
+
+@register_mutation(expiry, "_delete_finished_logs")
+async def keep_finished_map_logs(original, *_):
+    pass

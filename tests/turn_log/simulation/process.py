@@ -49,6 +49,7 @@ class Network:
         self.request_counts = Counter()
         self.response_callbacks = []
         self.checks_addresses = False
+        self.maps_by_period = {}
         self.heal_links()
 
     def heal_links(self):
@@ -189,6 +190,7 @@ class Process:
     def remember_shard_map(self, shard_map):
         if shard_map.version > self.shard_map.version:
             self._remembered_map = shard_map
+            self._network.maps_by_period.setdefault(shard_map.period, shard_map)
 
     def estimate_page_time(self, node):
         return float(node != self.name)
@@ -225,6 +227,8 @@ class Process:
             outcome = function(self.replica, *arguments)
         except UnavailableError as error:
             outcome = error
+        if (shard_map := self.store.shard_map).period:
+            self._network.maps_by_period.setdefault(shard_map.period, shard_map)
         if self._unreleased_outcomes:
             self._unreleased_outcomes.append((on_outcome, outcome))
         elif self.store.has_uncommitted_writes():

@@ -25,6 +25,7 @@ from stickymoe.turn_log.core.messages import (
 )
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.reconfiguration import advance_shard_map
+from stickymoe.turn_log.core.records import EMPTY_HEAD
 from tests.turn_log.simulation.cluster import LIVENESS_TIMEOUT_MS, SimulatedCluster, ignore_marks
 from tests.turn_log.simulation.memory_store import DiskState
 from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
@@ -32,9 +33,11 @@ from tests.turn_log.simulation.process import CALL_TIMEOUT_MS, MessageFaults
 FAULT_PHASE_MS = 1500
 
 
-def run_schedule(seed, has_damage=False, has_small_pages=False, replica_count=3):
+def run_schedule(
+    seed, has_damage=False, has_small_pages=False, replica_count=3, schedule_type=None
+):
     """Return counts of what happened. Raises AssertionError on a violation."""
-    schedule = Schedule(seed, has_damage, replica_count)
+    schedule = (schedule_type or Schedule)(seed, has_damage, replica_count)
     page_limits = patch.multiple(ranges, MAX_VOTE_BYTES=1, READ_PAGE_BYTES=1)
     head_limit = patch.object(catch_up, "MAX_MISSING_HEADS_PER_SHARD", 0)
     with (
@@ -154,7 +157,8 @@ class Schedule:
             holders = cluster.processes[max(goal.targets)].shard_map.locations
             assert holders.keys() <= goal.targets.keys(), "a retired node still has shards"
             for node in goal.retiring:
-                assert not cluster.processes[node].store.durable_image.logs, "a disk was not erased"
+                image = cluster.processes[node].store.durable_image
+                assert {*map(image.get_head, image.logs)} <= {EMPTY_HEAD}, "a disk was not erased"
         await cluster.wait_until_caught_up()
 
     async def _check_availability(self):

@@ -116,18 +116,28 @@ class CachePurger:
         caches.subscribe_keys(self._add_watch, self._remove_cache)
 
     async def purge_deleted_caches(self) -> None:
-        """A fenced process keeps no cache, because its successor gets the notifications."""
+        """A fenced process keeps no cache, because its successor gets the notifications.
+
+        Nor does a node that was away for longer than tombstones last, since no watch finds those.
+        """
+        absence_count = 0
         while True:
             async with asyncio.TaskGroup() as tasks:
                 updates = tasks.create_task(self._watches.update_replicas_periodically())
                 while not self._turn_log.is_fenced:
+                    if absence_count != self._turn_log.absence_count:
+                        absence_count = self._turn_log.absence_count
+                        self._release_all_caches()
                     await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
                 updates.cancel()
             while self._turn_log.is_fenced:
-                names = self._caches.list_primary_keys() + self._caches.list_standby_keys()
-                for key in parse_dialogue_keys(names):
-                    self._home.release(key)
+                self._release_all_caches()
                 await asyncio.sleep(FENCE_CHECK_INTERVAL_S)
+
+    def _release_all_caches(self) -> None:
+        names = self._caches.list_primary_keys() + self._caches.list_standby_keys()
+        for key in parse_dialogue_keys(names):
+            self._home.release(key)
 
     def _remove_cache(self, name: str) -> None:
         if (key := parse_dialogue_key(name)) is not None:

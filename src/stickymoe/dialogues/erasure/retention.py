@@ -21,9 +21,8 @@ from stickymoe.errors import RetryableError
 from stickymoe.tasks import contain_failure
 from stickymoe.transport.rpc.methods import Method
 from stickymoe.transport.transport import Transport
-from stickymoe.turn_log.service import TurnLog
+from stickymoe.turn_log.service import SECONDS_PER_DAY, TurnLog
 
-SECONDS_PER_DAY = 86_400
 MIN_SWEEP_INTERVAL_S = 1.0
 MAX_SWEEP_INTERVAL_S = 3600.0
 # A deletion takes four round trips, and holds its dialogue in memory.

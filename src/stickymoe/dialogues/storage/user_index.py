@@ -10,7 +10,7 @@ import contextlib
 import copy
 import itertools
 from collections.abc import AsyncIterator, Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -55,7 +55,9 @@ class Bucket:
     path: str
     view: DialogueLog
     mark_offset: int = 0
-    """Added to each erased count. A recovery raises it, because deletions may have been lost."""
+    """Added to each erased count. A recovery or an expiry raises it: either can free an id."""
+    is_offset_confirmed: bool = False
+    """Otherwise the erased counts are ignored."""
 
     def list_dialogue_ids(self) -> list[str]:
         entries = map(_decode_entry, self.view.payloads)
@@ -63,9 +65,13 @@ class Bucket:
 
     def list_unerased_entries(self) -> list[tuple[int, str]]:
         """Return the index and id of each dialogue that no finished erasure covers."""
+        erased_count = self.count_erased_ids() if self.is_offset_confirmed else 0
+        return list(enumerate(self.list_dialogue_ids()))[erased_count:]
+
+    def count_erased_ids(self) -> int:
         entries = map(_decode_entry, self.view.payloads)
-        erased_count = max((entry for entry in entries if isinstance(entry, int)), default=0)
-        return list(enumerate(self.list_dialogue_ids()))[max(erased_count - self.mark_offset, 0) :]
+        marks = (entry - self.mark_offset for entry in entries if isinstance(entry, int))
+        return max([0, *marks])
 
     async def mark_erased(self) -> None:
         """Let later operations skip the present ids. May have no effect, as on a full disk."""
@@ -116,7 +122,8 @@ class UserIndex:
         """
         rebuild = RebuildProgress(self._turn_log)
         await rebuild.wait_until_complete()
-        mark_offset = rebuild.version * BUCKET_CAPACITY
+        first_period, is_confirmed = self._turn_log.shard_map.first_period, False
+        mark_offset = (rebuild.version + first_period) * BUCKET_CAPACITY
         pending_groups = [[""]]
         while pending_groups:
             buckets = [
@@ -125,13 +132,15 @@ class UserIndex:
             ]
             await asyncio.gather(*(bucket.view.read() for bucket in buckets))
             rebuild.check_version()
+            if not is_confirmed and any(bucket.count_erased_ids() for bucket in buckets):
+                is_confirmed = await self._turn_log.confirm_first_period(first_period)
             pending_groups += (
                 [bucket.path + digit for digit in PATH_DIGITS]
                 for bucket in reversed(buckets)
                 if len(bucket.list_dialogue_ids()) == BUCKET_CAPACITY
                 and bucket.path >= start_path[:-1][: len(bucket.path)]
             )
-            yield buckets
+            yield [replace(bucket, is_offset_confirmed=is_confirmed) for bucket in buckets]
 
     async def _write_marker(self, marker_key: str) -> None:
         marker = self._turn_log.open_dialogue(marker_key)

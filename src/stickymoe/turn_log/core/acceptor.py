@@ -43,9 +43,9 @@ def apply_accept(store: Store, head: Head, request: Accept) -> bool:
     return True
 
 
-def apply_purge(store: Store, key: str, deletion_time_s: int = 0) -> None:
+def apply_purge(store: Store, key: str) -> None:
     if not store.get_head(key).is_purged:
-        store.put_head(key, replace(PURGED_HEAD, deletion_time_s=deletion_time_s))
+        store.put_head(key, replace(PURGED_HEAD, deletion_period=store.shard_map.period))
 
 
 def merge_suffix(store: Store, suffix: LogSuffix) -> None:

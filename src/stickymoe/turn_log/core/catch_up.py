@@ -178,8 +178,8 @@ def _create_listing(replica: Replica, scope: SyncScope, after_key: str | None) -
     """Add the ranges of the bucket in which the last page ended, since it may be large."""
     digests = replica.store.digests
     bucket_digests = {shard: dict(digests.buckets[shard]) for shard in scope.epochs}
-    range_digests = [] if after_key is None else digests.get_ranges(get_bucket(after_key)).digests
-    return ListHeads(scope, bucket_digests, after_key, frozenset(range_digests))
+    ranges = [] if after_key is None else replica.store.list_ranges(get_bucket(after_key))
+    return ListHeads(scope, bucket_digests, after_key, frozenset(item.digest for item in ranges))
 
 
 def _merge_heads(replica: Replica, session: SyncSession, page: HeadPage) -> list[tuple[str, int]]:

@@ -14,15 +14,18 @@ LARGE_READ_BYTES = 512 << 10
 class HistoryLostError(UnavailableError):
     """Entries that a node knew to be decided may no longer be in the log."""
 
-    def __init__(self, message: str = "the turn log was recovered from a data loss") -> None:
+    def __init__(
+        self, message: str = "the turn log was recovered, or this history has expired"
+    ) -> None:
         super().__init__(message)
 
 
 class EntryReader:
     """`decided_entries` keeps the pages of an interrupted read, so that the next one resumes."""
 
-    def __init__(self, environment: Environment, key: str, timeline: int) -> None:
+    def __init__(self, environment: Environment, key: str, timeline: int, period: int) -> None:
         self.decided_entries: list[Entry] = []
+        self._period = period
         self._environment = environment
         self._key = key
         self._timeline = timeline
@@ -58,7 +61,7 @@ class EntryReader:
 
     async def _read_page(self, node: str, start_index: int, head: Head) -> list[Entry]:
         """Omit the last entry of `node`, which may be undecided, unless it is that of `head`."""
-        request = ReadEntries(self._key, start_index, timeline=self._timeline)
+        request = ReadEntries(self._key, start_index, timeline=self._timeline, period=self._period)
         try:
             vote = await self._environment.call(node, request)
         except BusyError:

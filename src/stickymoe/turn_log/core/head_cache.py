@@ -35,6 +35,7 @@ class HeadCache:
         """`heads` are durable. Pass NO_VOTERS after a write of unknown outcome."""
         if voters is not self._voters:  # The file may be another one.
             self._heads, self._voters = LruCache(MAX_HEAD_COUNT), voters
+            heads = _hide_expired_heads(heads, voters.shard_map.first_period)
         for key, head in heads:
             if head == EMPTY_HEAD:
                 self._heads.discard(key)
@@ -49,8 +50,17 @@ class HeadCache:
         shard_map, votes = self._voters
         if (head := self._heads.get(request.key)) is None or request.timeline != shard_map.timeline:
             return None
+        if request.period != shard_map.period:
+            return None
         if request.start_index is not None and request.start_index < head.length:
             return None
         if (vote := votes.get(shard_map.get_shard(request.key))) is None:
             return None
         return Vote(vote.node, vote.epoch, vote.generation, vote.fences, True, head)
+
+
+def _hide_expired_heads(
+    heads: Iterable[tuple[str, Head]], first_period: int
+) -> list[tuple[str, Head]]:
+    """One batch can write a tombstone, and then install the map that expires it."""
+    return [(key, EMPTY_HEAD if head.is_expired(first_period) else head) for key, head in heads]

@@ -28,7 +28,7 @@ async def list_key_page(environment: Environment, shard: int, after_key: str | N
     replicas = shard_map.shards[shard]
     probe_keys = (f"#probe-{nonce}" for nonce in itertools.count())
     probe_key = next(key for key in probe_keys if shard_map.get_shard(key) == shard)
-    probe = Read(probe_key, None, timeline=shard_map.timeline)
+    probe = Read(probe_key, None, timeline=shard_map.timeline, period=shard_map.period)
     members = replicas.members
     while len(members) >= replicas.quorum_size:
         _, quorum = await request_votes(environment, replicas, dict.fromkeys(members, probe))

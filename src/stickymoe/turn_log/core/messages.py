@@ -21,7 +21,7 @@ class Vote(Record, frozen=True):
     """A replica's answer to a proposer. `head` is its state before the request.
 
     `generation` is None if the replica abstains: it is catching up, is not a member, has damaged
-    entries for the key, lacks the space that the request needs, or is in another timeline.
+    entries for the key, lacks the space that the request needs, or has another timeline or period.
     """
 
     node: str
@@ -41,6 +41,8 @@ class _VoteOptions(Request[Vote], frozen=True, kw_only=True):
     """The request leads to a new payload, so it may not use a replica's reserved disk space."""
     timeline: int = 0
     """The sender's entries and ballot are valid only within this timeline."""
+    period: int = 0
+    """That of the sender's map. An earlier request may concern a key's expired history."""
 
 
 class VoteRequest(_VoteOptions, frozen=True):
@@ -77,8 +79,6 @@ class Accept(VoteRequest, frozen=True):
 
 class Purge(VoteRequest, frozen=True):
     """A tombstone is decided: erase the entries, and refuse all later proposals."""
-
-    deletion_time_s: int = 0
 
 
 class ExchangeMarks(Request[MarkReport], frozen=True):
@@ -200,6 +200,7 @@ class ReplicaReport(Record, frozen=True):
     write_error: str | None
     damaged_shards: set[int] = msgspec.field(default_factory=set)
     file_id: int = 0
+    tombstone_digests: dict[int, int] = msgspec.field(default_factory=dict)
 
     def has_intact_voter(self, shard: int) -> bool:
         is_voter = shard in self.shards and self.shards[shard].role is Role.VOTER
@@ -208,6 +209,9 @@ class ReplicaReport(Record, frozen=True):
 
 class GetReport(Request[ReplicaReport], frozen=True):
     """Report all that a coordinator needs to plan the next map."""
+
+    end_period: int = 0
+    """`tombstone_digests` cover the unexpired periods before this one."""
 
 
 RESPONSE_TYPES: dict[type[Request[Any]], Any] = {

@@ -39,9 +39,14 @@ class Proposer:
         self.home: str | None = None
         self.saved_on: list[str] = []
         self.full_replicas: list[str] = []
-        self.timeline = environment.shard_map.timeline
-        self.reset_count = 0  # How often a recovery has invalidated `entries`.
-        self.reader = EntryReader(environment, key, self.timeline)
+        shard_map = environment.shard_map
+        self.timeline = shard_map.timeline
+        self.reset_count = 0  # How often a recovery or an expiry has invalidated `entries`.
+        self.reader = EntryReader(environment, key, self.timeline, shard_map.period)
+        self.accept_count = 0  # The accepts that were or may be sent, over all replicas.
+        self._attempt_map = shard_map  # An attempt's requests all have the period of this map.
+        # No tombstone of the known history has an earlier period.
+        self._min_deletion_period = shard_map.period
         self._has_quorum = False
         # The minority with an entry that fits on no other disk. The next attempt reads the others.
         self._sole_holders: frozenset[str] = frozenset()
@@ -73,16 +78,29 @@ class Proposer:
     async def delete(self) -> None:
         await self._retry_operation(self._try_delete)
 
-    def get_current_timeline(self) -> int:
-        return self._environment.shard_map.timeline
+    def has_current_history(self) -> bool:
+        """Return False after a recovery, or if the key may have been deleted and used again."""
+        shard_map = self._environment.shard_map
+        is_unexpired = shard_map.first_period <= self._min_deletion_period
+        return is_unexpired and self.timeline == shard_map.timeline
 
     def reset_history(self) -> None:
         """Forget the entries and the ballot: the replicas that held them may be lost."""
         self.entries, self.is_deleted, self.home, self.saved_on = [], False, None, []
         self._ballot = None
-        self.timeline = self.get_current_timeline()
-        self.reader = EntryReader(self._environment, self._key, self.timeline)
+        shard_map = self._attempt_map = self._environment.shard_map
+        self.timeline, self._min_deletion_period = shard_map.timeline, shard_map.period
+        self.reader = EntryReader(self._environment, self._key, self.timeline, shard_map.period)
         self.reset_count += 1
+
+    def _begin_attempt(self) -> None:
+        if (shard_map := self._environment.shard_map) is self._attempt_map:
+            return
+        if not self.has_current_history():
+            raise HistoryLostError
+        if shard_map.period != self._attempt_map.period:  # Its pages may be of a deleted log.
+            self.reader = EntryReader(self._environment, self._key, self.timeline, shard_map.period)
+        self._attempt_map = shard_map
 
     async def _retry_operation(
         self, try_operation: Callable[[], Awaitable[bool]], can_reset: bool = True
@@ -95,9 +113,10 @@ class Proposer:
                 await self._environment.back_off(min(attempt, MAX_ATTEMPTS))
             self._skipped_members, self._sole_holders = self._sole_holders, frozenset()
             try:
-                if self.timeline != self.get_current_timeline():
-                    raise HistoryLostError
+                self._begin_attempt()
                 if await try_operation():
+                    if not self.is_deleted:
+                        self._min_deletion_period = self._attempt_map.period
                     return
             except HistoryLostError:
                 self.reset_history()
@@ -171,7 +190,7 @@ class Proposer:
         """
         heads = [vote.head for vote in quorum]
         if any(head.is_purged for head in heads):
-            return await self._try_purge(max(head.deletion_time_s for head in heads))
+            return await self._try_purge()
         self.home = max(heads, key=lambda head: head.home_ballot).home
         latest = max(quorum, key=lambda vote: vote.head.rank)
         if latest.head.digest == get_last_digest(self.entries):
@@ -195,6 +214,7 @@ class Proposer:
         members = self._environment.shard_map.get_members(self._key)
         start_indices = dict.fromkeys(members, len(entries) - 1)
         while True:
+            self.accept_count += len(members)
             quorum = await self._send_requests(
                 {
                     node: Accept(self._key, index, ballot, entries[index:], needs_space=needs_space)
@@ -215,16 +235,16 @@ class Proposer:
     async def _try_adopt(self, entries: list[Entry]) -> bool:
         """Record `entries`, which the latest quorum proved to be decided."""
         if entries[-1].payload == TOMBSTONE:
-            return await self._try_purge(self._environment.read_clock_us() // 10**6)
+            return await self._try_purge()
         self.entries, self.saved_on = entries, self._quorum_sites
         return True
 
-    async def _try_purge(self, deletion_time_s: int) -> bool:
+    async def _try_purge(self) -> bool:
         self._ballot = None
         holders = self._environment.shard_map.get_replicas(self._key).holders
-        request = Purge(self._key, deletion_time_s)
-        if await self._send_requests(dict.fromkeys(holders, request)) is None:
+        if await self._send_requests(dict.fromkeys(holders, Purge(self._key))) is None:
             return False
+        self._min_deletion_period = self._attempt_map.first_period
         self.entries, self.reader.decided_entries, self.is_deleted = [], [], True
         return True
 
@@ -236,8 +256,10 @@ class Proposer:
     async def _send_requests(self, requests: dict[str, VoteRequest]) -> Quorum | None:
         shard_map = self._environment.shard_map
         replicas = shard_map.get_replicas(self._key)
+        timeline, period = self.timeline, self._attempt_map.period
         requests = {
-            node: replace(request, timeline=self.timeline) for node, request in requests.items()
+            node: replace(request, timeline=timeline, period=period)
+            for node, request in requests.items()
         }
         votes, quorum = await request_votes(self._environment, replicas, requests)
         self.full_replicas = sorted(vote.node for vote in votes if vote.is_full)

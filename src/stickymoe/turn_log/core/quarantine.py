@@ -4,12 +4,17 @@ from contextlib import suppress
 
 from stickymoe.turn_log.core.records import Head
 from stickymoe.turn_log.core.replica import Replica
-from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY
+from stickymoe.turn_log.core.shard_map import SHARD_MAP_KEY, ShardMap
 from stickymoe.turn_log.core.shard_state import Role
 from stickymoe.turn_log.core.store import DamagedEntriesError
 
 
-def is_redundant(replica: Replica, key: str, head: Head) -> bool:
+def has_outlived_tombstones(file_map: ShardMap, shard_map: ShardMap) -> bool:
+    """Return whether a key that only the file has may be one whose tombstone has expired."""
+    return bool(file_map.shards) and file_map.period < shard_map.first_period
+
+
+def is_redundant(replica: Replica, file_map: ShardMap, key: str, head: Head) -> bool:
     """Return whether the local replica has deleted `key`, or votes and has the log of `head`.
 
     Until the shard votes, a recovery may need the file to prove what the node had.
@@ -20,7 +25,11 @@ def is_redundant(replica: Replica, key: str, head: Head) -> bool:
     if (local_head := store.get_head(key)).is_purged and head.length:
         return True
     state = replica.shards.get(store.shard_map.get_shard(key))
-    if state is None or state.role is not Role.VOTER or local_head.length < head.length:
+    if state is None or state.role is not Role.VOTER:
+        return False
+    if has_outlived_tombstones(file_map, store.shard_map):
+        return True
+    if local_head.length < head.length:
         return False
     with suppress(DamagedEntriesError):  # The local copy is read, since it must be intact.
         entries = store.get_entries(key, 0) if head.length else []

@@ -31,8 +31,9 @@ def list_different_heads(store: Store, request: ListHeads) -> HeadPage:
     heads: list[tuple[str, Head]] = []
     for bucket in buckets:
         after_key = (request.after_key or "") if bucket == first_bucket else ""
-        for key_range in store.digests.get_ranges(bucket).iterate_ranges(after_key):
-            if key_range.digest in request.range_digests:
+        for key_range in store.list_ranges(bucket):
+            is_listed = key_range.end_key is not None and key_range.end_key <= after_key
+            if is_listed or key_range.digest in request.range_digests:
                 continue
             heads += store.list_heads(bucket, after_key, PAGE_HEAD_COUNT - len(heads), key_range)
             if len(heads) == PAGE_HEAD_COUNT:

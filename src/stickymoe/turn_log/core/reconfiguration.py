@@ -58,14 +58,14 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
 
     Raises UsageError for a goal that is impossible, or that needs a recovery.
     """
-    current, proposer = await _read_shard_map(environment)
+    current, proposer = await read_shard_map(environment)
     if proposer is not None and len(proposer.entries) < current.log_index:
         raise UsageError(
             f"shard map {current.version} is missing from its log, whose replicas were all "
             "restored; continue from the present disks with `stickymoe recover`"
         )
     nodes = {*current.locations, *goal.retiring}
-    responses = await _collect_reports(environment, current, nodes)
+    responses = await collect_reports(environment, current, nodes, GetReport())
     # A lost node that turns out to work is copied before it is replaced, like any other.
     working_nodes = [report.node for report in responses if report.write_error is None]
     goal = goal._replace(lost=set(goal.lost).difference(working_nodes))
@@ -94,8 +94,8 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
             )
         if planned is not None:
             planned = replace(planned, target_nodes=target_nodes)
-            current = await _decide_shard_map(environment, proposer, current, planned)
-            await _send_shard_map(environment, current, reports)
+            current = await decide_shard_map(environment, proposer, current, planned)
+            await send_shard_map(environment, current, reports)
     moving_count = current.count_moving_shards()
     is_settled = proposer is not None and planned is None and moving_count == 0
     if is_settled:
@@ -124,7 +124,7 @@ def _list_awaited_nodes(report: ReplicaReport) -> list[str]:
     return report.missing_sources or [report.node]
 
 
-async def _read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer | None]:
+async def read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer | None]:
     """Return the latest map and its log's proposer, or without a quorum only the local map."""
     with suppress(UnavailableError):
         while True:
@@ -133,6 +133,8 @@ async def _read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer 
             log_key = current.log_key
             proposer = Proposer(environment, log_key, needs_space=False)
             await proposer.read()
+            if proposer.is_deleted:  # Every holder has a later map.
+                break
             if proposer.entries and len(proposer.entries) >= current.log_index:
                 current = await _install_last_map(environment, proposer)
             if current.shards and environment.shard_map.log_key == log_key:
@@ -140,10 +142,12 @@ async def _read_shard_map(environment: Environment) -> tuple[ShardMap, Proposer 
     return environment.shard_map, None
 
 
-async def _decide_shard_map(
+async def decide_shard_map(
     environment: Environment, proposer: Proposer, current: ShardMap, planned: ShardMap
 ) -> ShardMap:
     await proposer.append(current.log_index, encode_shard_map(planned))
+    if proposer.is_deleted:
+        raise UnavailableError(f"shard map {current.version} was replaced long ago")
     return await _install_last_map(environment, proposer)
 
 
@@ -153,24 +157,24 @@ async def _install_last_map(environment: Environment, proposer: Proposer) -> Sha
     return shard_map
 
 
-async def _send_shard_map(
+async def send_shard_map(
     environment: Environment, shard_map: ShardMap, nodes: Collection[str]
 ) -> None:
     await environment.broadcast(dict.fromkeys(nodes, ExchangeMaps(shard_map)), lambda _: False)
 
 
-async def _collect_reports(
-    environment: Environment, current: ShardMap, nodes: Collection[str]
+async def collect_reports(
+    environment: Environment, current: ShardMap, nodes: Collection[str], request: GetReport
 ) -> list[ReplicaReport]:
     """Also exchanges maps where they differ, so that the next reports are on one version."""
-    requests = dict.fromkeys(sorted(nodes), GetReport())
+    requests = dict.fromkeys(sorted(nodes), request)
     reports = await environment.broadcast(requests, lambda _: False)
     stale_nodes = [report.node for report in reports if report.map_version < current.version]
     if stale_nodes:  # `current` may be the local map, of a file that these nodes outdate.
         with suppress(UnavailableError):
             stale_nodes = await exchange_marks(environment, stale_nodes)
             await environment.run_on_replica(Replica.check_active)
-            await _send_shard_map(environment, current, stale_nodes)
+            await send_shard_map(environment, current, stale_nodes)
     for report in reports:
         if report.map_version > environment.shard_map.version:
             await exchange_maps(environment, report.node)

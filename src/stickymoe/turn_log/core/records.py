@@ -90,8 +90,11 @@ class Head(Record, frozen=True):
     home: str | None = None
     home_ballot: Ballot = NO_BALLOT
     is_purged: bool = False
-    deletion_time_s: int = 0
-    """The Unix time of a purge. It is the last field, so all purged heads share a prefix."""
+    deletion_period: int = 0
+    """Of the map at the purge. It is the last field, so encoded tombstones sort by period."""
+
+    def is_expired(self, first_period: int) -> bool:
+        return self.is_purged and self.deletion_period < first_period
 
     @property
     def rank(self) -> tuple[int, Ballot]:
@@ -111,8 +114,8 @@ PURGED_HEAD = Head(is_purged=True)
 def merge_heads(first: Head, second: Head) -> Head:
     """Return the least upper bound of two replicas' heads for one key."""
     if first.is_purged or second.is_purged:
-        time_s = max(first.deletion_time_s, second.deletion_time_s)
-        return Head(is_purged=True, deletion_time_s=time_s)
+        period = min(head.deletion_period for head in (first, second) if head.is_purged)
+        return Head(is_purged=True, deletion_period=period)
     hint = first if first.home_ballot >= second.home_ballot else second
     return msgspec.structs.replace(
         first if first.rank >= second.rank else second,

@@ -204,7 +204,7 @@ class Replica(ReplicaState):
                     self._list_missing_sources(), self._list_unblocked_sources()
                 )
             case messages.GetReport():
-                return self._create_report()
+                return self._create_report(request.end_period)
         raise TypeError(f"unknown request type {type(request).__name__}")
 
     def _list_shard(self, request: messages.ListShard) -> messages.HeadPage:
@@ -230,7 +230,7 @@ class Replica(ReplicaState):
         }
         return sorted(sources.union(self.list_unmarked_sources()))
 
-    def _create_report(self) -> messages.ReplicaReport:
+    def _create_report(self, end_period: int) -> messages.ReplicaReport:
         store = self.store
         return messages.ReplicaReport(
             self.name,
@@ -242,6 +242,7 @@ class Replica(ReplicaState):
             write_error=store.write_error,
             damaged_shards=self._find_damaged_shards(),
             file_id=self.monitor.marks.file_id,
+            tombstone_digests=store.compute_tombstone_digests(end_period),
         )
 
     def _find_damaged_shards(self) -> set[int]:
@@ -286,8 +287,10 @@ class Replica(ReplicaState):
         state = self.shards.get(store.shard_map.get_shard(key))
         if request.timeline != store.shard_map.timeline:
             return Vote(self.name, NO_EPOCH)
+        if request.period != store.shard_map.period:
+            state = None  # The vote's epoch makes the proposer exchange maps.
         if state is not None and isinstance(request, messages.Purge):
-            acceptor.apply_purge(store, key, request.deletion_time_s)
+            acceptor.apply_purge(store, key)
         if state is None or not self._can_vote(state, request):
             return Vote(self.name, store.shard_map.get_replicas(key).epoch, is_full=store.is_full)
         head = store.get_head(key)

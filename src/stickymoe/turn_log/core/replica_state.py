@@ -140,12 +140,25 @@ class ReplicaState:
             if self.name not in replicas.holders
             or shard_map.has_same_replica(previous, shard, self.name)
         }
+        self._check_expired_tombstones(shard_map, retained_shards)
         self.store.digests.set_shard_count(shard_map.shard_count)
         while ranges.erase_other_shards(self.store, retained_shards):
             self.store.commit()  # One transaction could exceed the disk's reserve.
         self.monitor.commit_marks()  # A copy of a file with a map must be recognized.
         self.store.commit_shard_map(shard_map)
         self._index_shard_map(previous)
+
+    def _check_expired_tombstones(self, shard_map: ShardMap, retained_shards: set[int]) -> None:
+        """A file that lacks one may hold its entries, and no peer can purge them any more."""
+        store = self.store
+        if shard_map.first_period == store.shard_map.first_period:
+            return
+        digests = store.compute_tombstone_digests(shard_map.first_period)
+        shards = retained_shards & store.shard_map.find_missed_expiries(shard_map, digests)
+        used_shards = shards & store.digests.shards.keys()
+        if any(self.name in shard_map.shards[shard].holders for shard in used_shards):
+            self.monitor.stale_reason = "it has missed deletions whose tombstones have expired"
+            self.check_active()
 
     def create_mark_requests(
         self, nodes: Iterable[str], time_us: int

@@ -3,7 +3,7 @@
 import functools
 import itertools
 import zlib
-from collections.abc import Collection, Iterable, Mapping, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 
 import msgspec
 from msgspec.structs import replace
@@ -31,6 +31,8 @@ def get_bucket_shard(bucket: int, shard_count: int) -> int:
 @functools.cache
 def _find_log_key(first_version: int) -> str:
     """All logs of the map are in one shard, so a loss affects all of them or none."""
+    if not first_version:
+        return SHARD_MAP_KEY
     keys = (f"{SHARD_MAP_KEY}-{first_version}-{nonce}" for nonce in itertools.count())
     get_shard = UNKNOWN_SHARD_MAP.get_shard  # Every other shard count merges whole shards of it.
     return next(key for key in keys if get_shard(key) == get_shard(SHARD_MAP_KEY))
@@ -61,9 +63,11 @@ class ReplicaSet(Record, frozen=True):
     outgoing: str | None = None
     joining: tuple[str, ...] = ()
     epoch: int = NO_EPOCH
-    """The map version that last changed `sources`."""
+    """The map version that last changed `sources` or the period."""
     fences: Fences = msgspec.field(default_factory=dict)
     """Gives each node's join version, and names a new member's first process and file."""
+    expired_digest: int = 0
+    """The XOR of the checksums of all tombstones that have expired in this timeline."""
 
     @property
     def quorum_size(self) -> int:
@@ -136,11 +140,22 @@ class ShardMap(Record, frozen=True):
     """The fingerprint of the model of upgraded turns, whose records name none."""
     target_nodes: tuple[str, ...] = ()
     """The nodes that the operator's last command chose. Healing gives shards to no other."""
+    period: int = 0
+    """New tombstones name it. See `core.expiry`."""
+    first_period: int = 0
+    """The tombstones of earlier periods have expired."""
+    period_end_times_s: tuple[float, ...] = ()
+    """The Unix times at which the periods from `first_period` on have ended."""
 
     @property
     def log_key(self) -> str:
         """The log whose slot `log_index` decides the successor of this map."""
-        return _find_log_key(self.log_start_version) if self.log_start_version else SHARD_MAP_KEY
+        return _find_log_key(self.log_start_version)
+
+    def iterate_earlier_log_keys(self) -> Iterator[str]:
+        """Begin with the latest. Those from before a recovery name empty logs."""
+        versions = range(self.log_start_version - VERSIONS_PER_LOG, -1, -VERSIONS_PER_LOG)
+        return map(_find_log_key, versions)
 
     @property
     def log_index(self) -> int:
@@ -171,6 +186,20 @@ class ShardMap(Record, frozen=True):
         first, second = self.shards[shard], other.shards.get(shard, NO_REPLICAS)
         is_holder = node in first.holders and node in second.holders
         return is_holder and first.get_join_version(node) == second.get_join_version(node)
+
+    def find_missed_expiries(
+        self, later: "ShardMap", tombstone_digests: Mapping[int, int]
+    ) -> set[int]:
+        """Return the shards in which a file with this map lacks tombstones that `later` expired.
+
+        `tombstone_digests` are those of the file, up to `later.first_period`.
+        """
+        return {
+            shard
+            for shard, replicas in later.shards.items()
+            if self.shards.get(shard, NO_REPLICAS).expired_digest ^ tombstone_digests.get(shard, 0)
+            != replicas.expired_digest
+        }
 
     def count_moving_shards(self) -> int:
         return sum(replicas.outgoing is not None for replicas in self.shards.values())

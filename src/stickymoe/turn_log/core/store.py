@@ -3,13 +3,11 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from functools import reduce
-from operator import xor
 from typing import Protocol
 
 from stickymoe.errors import UnavailableError
 from stickymoe.turn_log.core.fences import FenceTable
-from stickymoe.turn_log.core.key_ranges import BucketRanges, KeyRange
+from stickymoe.turn_log.core.key_ranges import KeyRange
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
 from stickymoe.turn_log.core.records import Entry, Head
 from stickymoe.turn_log.core.shard_map import DEFAULT_SHARD_COUNT, ShardMap, get_bucket_shard
@@ -23,13 +21,12 @@ class DiskFullError(UnavailableError):
     """The remaining disk space is reserved for writes without payloads. Nothing was written."""
 
 
-class RangeDigests:
-    """A hash tree: the XOR of the head checksums of each key range, bucket and shard."""
+class BucketDigests:
+    """A hash tree: the XOR of the head checksums of each bucket and shard."""
 
     def __init__(self) -> None:
         self.shards: dict[int, int] = {}
         self.buckets: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        self._split_buckets: dict[int, BucketRanges] = {}
         self.shard_count = DEFAULT_SHARD_COUNT
 
     def set_shard_count(self, shard_count: int) -> None:
@@ -38,39 +35,19 @@ class RangeDigests:
             items = [item for digests in self.buckets.values() for item in digests.items()]
             self.shard_count, self.shards, self.buckets = shard_count, {}, defaultdict(dict)
             for bucket, digest in items:
-                self._toggle_bucket(bucket, digest)
+                self.toggle_checksum(bucket, digest)
 
-    def _toggle_bucket(self, bucket: int, checksum: int) -> None:
+    def toggle_checksum(self, bucket: int, checksum: int) -> None:
+        """Add `checksum`, or remove it if it was added before. Empty buckets have no item."""
         shard = get_bucket_shard(bucket, self.shard_count)
         for digests, index in ((self.shards, shard), (self.buckets[shard], bucket)):
             if digest := digests.pop(index, 0) ^ checksum:
                 digests[index] = digest
 
-    def toggle_checksum(self, bucket: int, key: str, checksum: int) -> None:
-        """Add `checksum`, or remove it if it was added before. Empty ranges have no item."""
-        self._toggle_bucket(bucket, checksum)
-        if bucket in self._split_buckets:
-            self._split_buckets[bucket].toggle_checksum(key, checksum)
-
-    def get_ranges(self, bucket: int) -> BucketRanges:
-        return self._split_buckets.get(bucket) or BucketRanges(
-            [self.get_bucket_digest(bucket)], [""]
-        )
-
-    def load_ranges(self, bucket: int, ranges: BucketRanges) -> None:
-        """Fill the empty `bucket`."""
-        self._toggle_bucket(bucket, reduce(xor, ranges.digests))
-        if len(ranges.digests) > 1:
-            self._split_buckets[bucket] = ranges
-
-    def split_range(self, bucket: int, start_key: str, digest: int) -> None:
-        self._split_buckets[bucket] = self.get_ranges(bucket)
-        self._split_buckets[bucket].split_range(start_key, digest)
-
     def get_bucket_digest(self, bucket: int) -> int:
         return self.buckets[get_bucket_shard(bucket, self.shard_count)].get(bucket, 0)
 
-    def find_different_buckets(self, other: "RangeDigests") -> set[int]:
+    def find_different_buckets(self, other: "BucketDigests") -> set[int]:
         return {
             bucket
             for shard, _ in self.shards.items() ^ other.shards.items()
@@ -83,6 +60,8 @@ class Store(Protocol):
 
     A method that finds damaged entries adds their key to `damaged_keys`, and raises
     DamagedEntriesError. The head of that key is intact, so no promise or accept is forgotten.
+
+    A tombstone that has expired under `shard_map` is in no result, and not in `digests`.
     """
 
     directory_id: int
@@ -90,7 +69,7 @@ class Store(Protocol):
     shard_map: ShardMap
     fences: FenceTable
     metadata: ReplicaMetadata
-    digests: RangeDigests
+    digests: BucketDigests
     damaged_keys: set[str]
     damaged_shards: set[int]
     """The shards that are known to have a damaged head."""
@@ -117,6 +96,15 @@ class Store(Protocol):
 
     def list_intact_entries(self, key: str) -> list[Entry]:
         """Return those entries of a damaged log that match their own digests."""
+
+    def list_ranges(self, bucket: int) -> list[KeyRange]:
+        """Their digests include the expired tombstones that are not yet erased."""
+
+    def compute_tombstone_digests(self, end_period: int) -> dict[int, int]:
+        """Return by shard the XOR of the checksums of the tombstones from before `end_period`."""
+
+    def erase_expired_keys(self, limit: int) -> bool:
+        """Free the space of up to `limit` expired tombstones. Returns whether any may remain."""
 
     def list_heads(
         self, bucket: int, after_key: str, limit: int, key_range: KeyRange | None = None

@@ -78,7 +78,7 @@ class Recovery:
     async def run_phases(self) -> None:
         """Raises UsageError if a flag is needed, and UnavailableError if a node fails."""
         goal, disks = self._goal, await self._list_files()
-        inventory = Inventory(await self._list_files(), disks, goal.excluded_labels)
+        inventory = await self._create_inventory(disks)
         if not goal.is_needed(inventory):
             return
         self._create_map(inventory, timeline=0)  # Refuses too few sites.
@@ -94,8 +94,7 @@ class Recovery:
         attempt = self._create_attempt(inventory)
         self.progress.phase, self.progress.is_frozen = "freezing", True
         await self._call_nodes(dict.fromkeys(goal.targets, messages.Freeze(attempt)))
-        disks = await self._list_files()
-        inventory = Inventory(disks, disks, goal.excluded_labels)
+        inventory = await self._create_inventory(None)
         comparison = await self._compare_files(inventory)
         self._check_flags(inventory, comparison)
 
@@ -112,10 +111,20 @@ class Recovery:
     async def _call_nodes(self, requests: Mapping[str, messages.RecoveryRequest[None]]) -> None:
         await self._environment.gather(map(self._environment.call, requests, requests.values()))
 
-    async def _list_files(self) -> dict[str, DiskSummary]:
+    async def _create_inventory(self, earlier_disks: dict[str, DiskSummary] | None) -> Inventory:
+        """The second listing shows which files have all the tombstones that have expired."""
+        labels, disks = self._goal.excluded_labels, await self._list_files()
+        inventory = Inventory(disks, earlier_disks or disks, labels)
+        first_period = inventory.shard_map.first_period
+        if all(file.summary.shard_map.first_period >= first_period for file in inventory.files):
+            return inventory
+        disks = await self._list_files(first_period)
+        return Inventory(disks, earlier_disks or disks, labels)
+
+    async def _list_files(self, end_period: int = 0) -> dict[str, DiskSummary]:
         nodes, call = self._goal.targets, self._environment.call
         summaries = await self._environment.gather(
-            call(node, messages.ListFiles()) for node in nodes
+            call(node, messages.ListFiles(end_period)) for node in nodes
         )
         disks = dict(zip(nodes, summaries, strict=True))
         for node, disk in disks.items():
@@ -158,6 +167,9 @@ class Recovery:
             timeline=timeline,
             is_recovered=not inventory.is_empty,
             released_model=previous.released_model,
+            period=previous.period,
+            first_period=previous.first_period,
+            period_end_times_s=previous.period_end_times_s,
         )
 
     async def _visit_segments(
@@ -238,9 +250,18 @@ class Recovery:
     async def _quarantine_files(
         self, attempt: int, inventory: Inventory, files: Iterable[SourceFile]
     ) -> None:
-        """The copy overwrites main files, so those with unmerged text are replaced first."""
-        for file in sorted(files, key=lambda item: item.label):
-            if file.name == MAIN_FILE and file.summary.segment_digests:
+        """The copy overwrites main files, so those with unmerged text are replaced first.
+
+        So are those of an abandoned history, under whose map some merged tombstones have expired.
+        """
+        later_files = {
+            file
+            for file in (*inventory.files, *inventory.excluded_files)
+            if file.summary.shard_map.first_period > inventory.shard_map.first_period
+        }
+        replaced_files = later_files.union(file for file in files if file.summary.segment_digests)
+        for file in sorted(replaced_files, key=lambda item: item.label):
+            if file.name == MAIN_FILE:
                 names = [item.name for item in inventory.disks[file.node].quarantined]
                 request = messages.Quarantine(attempt, names)
                 file.name = await self._environment.call(file.node, request)

@@ -1,7 +1,7 @@
 """Decides from the files' summaries which of them belong to the latest history."""
 
 from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -9,6 +9,7 @@ from stickymoe.errors import UsageError
 from stickymoe.turn_log.core.fences import NO_GENERATION, Generation
 from stickymoe.turn_log.core.marks import is_outdated
 from stickymoe.turn_log.core.metadata import create_first_metadata
+from stickymoe.turn_log.core.quarantine import has_outlived_tombstones
 from stickymoe.turn_log.core.records import Head
 from stickymoe.turn_log.core.recovery.messages import MAIN_FILE, DiskSummary, FileSummary
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ReplicaSet
@@ -23,6 +24,8 @@ class SourceFile:
     """It is of the latest timeline, and no other file proves it to be an old copy."""
     origin: int = 0
     """Current files with equal values are known to have been written by one cluster."""
+    expired_shards: set[int] = field(default_factory=set)
+    """Those in which it may have the entries of keys whose tombstones have expired."""
 
     @property
     def label(self) -> str:
@@ -70,6 +73,27 @@ class Inventory:
             file.is_current = is_latest and file not in outdated_files
         self.current_files = [file for file in self.files if file.is_current]
         _assign_origins(self.current_files)
+        for file in mapped_files:
+            file.expired_shards = self._find_expired_shards(file)
+        files = [file for file in self.current_files if not file.summary.metadata.is_salvaged()]
+        self._incomplete_shards = self._find_shards_without_quorum(files)
+
+    def _find_expired_shards(self, file: SourceFile) -> set[int]:
+        file_map, shard_map = file.summary.shard_map, self.shard_map
+        if not shard_map.first_period:
+            return set()
+        moved = {shard for shard, item in file_map.shards.items() if file.node not in item.holders}
+        if file_map.first_period >= shard_map.first_period:
+            return moved
+        if (file_map.cluster_id, file_map.timeline) == (shard_map.cluster_id, shard_map.timeline):
+            return file_map.find_missed_expiries(shard_map, file.summary.tombstone_digests) | moved
+        return set(shard_map.shards) if has_outlived_tombstones(file_map, shard_map) else moved
+
+    def is_obsolete(self, file: SourceFile, key: str, head: Head) -> bool:
+        """Return whether `head` has expired, or may have been deleted and cannot be needed."""
+        shard = self.shard_map.get_shard(key)
+        is_unneeded = shard in file.expired_shards and shard not in self._incomplete_shards
+        return is_unneeded or head.is_expired(self.shard_map.first_period)
 
     @property
     def is_empty(self) -> bool:
@@ -89,8 +113,7 @@ class Inventory:
 
     def count_incomplete_shards(self) -> int:
         """Count the shards whose acknowledged writes may all be missing from the files."""
-        files = [file for file in self.current_files if not file.summary.metadata.is_salvaged()]
-        return self._count_shards_without_quorum(files)
+        return len(self._incomplete_shards)
 
     def is_blocked(self) -> bool:
         """Return whether some shard cannot serve again without a recovery."""
@@ -101,25 +124,25 @@ class Inventory:
             if file.name == MAIN_FILE
             and not mains[file.node].metadata.is_frozen(mains[file.node].shard_map)
         ]
-        return not self.is_empty and self._count_shards_without_quorum(active_files) > 0
+        return not self.is_empty and bool(self._find_shards_without_quorum(active_files))
 
-    def _count_shards_without_quorum(self, files: list[SourceFile]) -> int:
+    def _find_shards_without_quorum(self, files: list[SourceFile]) -> set[int]:
         if not self.shard_map.shards:
-            return 0 if self.is_empty else self.shard_map.shard_count
+            return set(() if self.is_empty else range(self.shard_map.shard_count))
         nodes_by_shard = {shard: set[str]() for shard in self.shard_map.shards}
         for file in files:
             shard_map = file.summary.shard_map
-            for shard in nodes_by_shard.keys() & file.summary.metadata.marks.complete_shards:
+            complete_shards = file.summary.metadata.marks.complete_shards - file.expired_shards
+            for shard in nodes_by_shard.keys() & complete_shards:
                 is_same_replica = self.shard_map.has_same_replica(shard_map, shard, file.node)
                 if is_same_replica and not self._predates_fence(file, shard):
                     nodes_by_shard[shard].add(file.node)
-        return sum(
-            any(
-                len(nodes_by_shard[shard].intersection(members)) < replicas.quorum_size
-                for members in replicas.memberships
-            )
+        return {
+            shard
             for shard, replicas in self.shard_map.shards.items()
-        )
+            for members in replicas.memberships
+            if len(nodes_by_shard[shard].intersection(members)) < replicas.quorum_size
+        }
 
     def _predates_fence(self, file: SourceFile, shard: int) -> bool:
         """A process stores its fence before any peer does, so this shows an old upgraded file."""

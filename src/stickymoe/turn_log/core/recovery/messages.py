@@ -2,6 +2,8 @@
 
 from typing import Any, Generic
 
+import msgspec
+
 from stickymoe.turn_log.core.fences import FenceTable
 from stickymoe.turn_log.core.messages import HeadPage, LogSuffix, ResponseT
 from stickymoe.turn_log.core.metadata import ReplicaMetadata
@@ -24,6 +26,8 @@ class FileSummary(Record, frozen=True):
     segment_digests: dict[int, int]
     released_fences: FenceTable
     """Those of an upgraded file, which has no marks."""
+    tombstone_digests: dict[int, int] = msgspec.field(default_factory=dict)
+    """By shard, up to `ListFiles.end_period`."""
 
 
 class DiskSummary(Record, frozen=True):
@@ -39,7 +43,7 @@ class DiskSummary(Record, frozen=True):
 
 
 class ListFiles(RecoveryRequest[DiskSummary], frozen=True):
-    pass
+    end_period: int = 0
 
 
 class ListFileHeads(RecoveryRequest[HeadPage], frozen=True):

@@ -41,7 +41,7 @@ class Disk(Protocol):
 def handle_request(name: str, disk: Disk, request: messages.RecoveryRequest[Any]) -> object:
     match request:
         case messages.ListFiles():
-            return _summarize_disk(disk)
+            return _summarize_disk(disk, request.end_period)
         case messages.ListFileHeads():
             return _list_heads(_open_file(disk, request.file_name), request)
         case messages.ReadLogs():
@@ -71,12 +71,15 @@ def _compute_segment_digests(store: Store) -> dict[int, int]:
     return dict(digests)
 
 
-def _summarize_disk(disk: Disk) -> messages.DiskSummary:
+def _summarize_disk(disk: Disk, end_period: int) -> messages.DiskSummary:
     def summarize_file(file_name: str) -> messages.FileSummary:
         store = _open_file(disk, file_name)
         digests = _compute_segment_digests(store)
         fences = {} if store.metadata.origin_ids is None else store.fences
-        return messages.FileSummary(file_name, store.shard_map, store.metadata, digests, fences)
+        tombstone_digests = store.compute_tombstone_digests(end_period)
+        return messages.FileSummary(
+            file_name, store.shard_map, store.metadata, digests, fences, tombstone_digests
+        )
 
     return messages.DiskSummary(
         summarize_file(MAIN_FILE),

@@ -23,6 +23,7 @@ from stickymoe.turn_log.core.recovery.inventory import Inventory, SourceFile
 from stickymoe.turn_log.core.recovery.merge import KeyMerge, Version, merge_versions
 from stickymoe.turn_log.core.recovery.messages import (
     MAIN_FILE,
+    SEGMENT_COUNT,
     ListFileHeads,
     ReadLogs,
     RecoveryRequest,
@@ -68,6 +69,9 @@ class SegmentMerger:
 
     def is_uniform(self) -> bool:
         """Return whether all files with keys in the segment have the same ones."""
+        shard = self._segment * self._inventory.shard_map.shard_count // SEGMENT_COUNT
+        if any(shard in file.expired_shards for file in self._digests):
+            return False
         return len(set(self._digests.values())) <= 1 and self._segment != _MAP_SEGMENT
 
     async def merge_keys(self) -> dict[str, KeyMerge]:
@@ -79,7 +83,9 @@ class SegmentMerger:
         versions = defaultdict[str, dict[tuple[bool, bytes], Version]](dict)
         for file, heads in self._heads.items():
             for key, head in heads.items():
-                if not key.startswith(SHARD_MAP_KEY):
+                if not (
+                    key.startswith(SHARD_MAP_KEY) or self._inventory.is_obsolete(file, key, head)
+                ):
                     version = versions[key].setdefault((head.is_purged, head.digest), Version())
                     version.heads[file] = head
         self._versions = {key: list(items.values()) for key, items in versions.items()}
