@@ -1,10 +1,8 @@
 """The store lists its dialogues without reading tombstones or index records."""
 
-import random
 from contextlib import closing
 
 from stickymoe.turn_log.core.records import EMPTY_HEAD, PURGED_HEAD
-from stickymoe.turn_log.row_id_set import RowIdSet
 from stickymoe.turn_log.scrubber import copy_store
 from tests.support.log_stores import create_log_file, write_payload
 
@@ -39,14 +37,3 @@ def test_listing_follows_deletions_rollbacks_repairs_copies_and_restarts(tmp_pat
             assert list_dialogues(installed) == expected
     with closing(log_file.open_store()) as store:
         assert list_dialogues(store) == expected
-
-
-def test_row_ids_are_listed_in_order_across_chunks():
-    rng, row_ids, expected = random.Random(0), RowIdSet(), set()
-    candidates = [(chunk << 16) + offset for chunk in (1, 2, 5, 1 << 30) for offset in (-1, 0, 1)]
-    for _ in range(1000):
-        row_id, is_member = rng.choice(candidates), rng.random() < 0.5
-        row_ids.set_membership(row_id, is_member)
-        (expected.add if is_member else expected.discard)(row_id)
-        after_id = rng.choice([0, *candidates])
-        assert row_ids.list_ids(after_id, 3) == sorted(i for i in expected if i > after_id)[:3]

@@ -4,6 +4,8 @@ import pytest
 
 from stickymoe.turn_log import abstentions
 from stickymoe.turn_log.data_directory import LOG_FILE_NAME
+from stickymoe.turn_log.disk_space import can_take_share
+from stickymoe.turn_log.statistics import DiskSpace
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import LogCluster
 from tests.support.waiting import wait_until
@@ -93,3 +95,50 @@ async def test_node_that_cannot_write_is_replaced(create_cluster, monkeypatch):
 
     await wait_for_holders(others)
     await assert_turns(others[0], [b"first"])
+
+
+def fill_disk(node):
+    """Return a function that frees the space again."""
+    reserve, worker = node.log._worker.store.reserve, node.log._worker
+    patch = pytest.MonkeyPatch()
+    patch.setattr(reserve, "_try_allocate", lambda _byte_count: False)
+    patch.setattr(worker, "measure_disk", lambda: None)
+    patch.setattr(worker, "disk_space", DiskSpace(worker.disk_space.used_bytes, 0))
+    return patch.undo
+
+
+def list_healing_errors(nodes):
+    return [error for node in nodes if (error := node.log.get_statistics().healing_error)]
+
+
+async def test_full_node_is_replaced_and_returns_with_room(create_cluster):
+    full, *others = (await create_cluster(4)).nodes
+    free_space = fill_disk(full)
+
+    await wait_for_holders(others)
+    await append_turns(others[0], b"second")
+    free_space()
+
+    await wait_for_holders([full, *others])
+    await assert_turns(full, [b"first", b"second"])
+
+
+async def test_full_node_stays_if_another_disk_lacks_room(create_cluster, monkeypatch):
+    full, nearly_full, *_ = nodes = (await create_cluster(5)).nodes
+    monkeypatch.setattr(nearly_full.log._worker, "measure_disk", lambda: None)
+    monkeypatch.setattr(nearly_full.log._worker, "disk_space", DiskSpace(1 << 20, 1 << 10))
+    fill_disk(full)
+
+    await wait_until(lambda: list_healing_errors(nodes), TIMEOUT_S)
+
+    assert "lack room" in list_healing_errors(nodes)[0]
+    assert all(node.log.shard_map.version == 0 for node in nodes)
+
+
+def test_node_gets_a_share_only_with_room_for_it():
+    spaces = {"a": DiskSpace(90, 0), "b": DiskSpace(90, 0), "small": DiskSpace(10, 70)}
+    spaces["large"] = DiskSpace(10, 80)
+
+    answers = [can_take_share(node, "ab", spaces) for node in ("small", "large", "silent")]
+
+    assert answers == [False, True, False]

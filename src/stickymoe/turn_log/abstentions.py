@@ -17,6 +17,7 @@ POLL_INTERVAL_S = 0.25
 MIN_DURATION_S = 5.0
 
 _ABSTENTIONS = Topic("turn_log.abstentions", bytes)
+_IS_FULL = Topic("turn_log.is_full", bool)
 _ALL_SHARDS_MASK = (1 << DEFAULT_SHARD_COUNT) - 1
 # The extra bit tells a failed disk from a log that opens, is frozen or catches up on every shard.
 _UNWRITABLE_MASK = _ALL_SHARDS_MASK << 1 | 1
@@ -34,12 +35,17 @@ class Abstentions:
     def is_unwritable(self, node: str) -> bool:
         return self.get_shard_mask(node) == _UNWRITABLE_MASK
 
+    def is_full(self, node: str) -> bool:
+        return bool(self._membership.get_value(_IS_FULL, node))
+
     async def publish_periodically(self) -> None:
         last_voting_s = time.monotonic()
         while True:
             if not (self._worker.status.catching_up_shards or self._abstains_on_all_shards()):
                 last_voting_s = time.monotonic()
             async with contain_failure("publish turn log abstentions"):
+                if self._worker.status.is_full != self.is_full(self._worker.name):
+                    self._membership.publish(_IS_FULL, self._worker.status.is_full)
                 with suppress(UnavailableError):
                     is_lasting = time.monotonic() - last_voting_s > MIN_DURATION_S
                     mask = await self._read_shard_mask() if is_lasting else 0

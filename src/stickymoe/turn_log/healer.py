@@ -1,4 +1,4 @@
-"""Replaces the replicas of nodes that stay unreachable or unwritable, and returns them later.
+"""Replaces the replicas of nodes that stay unreachable, unwritable or full, and returns them later.
 
 It takes the steps of `stickymoe rebalance`, which are safe whatever their goal. So a wrong
 suspicion or a second healer costs only copies. It never chooses between histories.
@@ -6,6 +6,7 @@ suspicion or a second healer costs only copies. It never chooses between histori
 
 import asyncio
 import logging
+import math
 from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
@@ -21,6 +22,8 @@ from stickymoe.turn_log.core.reconfiguration import (
     advance_shard_map,
 )
 from stickymoe.turn_log.core.shard_map import Location
+from stickymoe.turn_log.disk_space import DiskSpaceSurvey, can_absorb_nodes, can_take_share
+from stickymoe.turn_log.statistics import DiskSpace
 
 logger = logging.getLogger(__name__)
 
@@ -38,11 +41,17 @@ class Healer:
         environment: Environment,
         membership: Membership,
         abstentions: Abstentions,
+        space_survey: DiskSpaceSurvey,
         locations: Mapping[str, Location],
         replace_after_s: float,
     ) -> None:
-        self.refusal: str | None = None
-        """Why this node cannot replace the failed nodes."""
+        self._goal_refusal: str | None = None
+        self._space_refusal: str | None = None
+        self._space_survey = space_survey
+        self._spaces: dict[str, DiskSpace] = {}
+        self._spaces_poll_count = math.inf  # The age of `_spaces`.
+        # A node that is being emptied has room again before its last shard has left.
+        self._emptied_nodes: set[str] = set()
         self._environment = environment
         self._membership = membership
         self._abstentions = abstentions
@@ -52,17 +61,23 @@ class Healer:
         self._timeout_poll_count = replace_after_s / self._interval_s
         self._failed_poll_counts = Counter[str]()
         self._working_poll_counts = Counter[str]()
+        self._full_poll_counts = Counter[str]()
         self._map_version = self._unchanged_poll_count = 0
         self._is_healing = False
         self._settled_goal: tuple[int, RebalanceGoal] | None = None
+
+    @property
+    def refusal(self) -> str | None:
+        """Why this node cannot replace some failed or full node."""
+        return self._goal_refusal or self._space_refusal
 
     async def heal_periodically(self) -> None:
         while True:
             await asyncio.sleep(self._interval_s)
             async with contain_failure("heal the turn log"):
                 self._observe_nodes()
-                if (goal := self._select_goal()) is None:
-                    self._is_healing, self.refusal = False, None
+                if (goal := await self._select_goal()) is None:
+                    self._is_healing, self._goal_refusal = False, None
                 elif self._settled_goal != (self._map_version, goal):
                     await self._advance_goal(goal)
 
@@ -76,15 +91,19 @@ class Healer:
         }
         self._working_poll_counts = _count_poll(self._working_poll_counts, working_nodes)
         self._failed_poll_counts = _count_poll(self._failed_poll_counts, nodes - working_nodes)
+        full_nodes = set(filter(self._abstentions.is_full, working_nodes))
+        self._full_poll_counts = _count_poll(self._full_poll_counts, full_nodes)
+        self._spaces_poll_count += 1
         is_unchanged = shard_map.version == self._map_version
         self._unchanged_poll_count = self._unchanged_poll_count + 1 if is_unchanged else 0
         self._map_version = shard_map.version
 
-    def _select_goal(self) -> RebalanceGoal | None:
+    async def _select_goal(self) -> RebalanceGoal | None:
         shard_map, timeout_count = self._environment.shard_map, self._timeout_poll_count
         members = shard_map.get_members(shard_map.log_key)
         first_member = next((node for node in members if node in self._working_poll_counts), None)
         if first_member != self._environment.name and not self._is_healing:
+            self._space_refusal = None
             return None
         holders = shard_map.locations.keys()
         lost = {node for node in holders if self._failed_poll_counts[node] >= timeout_count}
@@ -92,14 +111,39 @@ class Healer:
             node
             for node in set(shard_map.target_nodes) - holders
             if self._working_poll_counts[node] > RETURN_FRACTION * timeout_count
+            and node not in self._full_poll_counts
         }
+        full = {node for node in holders if self._full_poll_counts[node] >= timeout_count}
+        if full or returned:
+            await self._update_spaces()
+        returned = {node for node in returned if can_take_share(node, holders, self._spaces)}
+        self._select_emptied_nodes(full, holders - lost)
         is_abandoned = (
             self._unchanged_poll_count >= timeout_count and shard_map.count_moving_shards()
         )
-        if not (lost or returned or is_abandoned or self._is_healing):
+        if not (lost or returned or self._emptied_nodes or is_abandoned or self._is_healing):
             return None
-        nodes = ((holders - lost) | returned) & self._locations.keys()
+        nodes = ((holders - lost - self._emptied_nodes) | returned) & self._locations.keys()
         return RebalanceGoal({node: self._locations[node] for node in nodes}, (), lost, True)
+
+    async def _update_spaces(self) -> None:
+        if self._spaces_poll_count >= RETURN_FRACTION * self._timeout_poll_count:
+            self._spaces = await self._space_survey.fetch_spaces(self._working_poll_counts.keys())
+            self._spaces_poll_count = 0
+
+    def _select_emptied_nodes(self, full_nodes: set[str], holders: set[str]) -> None:
+        """The others need room, or the shards would fill one disk after another."""
+        self._emptied_nodes &= holders if self._is_healing else full_nodes
+        self._space_refusal = None
+        if new_nodes := full_nodes - self._emptied_nodes:
+            if can_absorb_nodes(
+                new_nodes, holders - full_nodes - self._emptied_nodes, self._spaces
+            ):
+                self._emptied_nodes |= new_nodes
+            else:
+                self._space_refusal = (
+                    f"the other disks lack room for the logs of {sorted(new_nodes)}"
+                )
 
     async def _advance_goal(self, goal: RebalanceGoal) -> None:
         """It continues a change that it has begun, unless the map's log has no quorum."""
@@ -108,7 +152,7 @@ class Healer:
             with suppress(UnavailableError, TimeoutError):
                 async with asyncio.timeout(REBALANCE_STEP_TIMEOUT_S):
                     status = await advance_shard_map(self._environment, goal)
-                self.refusal = None
+                self._goal_refusal = None
                 self._is_healing = status.has_quorum and not status.is_complete
                 if status.is_complete:
                     self._settled_goal = status.map_version, goal
@@ -116,7 +160,7 @@ class Healer:
                     message = "turn log heals" if self._is_healing else "turn log stops healing"
                     logger.warning(message, extra={"lost_nodes": sorted(goal.lost)})
         except UsageError as error:
-            self._settled_goal, self.refusal = (self._map_version, goal), str(error)
+            self._settled_goal, self._goal_refusal = (self._map_version, goal), str(error)
             logger.warning("turn log cannot heal", extra={"reason": self.refusal})
 
 

@@ -5,6 +5,7 @@ import logging
 import math
 import secrets
 import shutil
+import sqlite3
 import time
 from collections import deque
 from collections.abc import Callable
@@ -25,7 +26,7 @@ from stickymoe.turn_log.log_file import LogFile
 from stickymoe.turn_log.reopening import create_replica, resume_replica
 from stickymoe.turn_log.sqlite_database import CorruptLogError, translate_errors
 from stickymoe.turn_log.sqlite_store import SqliteStore
-from stickymoe.turn_log.statistics import LogStatistics
+from stickymoe.turn_log.statistics import DiskSpace, LogStatistics
 
 logger = logging.getLogger(__name__)
 
@@ -68,9 +69,10 @@ class ReplicaWorker:
         self.on_status_change: Callable[[ReplicaStatus], None] = lambda previous: None
         self.on_purge: Callable[[set[str]], None] = lambda keys: None
         """Gets the keys that a batch purged. Their deletion is decided even if it rolled back."""
+        self.disk_space = DiskSpace()
         self.absence_count = 0
         """How often the node has got a map after so long that it may have missed an expiry."""
-        self._name = name
+        self.name = name
         self._site = site
         self._log_file = log_file
         self._thread = DiskThread("turn-log")
@@ -139,6 +141,10 @@ class ReplicaWorker:
         self._disk_free_bytes = shutil.disk_usage(self._log_file.path.parent).free
         self._file_bytes = self._log_file.path.stat().st_size
         self._kept_files = self._log_file.list_kept_files()
+        with suppress(sqlite3.DatabaseError):  # The scrubber classifies damage.
+            used_bytes = self.store.reserve.count_used_bytes()
+            free_bytes = self._disk_free_bytes + self._file_bytes - used_bytes
+            self.disk_space = DiskSpace(used_bytes, free_bytes)
 
     def get_statistics(self, catching_up_shards: int) -> LogStatistics:
         status = self.status
@@ -229,7 +235,7 @@ class ReplicaWorker:
 
     def _check_open(self) -> None:
         if self._is_closed:
-            raise UnavailableError(f"the turn log of {self._name} is closed")
+            raise UnavailableError(f"the turn log of {self.name} is closed")
         self._thread.check_progress()
 
     def _start_on_thread(
@@ -339,13 +345,13 @@ class ReplicaWorker:
             raise
         except CorruptLogError as error:
             self.structural_damage = str(error)
-            raise UnavailableError(f"the turn log of {self._name} is corrupt: {error}") from error
+            raise UnavailableError(f"the turn log of {self.name} is corrupt: {error}") from error
         finally:
             self._cache_updates.append((voters, written_heads))
         return results
 
     def _create_replica(self) -> Replica:
-        return create_replica(self._name, self._site, create_incarnation(), self.store)
+        return create_replica(self.name, self._site, create_incarnation(), self.store)
 
     def _get_current_replica(self) -> Replica:
         """Open the file, and replace a replica whose file is stale or that may rejoin."""

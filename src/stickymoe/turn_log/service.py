@@ -34,6 +34,7 @@ from stickymoe.turn_log.core.shard_map import (
     ShardMap,
 )
 from stickymoe.turn_log.core.shard_planner import create_shard_map
+from stickymoe.turn_log.disk_space import DiskSpaceSurvey
 from stickymoe.turn_log.healer import Healer
 from stickymoe.turn_log.home_lookup import find_home
 from stickymoe.turn_log.log_file import LogFile
@@ -252,6 +253,7 @@ class TurnLog:
             self._environment,
             membership,
             self.abstentions,
+            DiskSpaceSurvey(transport, self._worker),
             get_locations(config),
             config.topology.replace_after_s,
         )

@@ -34,3 +34,9 @@ class LogStatistics(msgspec.Struct, frozen=True, kw_only=True):
         if self.write_error is not None:
             return "disk failed"
         return "disk full" if self.is_full else None
+
+
+class DiskSpace(msgspec.Struct, frozen=True):
+    used_bytes: int = 0
+    free_bytes: int = 0
+    """On the disk, and in the free pages of the log's file."""

@@ -621,3 +621,8 @@ def recover_file_that_missed_an_expiry(original, self, file):
 @register_mutation(expiry, "_delete_finished_logs")
 async def keep_finished_map_logs(original, *_):
     pass
+
+
+@register_mutation(reconfiguration, "find_blocked_shards")
+def heal_only_if_every_shard_has_a_quorum(original, shard_map, lost):
+    return set(shard_map.shards) if original(shard_map, lost) else set()

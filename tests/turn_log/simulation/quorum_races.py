@@ -2,13 +2,20 @@
 
 from contextlib import suppress
 from functools import partial
+from unittest.mock import patch
 
-from stickymoe.errors import UnavailableError
+import pytest
+from msgspec.structs import replace
+
+from stickymoe.errors import UnavailableError, UsageError
+from stickymoe.turn_log.core.fences import Generation
 from stickymoe.turn_log.core.messages import ExchangeMaps
-from stickymoe.turn_log.core.reconfiguration import RebalanceGoal
+from stickymoe.turn_log.core.reconfiguration import RebalanceGoal, decide_shard_map, read_shard_map
+from stickymoe.turn_log.core.shard_planner import _StepPlanner
+from tests.support.log_stores import get_shard
 from tests.turn_log.simulation import membership_races
 from tests.turn_log.simulation.cluster import create_locations
-from tests.turn_log.simulation.memory_store import DiskState
+from tests.turn_log.simulation.memory_store import EMPTY_IMAGE, DiskState
 
 REPLACE_C = RebalanceGoal(create_locations("abdfg"), retiring={"c"})
 
@@ -152,3 +159,40 @@ async def heal_after_a_retirement(cluster):
     cluster.crash_node("b")
     await cluster.rebalance_shards(_create_healing_goal(cluster, "b"))
     assert "a" not in cluster.processes["g"].shard_map.locations, "a retired node holds a shard"
+
+
+@membership_races.register_race(
+    "heal_only_if_every_shard_has_a_quorum", violation="is not healed", replica_counts=[3, 5]
+)
+async def heal_beside_a_shard_without_a_quorum(cluster):
+    """The key's shard gets d and e, which fail together with one of the map's own members."""
+    replica_count, coordinator = cluster.network.replica_count, cluster.processes["a"]
+    shard, cluster.syncs_in_background = get_shard(cluster.checker.key), True
+    await cluster.save_turn_on("abcfg")
+    cluster.nodes.append(spare := "h")
+    cluster.disk_images[spare] = [EMPTY_IMAGE]
+    cluster.start_node(spare)
+    for old, new in zip("ab", "de"[: replica_count // 2], strict=False):
+        current, proposer = await read_shard_map(coordinator)
+        replicas = current.shards[shard]
+        fences = replicas.fences | {new: Generation(current.version + 1)}
+        shards = {
+            **current.shards,
+            shard: replace(replicas, learner=new, outgoing=old, fences=fences),
+        }
+        planned = current.create_successor(
+            current.version + 1, cluster.create_goal().targets, shards
+        )
+        planned = replace(planned, target_nodes=tuple(cluster.nodes))
+        await decide_shard_map(coordinator, proposer, current, planned)
+        with patch.object(_StepPlanner, "_add_learner", lambda _planner, shards: shards):
+            await cluster.rebalance_shards(cluster.create_goal())
+    lost = "c" + "de"[: replica_count // 2]
+    blocked_replicas = coordinator.shard_map.shards[shard]
+    for node in lost:
+        cluster.crash_node(node)
+    with pytest.raises(UsageError, match="only copies"):
+        await cluster.rebalance_shards(_create_healing_goal(cluster, lost))
+    shards = dict(cluster.processes[spare].shard_map.shards)
+    assert all("c" not in shards[item].holders for item in shards.keys() - {shard}), "is not healed"
+    assert shards.get(shard) == blocked_replicas, "is not healed"

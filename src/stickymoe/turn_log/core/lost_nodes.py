@@ -23,6 +23,11 @@ def check_lost_nodes(shard_map: ShardMap, lost: Collection[str]) -> None:
             )
 
 
+def find_blocked_shards(shard_map: ShardMap, lost: Collection[str]) -> set[int]:
+    """Return the shards for which `check_lost_nodes` raises."""
+    return {shard for shard, item in shard_map.shards.items() if _find_lost_quorum(item, lost)}
+
+
 def _find_lost_quorum(replicas: ReplicaSet, lost: Collection[str]) -> list[str]:
     for voters in (replicas.members, replicas.old_members):
         if len(lost_voters := [node for node in voters if node in lost]) >= replicas.quorum_size:

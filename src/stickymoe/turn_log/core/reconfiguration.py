@@ -17,6 +17,7 @@ from stickymoe.turn_log.core.environment import Environment
 from stickymoe.turn_log.core.lost_nodes import (
     check_lost_nodes,
     find_awaited_lost_nodes,
+    find_blocked_shards,
 )
 from stickymoe.turn_log.core.mark_exchange import exchange_maps, exchange_marks
 from stickymoe.turn_log.core.messages import ExchangeMaps, GetReport, ReplicaReport
@@ -56,7 +57,8 @@ class RebalanceStatus(msgspec.Struct, frozen=True):
 async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> RebalanceStatus:
     """Decide at most one new map version. Repeat the call until the status is complete.
 
-    Raises UsageError for a goal that is impossible, or that needs a recovery.
+    Raises UsageError for a goal that is impossible, or that needs a recovery. Healing raises it
+    only once the shards that have a quorum are done.
     """
     current, proposer = await read_shard_map(environment)
     if proposer is not None and len(proposer.entries) < current.log_index:
@@ -69,7 +71,9 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
     # A lost node that turns out to work is copied before it is replaced, like any other.
     working_nodes = [report.node for report in responses if report.write_error is None]
     goal = goal._replace(lost=set(goal.lost).difference(working_nodes))
-    check_lost_nodes(current, goal.lost)
+    blocked_shards = find_blocked_shards(current, goal.lost)
+    if not goal.is_healing or current.get_shard(current.log_key) in blocked_shards:
+        check_lost_nodes(current, goal.lost)
     target_nodes = current.target_nodes if goal.is_healing else tuple(sorted(goal.targets))
     targets = _select_targets(goal, target_nodes)
     reports = {report.node: report for report in responses if report.map_version == current.version}
@@ -85,7 +89,8 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
 
     planned = None
     if proposer is not None:
-        plan = partial(plan_next_map, current, targets, {*goal.lost, *unerased_nodes}, reports)
+        failed = {*goal.lost, *unerased_nodes}
+        plan = partial(plan_next_map, current, targets, failed, reports, blocked_shards)
         # Planning takes milliseconds, too long for a node's event loop.
         planned = await environment.run_on_replica(lambda _: plan())
         if planned is None and target_nodes != current.target_nodes:
@@ -97,6 +102,8 @@ async def advance_shard_map(environment: Environment, goal: RebalanceGoal) -> Re
             current = await decide_shard_map(environment, proposer, current, planned)
             await send_shard_map(environment, current, reports)
     moving_count = current.count_moving_shards()
+    if proposer is not None and planned is None and current.find_moving_shards() <= blocked_shards:
+        check_lost_nodes(current, goal.lost)
     is_settled = proposer is not None and planned is None and moving_count == 0
     if is_settled:
         erased_nodes = [node for node, report in reports.items() if report.is_erased]

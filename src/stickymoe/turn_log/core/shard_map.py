@@ -201,8 +201,11 @@ class ShardMap(Record, frozen=True):
             != replicas.expired_digest
         }
 
+    def find_moving_shards(self) -> set[int]:
+        return {shard for shard, replicas in self.shards.items() if replicas.outgoing is not None}
+
     def count_moving_shards(self) -> int:
-        return sum(replicas.outgoing is not None for replicas in self.shards.values())
+        return len(self.find_moving_shards())
 
     def create_successor(
         self, version: int, locations: Mapping[str, Location], shards: dict[int, ReplicaSet]

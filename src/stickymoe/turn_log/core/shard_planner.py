@@ -61,15 +61,17 @@ def plan_next_map(
     targets: Mapping[str, Location],
     failed: Collection[str],
     reports: Mapping[str, ReplicaReport],
+    blocked_shards: Collection[int] = (),
 ) -> ShardMap | None:
     """Return the next map on the way to a balance over `targets`, or None if nothing can change.
 
     `failed` nodes are replaced first, and before their replacements have a copy. Every step is safe
     whatever `targets` and `failed` say, but `reports` must be on the version of `current`.
+    `blocked_shards` have no quorum, and get no learner.
     """
     locations = {**current.locations, **targets}
     allocator = ShardAllocator(targets, locations, current.shards.values(), current.replica_count)
-    planner = _StepPlanner(current.version + 1, allocator, failed, reports)
+    planner = _StepPlanner(current.version + 1, allocator, failed, reports, blocked_shards)
     shards: dict[int, ReplicaSet] = {}
     for group in _list_groups(current.shards, current.replica_count):
         shards |= planner.plan_group({shard: current.shards[shard] for shard in group})
@@ -85,7 +87,9 @@ class _StepPlanner:
         allocator: ShardAllocator,
         failed: Collection[str],
         reports: Mapping[str, ReplicaReport],
+        blocked_shards: Collection[int],
     ) -> None:
+        self._blocked_shards = blocked_shards
         self._version = version
         self._allocator = allocator
         self._failed = failed
@@ -93,11 +97,12 @@ class _StepPlanner:
 
     def plan_group(self, group: dict[int, ReplicaSet]) -> dict[int, ReplicaSet]:
         planned = {shard: self.plan_shard(shard, replicas) for shard, replicas in group.items()}
-        if all(replicas.outgoing is None for replicas in group.values()):
+        unblocked = [shard for shard in group if shard not in self._blocked_shards]
+        if all(group[shard].outgoing is None for shard in unblocked):
             # A cancelled replacement splits a group if it had promoted only some of its learners.
             by_members = defaultdict[frozenset[str], dict[int, ReplicaSet]](dict)
-            for shard, replicas in planned.items():
-                by_members[frozenset(replicas.members)][shard] = replicas
+            for shard in unblocked:
+                by_members[frozenset(planned[shard].members)][shard] = planned[shard]
             for shards in by_members.values():
                 planned |= self._add_learner(shards)
         return planned
