@@ -47,6 +47,8 @@ class Recorder:
         self.operations: list[Operation] = []
         self.findings: list[Finding] = []
         self.completed_turns: set[tuple[str, int]] = set()
+        self.healthy_nodes: list[str] = []
+        """If it has any, a request for another node goes to one of these, as by a load balancer."""
         self._urls = {node.name: node.url for node in cluster.nodes}
         self._session = session
         self._stalling_session = stalling_session
@@ -127,6 +129,8 @@ class Recorder:
         self, operation: Operation, is_stalled: bool = False
     ) -> Iterator[AuditClient]:
         session = self._stalling_session if is_stalled else self._session
+        if self.healthy_nodes and operation.node not in self.healthy_nodes:
+            operation.node = random.choice(self.healthy_nodes)
         url = self._urls[operation.node]
         self.operations.append(operation)
         operation.start_s = time.monotonic()

@@ -16,7 +16,7 @@ POLL_INTERVAL_S = 0.5
 
 
 def drain_site(
-    site: Annotated[str, typer.Argument(help="The site's name.")],
+    site: Annotated[str, typer.Argument(help="The name of a site, or of one node.")],
     cluster_file: ClusterFileOption = DEFAULT_CLUSTER_FILE,
     cancel: Annotated[
         bool, typer.Option("--cancel", help="Let the site accept dialogues again.")
@@ -29,10 +29,10 @@ def drain_site(
     from stickymoe.cluster.drain_requests import request_drain
 
     cluster = load_cluster_file(cluster_file)
-    nodes = [node for node in cluster.nodes if node.site == site]
+    nodes = cluster.select_nodes([site])
     if not nodes:
         site_names = ", ".join(dict.fromkeys(node.site for node in cluster.nodes))
-        raise UsageError(f"unknown site {site!r}: expected one of {site_names}")
+        raise UsageError(f"unknown site {site!r}: expected a node or one of {site_names}")
     deadline, reported_names = time.monotonic() + timeout_s, set[str]()
 
     def send_requests() -> tuple[DrainStatus, dict[str, str]]:

@@ -14,11 +14,11 @@ def run_rebalance(
     cluster_file: options.ClusterFileOption = options.DEFAULT_CLUSTER_FILE,
     retiring_sites: Annotated[
         list[str] | None,
-        typer.Option("--retire", metavar="SITE", help="Move all data off this running site."),
+        typer.Option("--retire", metavar="NAME", help="Empty this running site or node."),
     ] = None,
     lost_sites: Annotated[
         list[str] | None,
-        typer.Option("--lost", metavar="SITE", help="Replace a site without waiting for it."),
+        typer.Option("--lost", metavar="NAME", help="Replace a site or node without waiting."),
     ] = None,
 ) -> None:
     """Spread the log shards evenly over the sites. Safe to interrupt and to run again."""
@@ -38,11 +38,11 @@ def run_rebalance(
         asyncio.run(check_rebalance_targets(cluster, request.retiring_sites))
     unerased_nodes = [node for node in cluster.nodes if node.name in status.unerased_nodes]
     asyncio.run(request_drain(unerased_nodes, cluster.admin_key, True))
-    erased_sites = set(request.retiring_sites).difference(request.lost_sites)
+    lost_nodes = cluster.select_nodes(request.lost_sites)
     erased_nodes = [
         node
-        for node in cluster.nodes
-        if node.site in erased_sites and node.name not in status.unerased_nodes
+        for node in cluster.select_nodes(request.retiring_sites)
+        if node not in lost_nodes and node.name not in status.unerased_nodes
     ]
     asyncio.run(erase_caches(cluster, erased_nodes, typer.echo))
     typer.echo("The log shards are balanced")

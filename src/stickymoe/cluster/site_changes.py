@@ -55,7 +55,7 @@ async def check_shard_holders(cluster: ClusterFile, node_names: Collection[str])
     if removed_nodes := set(latest.nodes).difference(node_names):
         raise UsageError(
             f"the topology omits node {min(removed_nodes)}, which still holds log shards: "
-            "first run `stickymoe rebalance` with --retire or --lost for its site"
+            "first run `stickymoe rebalance` with --retire or --lost for it or its site"
         )
 
 
@@ -73,6 +73,10 @@ async def _fetch_statuses(cluster: ClusterFile) -> list[dict[str, Any]]:
         return await asyncio.gather(*map(fetch_status, cluster.nodes))
 
 
+def _get_site(node_name: str) -> str:
+    return node_name.rpartition("-")[0]
+
+
 async def _find_unsettled_sites(
     cluster: ClusterFile, excluded_sites: set[str]
 ) -> dict[str, set[str]]:
@@ -82,7 +86,7 @@ async def _find_unsettled_sites(
     """
 
     def get_sites(node_names: Iterable[str]) -> set[str]:
-        return {name.rpartition("-")[0] for name in node_names}
+        return set(map(_get_site, node_names))
 
     statuses = await _fetch_statuses(cluster)
     answers = [(node, item) for node, item in zip(cluster.nodes, statuses, strict=True) if item]
@@ -109,10 +113,13 @@ async def check_rebalance_targets(cluster: ClusterFile, retiring_sites: Collecti
                 f"cluster: update the files of {node.name}, restart it, and run this command again"
             )
         is_retired = status["drain"]["draining"] and node.name not in status["shard_holders"]
-        if is_retired and retiring_sites and node.site not in retiring_sites:
+        if is_retired and retiring_sites and node not in cluster.select_nodes(retiring_sites):
+            has_holder = node.site in map(_get_site, status["shard_holders"])
+            name = f"node {node.name}" if has_holder else f"site {node.site}"
+            option = node.name if has_holder else node.site
             raise UsageError(
-                f"this would move log shards back to the retired site {node.site}: add "
-                f"--retire {node.site}, or take it back with `stickymoe drain {node.site} --cancel`"
+                f"this would move log shards back to the retired {name}: add "
+                f"--retire {option}, or take it back with `stickymoe drain {option} --cancel`"
             )
 
 
@@ -121,10 +128,11 @@ async def rebalance_shards(
 ) -> RebalanceStatus:
     """Advance the rebalance until it is complete. A coordinator that is cut off is replaced."""
     excluded_sites = {*request.retiring_sites, *request.lost_sites}
-    urls = deque(node.url for node in cluster.nodes if node.site not in excluded_sites)
+    excluded_nodes = cluster.select_nodes(excluded_sites)
+    urls = deque(node.url for node in cluster.nodes if node not in excluded_nodes)
     if not urls:
         raise UsageError("--retire and --lost name every site")
-    lost_nodes = {node.name for node in cluster.nodes if node.site in request.lost_sites}
+    lost_nodes = {node.name for node in cluster.select_nodes(request.lost_sites)}
     unsettled_sites: dict[str, set[str]] = {}
     previous_status = None
     async with create_session() as session:

@@ -1,5 +1,6 @@
 """cluster.json: the addresses and keys that clients and tools need."""
 
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Annotated
 
@@ -31,6 +32,17 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     api_key: str
     admin_key: str
     nodes: Annotated[tuple[ClusterNode, ...], msgspec.Meta(min_length=1)]
+
+    def select_nodes(self, names: Collection[str]) -> list[ClusterNode]:
+        """`names` are those of sites or nodes."""
+        selected = expand_names(names, {node.name: node.site for node in self.nodes})
+        return [node for node in self.nodes if node.name in selected]
+
+
+def expand_names(names: Collection[str], sites_by_node: Mapping[str, str]) -> set[str]:
+    """Return the nodes that `names` select. The name of both a site and a node means the site."""
+    node_names = set(names).difference(sites_by_node.values())
+    return {node for node, site in sites_by_node.items() if site in names or node in node_names}
 
 
 def load_cluster_file(path: Path) -> ClusterFile:

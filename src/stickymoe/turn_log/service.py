@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from stickymoe.config.cluster_file import expand_names
 from stickymoe.config.node_config import NodeConfig
 from stickymoe.errors import RequestTooLargeError, UnavailableError, UsageError
 from stickymoe.transport.membership.service import Membership
@@ -399,12 +400,13 @@ class TurnLog:
         """Take one step toward an even spread of the shards over the other configured sites.
 
         Repeat the call, at any node, until the status is complete. `retiring_sites` must run
-        until then; `lost_sites` need not. Raises UsageError for an impossible goal.
+        until then; `lost_sites` need not. Both may also name single nodes.
+        Raises UsageError for an impossible goal.
         """
         configured = get_locations(self._transport.config)
         known = self.shard_map.locations | configured
-        retiring = {node for node in known if known[node].site in retiring_sites}
-        lost = {node for node in known if known[node].site in lost_sites}
+        sites = {node: location.site for node, location in known.items()}
+        retiring, lost = expand_names(retiring_sites, sites), expand_names(lost_sites, sites)
         targets = {node: known[node] for node in configured.keys() - retiring - lost}
         goal = RebalanceGoal(targets, retiring, lost)
         try:

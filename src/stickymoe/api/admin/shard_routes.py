@@ -14,7 +14,9 @@ from stickymoe.turn_log.service import TurnLog
 
 class ShardRoutes:
     def __init__(self, topology: Topology, model_config: ModelConfig, turn_log: TurnLog) -> None:
-        self._site_names = {site.name for site in topology.sites}
+        self._known_names = {site.name for site in topology.sites} | {
+            f"{site.name}-{index}" for site in topology.sites for index in range(site.node_count)
+        }
         self._topology = topology
         self._model_config = model_config
         self._turn_log = turn_log
@@ -32,9 +34,10 @@ class ShardRoutes:
     async def _advance_rebalance(self, request: AdminRequest) -> object:
         body = decode_request(request.body, RebalanceRequest)
         # A restored map can name a removed site, which stays valid in the steps that drop it.
-        self._site_names |= {item.site for item in self._turn_log.shard_map.locations.values()}
-        if unknown_sites := {*body.retiring_sites, *body.lost_sites} - self._site_names:
-            raise InvalidRequestError(f"unknown site {reprlib.repr(min(unknown_sites))}")
+        for node, location in self._turn_log.shard_map.locations.items():
+            self._known_names |= {node, location.site}
+        if unknown_names := {*body.retiring_sites, *body.lost_sites} - self._known_names:
+            raise InvalidRequestError(f"unknown site or node {reprlib.repr(min(unknown_names))}")
         self._check_remaining_slots(body)
         try:
             status = await self._turn_log.rebalance_shards(body.retiring_sites, body.lost_sites)
