@@ -32,6 +32,7 @@ from stickymoe.turn_log.core.shard_planner import create_shard_map
 from stickymoe.turn_log.data_directory import LOG_FILE_NAME
 from tests.support.configs import create_node_configs, create_topology
 from tests.support.log_cluster import LogCluster
+from tests.support.waiting import wait_until
 from tests.turn_log.simulation.cluster import create_locations
 from tests.turn_log.simulation.memory_store import DiskImage
 from tests.turn_log.simulation.process import Network, Process
@@ -183,7 +184,9 @@ async def benchmark_catch_up(turn_count):
         await node.stop()
         await time_start(f"{turn_count} turns, intact disk", cluster, [node])
         await node.wipe_disk()
-        await time_start(f"{turn_count} turns, empty disk", cluster, [node])
+        start = asyncio.create_task(time_start(f"{turn_count} turns, empty disk", cluster, [node]))
+        await wait_until(lambda: node.log and node.log.shard_map.shards)
+        await time_responses("meanwhile", node, start.done, requires_vote=False)
         assert await node.run_on_store(lambda store: store.digests.shards) == expected_digests
         file_bytes = (node.config.data_dir / LOG_FILE_NAME).stat().st_size
         print(f"{file_bytes / turn_count:.0f} bytes on disk per {PAYLOAD_BYTES}-byte turn")

@@ -2,7 +2,8 @@
 
     python -m benchmarks.turn_log_growth --keys 100000 1000000 10000000
 
-The keys are tombstones, which take 130 bytes of disk each. Each start runs in a new process.
+The keys are tombstones, which take 190 bytes of disk each. Each start runs in a new process, and
+all but the first follow a crash: no process closes the file.
 """
 
 import argparse
@@ -13,32 +14,31 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
-from stickymoe.turn_log.core.records import PURGED_HEAD, compute_head_checksum
+from stickymoe.turn_log.core.records import PURGED_HEAD
 from stickymoe.turn_log.core.shard_map import get_bucket
 from tests.support.log_stores import create_log_file, write_payload
 
 APPEND_COUNT = 500
-KEYS_PER_COMMIT = 1_000_000
+START_COUNT = 3
+KEYS_PER_COMMIT = 250_000
+OPEN_STORES = []  # A pool's process exits without finalizers.
 
 
 def fill_log(directory, key_count):
-    encoded_head = msgspec.msgpack.encode(PURGED_HEAD)
+    """Writes in bucket order, which is several times faster than in the order of real keys."""
     with closing(create_log_file(directory).open_store()) as store:
         store.connection.execute("PRAGMA cache_size = -1000000")
+        store.connection.execute("PRAGMA synchronous = OFF")
+        store.reserve.checkpoint_bytes = 1 << 40  # No commit but those below.
         for first in range(0, key_count, KEYS_PER_COMMIT):
             indices = range(first, min(first + KEYS_PER_COMMIT, key_count))
-            keys = (f"tenant/dialogue-{index:016x}" for index in indices)
-            store.connection.executemany(
-                "INSERT INTO heads VALUES (NULL, ?, ?, ?, ?)",
-                (
-                    (get_bucket(key), key, encoded_head, compute_head_checksum(key, PURGED_HEAD))
-                    for key in keys
-                ),
-            )
-            store.connection.commit()
+            for key in sorted(
+                (f"tenant/dialogue-{index:016x}" for index in indices), key=get_bucket
+            ):
+                store.put_head(key, PURGED_HEAD)
+            store.commit()
 
 
 def read_resident_mib():
@@ -49,6 +49,7 @@ def measure_start(directory):
     log_file, initial_mib = create_log_file(directory), read_resident_mib()
     start, start_cpu = time.perf_counter(), time.process_time()
     store = log_file.open_store()
+    OPEN_STORES.append(store)
     wall_s, cpu_s = time.perf_counter() - start, time.process_time() - start_cpu
     memory_mib, latencies_ms = read_resident_mib() - initial_mib, []
     for _ in range(APPEND_COUNT):
@@ -56,10 +57,9 @@ def measure_start(directory):
         write_payload(store, f"tenant/{os.urandom(8).hex()}", os.urandom(2000))
         store.commit()
         latencies_ms.append(1000 * (time.perf_counter() - start))
-    log_file.close_store(store)
     return (
         f"start {wall_s:.2f} s (CPU {cpu_s:.2f} s), {memory_mib} MiB, "
-        f"p50 append {np.median(latencies_ms):.2f} ms"
+        f"append p50 {np.median(latencies_ms):.2f} ms, p99 {np.percentile(latencies_ms, 99):.2f} ms"
     )
 
 
@@ -74,9 +74,9 @@ def main():
     for key_count in parser.parse_args().keys:
         with tempfile.TemporaryDirectory() as directory:
             run_in_new_process(fill_log, Path(directory), key_count)
-            for label in ("a crash", "a clean stop"):
+            for _ in range(START_COUNT):
                 figures = run_in_new_process(measure_start, Path(directory))
-                print(f"{key_count} keys, after {label}: {figures}", flush=True)
+                print(f"{key_count} keys: {figures}", flush=True)
 
 
 if __name__ == "__main__":

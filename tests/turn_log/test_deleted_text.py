@@ -1,15 +1,18 @@
 """Deleted text leaves the disks that the deleting proposer did not reach."""
 
+import shutil
 import time
 from unittest.mock import AsyncMock
 
 import pytest
 
 from stickymoe.errors import UnavailableError
-from stickymoe.turn_log import moved_shards, tombstone_sweeper
+from stickymoe.turn_log import moved_shards, quarantine_eraser, tombstone_sweeper
+from stickymoe.turn_log.core.expiry import advance_period
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.replica import Replica
 from tests.support.waiting import wait_until
+from tests.turn_log.simulation.cluster import ignore_marks
 from tests.turn_log.test_rebalance import rebalance_until_complete
 
 KEY = "tenant/dialogue"
@@ -66,3 +69,31 @@ async def test_deletion_overtakes_the_erasure_at_a_former_holder(cluster, monkey
     await client.log.open_dialogue(KEY).delete()
 
     await wait_until(lambda: b"confidential" not in former_holder.read_disk_bytes())
+
+
+@pytest.mark.parametrize("is_same_directory", [True, False])
+async def test_old_copy_is_erased_although_the_tombstone_has_expired(
+    cluster, tmp_path, monkeypatch, is_same_directory
+):
+    monkeypatch.setattr(quarantine_eraser, "PASS_INTERVAL_S", 0.05)
+    key, text = "tenant/expired", b"text of an expired deletion"
+    node, peer, _ = replicas = cluster.get_replicas(key)
+    view = await peer.append_payloads(key, [text])
+    await node.wait_until_stored(key, [text])
+    await node.stop()
+    backup = shutil.copytree(node.config.data_dir, tmp_path / "backup")
+    await node.start()
+    await view.delete()
+    while not peer.log.shard_map.first_period:
+        await advance_period(peer.log._environment, time.time(), lifetime_s=0)
+    await node.stop()
+    if not is_same_directory:
+        node.config.data_dir.rename(tmp_path / "former")
+    shutil.copytree(backup, node.config.data_dir, dirs_exist_ok=True)
+
+    with ignore_marks():
+        await node.start()
+        await cluster.wait_until_caught_up()
+
+    await wait_until(lambda: all(text not in item.read_disk_bytes() for item in replicas))
+    assert (await node.read_dialogue(key)).payloads == []

@@ -46,7 +46,9 @@ def apply_random_step(rng, stores):
         elif step < 0.95:
             store.erase_expired_keys(2)
         else:
-            store.commit_shard_map(replace(SHARD_MAP, first_period=first_period + 1))
+            store.commit_shard_map(
+                replace(SHARD_MAP, first_period=first_period + 1, period=first_period + 3)
+            )
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -89,6 +91,32 @@ def test_erasure_frees_every_row_of_an_expired_key(tmp_path):
             for table in ("heads", "key_hashes", "range_digests", "bucket_digests")
         }
     assert list(row_counts.values()) == [0, 0, len(BUCKETS), len(BUCKETS)]
+
+
+@pytest.mark.parametrize("change", ["digest = digest - 1", "period = 1"])
+def test_scan_has_the_file_copied_if_the_digest_of_a_period_is_damaged(tmp_path, change):
+    with closing(create_log_file(tmp_path).open_store()) as store:
+        for key in KEYS:
+            store.put_head(key, PURGED_HEAD)
+        store.commit_shard_map(replace(SHARD_MAP, period=1))
+        store.connection.execute(f"UPDATE bucket_digests SET {change} WHERE period = 0")
+
+        list(verify_store(store))
+
+        assert store.has_orphaned_entries
+
+
+def test_scan_finds_no_damage_while_expired_keys_are_erased(tmp_path):
+    with closing(create_log_file(tmp_path).open_store()) as store:
+        for key in KEYS:
+            period = 0 if key_ranges.is_range_start(key) else 1
+            store.put_head(key, replace(PURGED_HEAD, deletion_period=period))
+        store.commit_shard_map(replace(SHARD_MAP, first_period=1, period=2))
+
+        for _ in store.verify_bucket(BUCKETS[0]):
+            store.erase_expired_keys(len(KEYS))
+
+        assert not store.has_orphaned_entries
 
 
 def test_cache_omits_a_tombstone_that_its_own_batch_expired():

@@ -4,13 +4,14 @@ import asyncio
 import math
 import random
 from contextlib import AsyncExitStack
+from functools import partial
 from itertools import count, islice, product
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from stickymoe.errors import RetryableError, UnavailableError
+from stickymoe.errors import LogQueueError, RetryableError, UnavailableError
 from stickymoe.transport.transport import Transport
 from stickymoe.turn_log import (
     address_checker,
@@ -29,7 +30,7 @@ from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
 from stickymoe.turn_log.core.records import PURGED_HEAD, TOMBSTONE
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.data_directory import LOG_FILE_NAME
-from stickymoe.turn_log.job_queue import MAX_BATCH_JOBS, MAX_QUEUED_JOBS
+from stickymoe.turn_log.job_queue import MAX_BATCH_JOBS, MAX_QUEUED_JOBS, JobKind
 from stickymoe.turn_log.sqlite_store import SqliteStore
 from tests.support.configs import create_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
@@ -298,6 +299,27 @@ async def test_new_turn_gets_busy_from_full_log_queues(dialogue_cluster, monkeyp
         await dialogue_cluster.nodes[0].put_turn("dialogue", 0)
 
     assert error.value.status == 429
+
+
+@pytest.mark.parametrize(("full_count", "status"), [(3, 429), (2, 503)])
+async def test_append_gets_busy_only_if_every_replica_refused_it(
+    dialogue_cluster, monkeypatch, full_count, status
+):
+    """One replica that has the turn may still save it, which `busy` would deny."""
+    for node in dialogue_cluster.nodes[:full_count]:
+        queue = node.log._worker.queue
+        monkeypatch.setattr(queue, "add_job", partial(refuse_accepts, queue.add_job))
+
+    with pytest.raises(RetryableError) as error:
+        await dialogue_cluster.nodes[0].put_turn("dialogue", 0)
+
+    assert error.value.status == status
+
+
+def refuse_accepts(add_job, job, kind, on_outcome):
+    if kind in (JobKind.ADMITTED, JobKind.DEFERRED):
+        raise LogQueueError("the queue is full")
+    add_job(job, kind, on_outcome)
 
 
 async def test_sync_step_is_not_refused_behind_a_full_queue_of_votes(cluster):

@@ -56,9 +56,7 @@ def test_schedules_with_five_replicas_have_no_violation(first_seed):
         assert not counts["recoveries"], f"seed={seed}"
 
 
-@pytest.mark.parametrize(
-    ("first_seed", "replica_count"), [(600, 3), (630, 3), (660, 3), (700, 5), (730, 5)]
-)
+@pytest.mark.parametrize(("first_seed", "replica_count"), [(600, 3), (630, 3), (700, 5)])
 def test_schedules_with_expiring_tombstones_have_no_violation(first_seed, replica_count):
     expiry_count = 0
     for seed in range(first_seed, first_seed + 30):

@@ -90,6 +90,16 @@ class DigestTables(MetadataTables):
             digests[get_bucket_shard(bucket, self.digests.shard_count)] ^= digest
         return dict(digests)
 
+    def _read_period_digests(self, bucket: int) -> dict[int, int]:
+        """Return those of the periods that have ended and not expired."""
+        periods = range(self.shard_map.first_period, self.shard_map.period)
+        query = (
+            "SELECT period, digest FROM bucket_digests "
+            f"WHERE period IN ({', '.join('?' * len(periods))}) AND bucket = ?"
+        )
+        rows = self.connection.execute(query, (*periods, bucket)).fetchall() if periods else []
+        return dict.fromkeys(periods, 0) | dict(rows)
+
     def commit_shard_map(self, shard_map: ShardMap) -> None:
         periods = sorted([self.shard_map.first_period, shard_map.first_period])
         bucket_digests = list(self._read_bucket_digests(*periods))

@@ -36,8 +36,11 @@ class ReserveFloor(float, enum.Enum):
     """The fraction of the reserve that a kind of write must leave."""
 
     PAYLOAD = 5 / 16
-    NEW_KEY = 4 / 16
-    """A promise or a tombstone for a key that is not stored. No deletion frees its row again."""
+    NEW_KEY = 3 / 16
+    """A promise or a tombstone for a key that is not stored. No deletion frees its row again.
+
+    It is _PAGE_SPLIT_BYTES below PAYLOAD, since a checkpoint truncates the file's unused end.
+    """
     ESSENTIAL = 0
 
 

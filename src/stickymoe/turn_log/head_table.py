@@ -1,6 +1,7 @@
 """Reads the heads of a log file, and verifies them with their digests."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import reduce
 from itertools import starmap
@@ -128,12 +129,25 @@ class HeadTable(DigestTables):
 
     def verify_bucket(self, bucket: int) -> Iterator[int]:
         """Yield 0 after each key range. The store may change between items."""
-        key_range = next(iter(self.list_ranges(bucket)), KeyRange(0))
-        self._read_range(bucket, key_range._replace(start_key=""))
-        yield 0
-        while (key := key_range.end_key) is not None:
-            self._read_range(bucket, key_range := self._find_range(bucket, key))
+        shard_map, period_digests = self.shard_map, defaultdict[int, int](int)
+        stored_digests = self._read_period_digests(bucket)
+        key_range = next(iter(self.list_ranges(bucket)), KeyRange(0))._replace(start_key="")
+        next_key = ""  # Its range may meanwhile have joined the previous one.
+        while True:
+            for key, head in self._read_range(bucket, key_range).items():
+                if head.is_purged and key >= next_key:
+                    period_digests[head.deletion_period] ^= compute_head_checksum(key, head)
+            if key_range.end_key is None:
+                break
             yield 0
+            key_range = self._find_range(bucket, next_key := key_range.end_key)
+        if any(period_digests[period] != digest for period, digest in stored_digests.items()):
+            # Unless the bucket has changed, a digest is damaged, which a copy of the file repairs.
+            is_same_map = shard_map is self.shard_map
+            self.has_orphaned_entries |= is_same_map and (
+                stored_digests == self._read_period_digests(bucket)
+            )
+        yield 0
 
     def read_bucket(self, bucket: int) -> dict[str, Head]:
         """Return all heads of `bucket`. The digest in memory proves that none is missing."""

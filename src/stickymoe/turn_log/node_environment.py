@@ -10,6 +10,7 @@ from operator import methodcaller
 from typing import Any, TypeGuard, cast
 
 from stickymoe.errors import BusyError, ServiceError, UnavailableError
+from stickymoe.lru import LruCache
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.membership.service import Membership
 from stickymoe.transport.rpc.methods import Method, OutcomeCallback
@@ -36,7 +37,13 @@ from stickymoe.turn_log.core.messages import (
     VoteRequest,
 )
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
-from stickymoe.turn_log.core.records import TOMBSTONE, Ballot, BallotFactory, count_payload_bytes
+from stickymoe.turn_log.core.records import (
+    TOMBSTONE,
+    Ballot,
+    BallotFactory,
+    Entry,
+    count_payload_bytes,
+)
 from stickymoe.turn_log.core.replica import Replica
 from stickymoe.turn_log.core.shard_map import UNKNOWN_SHARD_MAP, ShardMap
 from stickymoe.turn_log.disk_thread import resolve_future
@@ -49,6 +56,7 @@ from stickymoe.turn_log.transfer_limiter import TransferLimiter
 CALL_TIMEOUT_S = 3.0
 # A larger accept is a transfer, which has no fixed timeout.
 SMALL_ACCEPT_BYTES = 16 << 10
+MAX_REFUSED_PROPOSALS = 4096
 BACKOFF_UNIT_S = 0.002
 CONGESTED_CALL_DELAY_S = 0.5
 # Beyond the round trip to the nearest quorum. The other replicas are then asked too.
@@ -89,6 +97,7 @@ class NodeEnvironment:
         self.reads = ReadQueue()
         self.full_queue_times_s: dict[str, float] = {}
         """When each replica last refused a request because of its load, by `time.monotonic`."""
+        self._refusal_counts = LruCache[int](MAX_REFUSED_PROPOSALS)
         self.transfers = TransferLimiter()
         self._spare_accepts = SpareAccepts(transport, worker)
 
@@ -147,17 +156,27 @@ class NodeEnvironment:
                 return await self._transport.call_stream(node, method, request, lambda _item: None)
             return await self._transport.call(node, method, request, CALL_TIMEOUT_S)
         except ServiceError as error:
-            raise self._convert_error(node, method, error) from None
+            raise self._convert_error(node, request, error) from None
 
     def _convert_error(
-        self, node: str, method: Method[Any, Any], error: ServiceError
+        self, node: str, request: Request[Any], error: ServiceError
     ) -> UnavailableError:
         if isinstance(error, BusyError):
             self.full_queue_times_s[node] = time.monotonic()
+            if isinstance(request, Accept):
+                name = _name_proposal(request.key, request.entries[-1])
+                self._refusal_counts.put(name, (self._refusal_counts.get(name) or 0) + 1)
             return UnavailableError(error.message)
         if isinstance(error, UnavailableError):
             return error
+        method = METHODS[type(request)]
         return UnavailableError(f"node {node} refused {method.name}: {error.message}")
+
+    def take_refusal_count(self, key: str, entry: Entry) -> int:
+        """Return how many accepts of `entry` full queues have refused since the last call."""
+        refusal_count = self._refusal_counts.get(name := _name_proposal(key, entry)) or 0
+        self._refusal_counts.discard(name)
+        return refusal_count
 
     def start_vote(
         self, node: str, request: VoteRequest, on_outcome: OutcomeCallback[Vote]
@@ -167,7 +186,7 @@ class NodeEnvironment:
 
         def finish_call(outcome: Vote | Exception) -> None:
             if isinstance(outcome, ServiceError):
-                outcome = self._convert_error(node, method, outcome)
+                outcome = self._convert_error(node, request, outcome)
             elif isinstance(outcome, Exception):
                 context = {"message": f"{method.name} failed", "exception": outcome}
                 asyncio.get_running_loop().call_exception_handler(context)
@@ -287,6 +306,10 @@ class NodeEnvironment:
         if not self._membership.is_available(node):
             return True, 0.0
         return False, self._membership.get_rtt_s(node)
+
+
+def _name_proposal(key: str, entry: Entry) -> str:
+    return key + entry.digest.hex()
 
 
 def _get_outcome(task: asyncio.Task[ResponseT]) -> ResponseT | Exception:

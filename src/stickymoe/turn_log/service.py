@@ -153,7 +153,7 @@ class DialogueLog:
         """Decide slot `index` (at most `len(payloads)`). Returns whether it holds `payload`.
 
         If one of `labels` is revoked, it returns False and may leave the slot free.
-        After an error or a cancellation, `payload` may still be decided later.
+        After a cancellation or any error but BusyError, `payload` may still be decided later.
         """
         if not payload or payload.startswith(REVOCATION_PREFIX):
             raise ValueError("payload is empty, like a tombstone, or begins like a revocation")
@@ -193,7 +193,9 @@ class DialogueLog:
         if not 0 <= index <= len(entries):
             raise ValueError(f"index={index} is not in the range 0..{len(entries)}")
         if index == len(entries):
-            await self._update_view(self._shared.select_append_operation(entries, payload))
+            self._adopt_snapshot(
+                await self._shared.decide_slot(entries, payload, OPERATION_TIMEOUT_S)
+            )
         if self.is_deleted:
             return False
         decided = self._get_snapshot().entries[index : index + 1]
@@ -203,12 +205,16 @@ class DialogueLog:
 
     async def _update_view(self, operation: Operation) -> bool:
         previous = self._get_snapshot()
-        snapshot = await self._shared.run_operation(operation, OPERATION_TIMEOUT_S)
-        if not self._shared.is_valid(snapshot):
-            raise HistoryLostError
-        self._snapshot = current = max(self._snapshot, snapshot, key=lambda item: item.sequence)
+        self._adopt_snapshot(await self._shared.run_operation(operation, OPERATION_TIMEOUT_S))
+        current = self._snapshot
         has_same_entries = get_last_digest(previous.entries) == get_last_digest(current.entries)
         return has_same_entries and previous.is_deleted == current.is_deleted
+
+    def _adopt_snapshot(self, snapshot: LogSnapshot) -> None:
+        if not self._shared.is_valid(snapshot):
+            raise HistoryLostError
+        if snapshot.sequence > self._snapshot.sequence:
+            self._snapshot = snapshot
 
     def _get_snapshot(self) -> LogSnapshot:
         return self._snapshot if self._shared.is_valid(self._snapshot) else EMPTY_SNAPSHOT

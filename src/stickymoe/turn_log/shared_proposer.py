@@ -9,13 +9,18 @@ from functools import partial
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from stickymoe.errors import LogQueueError, UnavailableError
+from stickymoe.errors import BusyError, LogQueueError, UnavailableError
 from stickymoe.lru import LruCache
 from stickymoe.tasks import RepeatingTimer
 from stickymoe.turn_log.core.entry_reader import HistoryLostError
 from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.core.ranges import READ_PAGE_BYTES
-from stickymoe.turn_log.core.records import Entry, count_payload_bytes, get_last_digest
+from stickymoe.turn_log.core.records import (
+    Entry,
+    count_payload_bytes,
+    create_entry,
+    get_last_digest,
+)
 from stickymoe.turn_log.node_environment import NodeEnvironment
 
 INTERRUPTED_READ_CACHE_BYTES = 32 << 20
@@ -69,12 +74,27 @@ class SharedProposer:
             and self.proposer.has_current_history()
         )
 
-    def select_append_operation(self, parents: list[Entry], payload: bytes) -> Operation:
-        """Return an operation that decides the slot after `parents`, and gives a fresh snapshot."""
-        is_decided = self.proposer.is_deleted or len(self.proposer.entries) > len(parents)
-        if is_decided and self.proposer.has_current_history():
-            return self.proposer.read
-        return partial(self._append_after, parents, payload)
+    async def decide_slot(
+        self, parents: list[Entry], payload: bytes, timeout_s: float
+    ) -> LogSnapshot:
+        """Decide the slot after `parents`. A BusyError means that no replica has `payload`."""
+        proposer = self.proposer
+        is_decided = proposer.is_deleted or len(proposer.entries) > len(parents)
+        if is_decided and proposer.has_current_history():
+            return await self.run_operation(proposer.read, timeout_s)
+        start_s, initial_count = time.monotonic(), proposer.accept_count
+        try:
+            return await self.run_operation(
+                partial(self._append_after, parents, payload), timeout_s
+            )
+        except UnavailableError as error:
+            entry = create_entry(get_last_digest(parents), payload)
+            refusal_count = self._environment.take_refusal_count(self._key, entry)
+            if refusal_count == proposer.accept_count - initial_count:
+                self._raise_if_overloaded(start_s)
+            elif isinstance(error, BusyError):
+                raise UnavailableError(error.message, error.retry_after_s) from None
+            raise
 
     async def run_operation(self, operation: Operation, timeout_s: float) -> LogSnapshot:
         """Share an execution of `operation` that has yet to start, which keeps it linearizable.

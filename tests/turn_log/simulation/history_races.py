@@ -236,8 +236,8 @@ async def keep_abandoned_turn_in_quarantine(cluster):
     await catch_up_all_nodes(cluster)
     process = cluster.processes["a"]
     [image] = process.store.quarantined.values()
-    assert not is_redundant(process.replica, KEYS[0], image.get_head(KEYS[0]))
-    assert is_redundant(process.replica, KEYS[0], process.store.get_head(KEYS[0]))
+    assert not is_redundant(process.replica, image.shard_map, KEYS[0], image.get_head(KEYS[0]))
+    assert is_redundant(process.replica, image.shard_map, KEYS[0], process.store.get_head(KEYS[0]))
     await cluster.run_recovery(accept_conflicts=True)
     assert list(process.store.quarantined.values()) == [image]
 

@@ -356,8 +356,8 @@ def promote_without_staying_voters(original, self, replicas, learner, reports):
 
 
 @register_mutation(reconfiguration, "plan_next_map")
-def replace_working_node_before_copy(original, current, targets, failed, reports):
-    return original(current, targets, current.locations.keys() - targets, reports)
+def replace_working_node_before_copy(original, current, targets, failed, *arguments):
+    return original(current, targets, current.locations.keys() - targets, *arguments)
 
 
 @register_mutation(reconfiguration, "collect_reports")
@@ -375,13 +375,13 @@ async def count_earlier_reports(original, environment, current, nodes, request):
 
 
 @register_mutation(Replica, "_create_report")
-def retire_before_erasure(original, self):
-    return replace(original(self), is_erased=True)
+def retire_before_erasure(original, *arguments):
+    return replace(original(*arguments), is_erased=True)
 
 
 @register_mutation(Replica, "_create_report")
-def wait_for_failed_disk(original, self):
-    return replace(original(self), write_error=None)
+def wait_for_failed_disk(original, *arguments):
+    return replace(original(*arguments), write_error=None)
 
 
 @register_mutation(Replica, "install_shard_map")

@@ -9,7 +9,6 @@ from stickymoe.dialogues.keys import (
     build_dialogue_key,
     get_tenant_name,
 )
-from stickymoe.dialogues.storage.busy_errors import report_busy_as_unavailable
 from stickymoe.dialogues.storage.cluster_clock import ClusterClock
 from stickymoe.dialogues.storage.records import HistoryCodec, collect_user_keys, encode_record
 from stickymoe.dialogues.storage.revocations import list_labels, revoke_call
@@ -50,8 +49,7 @@ class TurnSaver:
         record = await self._create_record(turn, reply, result)
         if not view.is_deleted:  # A deletion at this node empties the shared view.
             view.check_history(history)
-        with report_busy_as_unavailable():
-            await view.append(turn.call.index, encode_record(record), list_labels(turn.call))
+        await view.append(turn.call.index, encode_record(record), list_labels(turn.call))
         record_phases("turn_commit", total_ns=time.monotonic_ns() - commit_start_ns)
 
     async def _stream_and_index(

@@ -14,9 +14,7 @@ LARGE_READ_BYTES = 512 << 10
 class HistoryLostError(UnavailableError):
     """Entries that a node knew to be decided may no longer be in the log."""
 
-    def __init__(
-        self, message: str = "the turn log was recovered, or this history has expired"
-    ) -> None:
+    def __init__(self, message: str = "a data loss or an expiry has ended this history") -> None:
         super().__init__(message)
 
 

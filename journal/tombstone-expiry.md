@@ -1,0 +1,50 @@
+# Expiry of tombstones
+
+Every deletion left a row for ever. With retention on, the target's 1,730 new keys per second add 130 million tombstones to a node in 30 days, about 25 GB.
+A mistake in their expiry would first show a month after a release, as lost turns. All reasoning and checks here are a model's.
+
+## Designs that fail
+
+| Design | Counterexample |
+| --- | --- |
+| Each replica drops a tombstone after `tombstone_days`, and a sync rejects an older copy. | A client reuses the id at three replicas that have dropped it, and a sync with the fourth purges the new dialogue. So does a delayed purge. A home that missed the deletion resends every entry. A slow clock writes a tombstone that has already expired. |
+| The map has a horizon, which rises once every holder has recorded that it merged all others. | The record is per file. A node that is wiped between its report and the decision has none, so three successive replacements make a whole shard stale. An inherited record can be wrong: the source may not have finished its own merge. |
+| The deletion time is part of the decided value, so that it is unique. | An undecided tombstone can be decided after its time has passed the horizon. It then expires at some replicas while others have the entries. |
+| Heads name the history to which they belong, and a later one wins. | A reader that finishes slot 0 may give one history a second name. It also enlarges every head and vote. |
+
+These were refuted by argument, and not built.
+
+## The design
+
+The map numbers *periods*. A tombstone names the period of its purge, and the map says which have expired. No replica reads a clock.
+
+- **The map stores the digest of all expired tombstones of each shard.** A file checks itself against that when it installs the map. So every file that serves under
+  a map had exactly those tombstones, whatever happened to it since its report, and no record or inheritance is needed.
+- **Requests name the period,** and its end starts a new epoch, which aborts syncs and makes proposers fetch the map.
+- **A proposer knows the earliest period that its history's tombstone can have:** that of its last successful attempt. So an active home keeps its ballot.
+  The first plan dropped every ballot, which would have cost each of 200,000 dialogues a prepare per period.
+- **A merge takes the earlier period.** With the later one, a purge that is repeated at a wiped replica would change the set of all others after their reports.
+- Digests in memory omit a period at once, since the file has a digest per period and bucket. Replicas therefore agree while they erase the rows at different speeds.
+  Only the digests of key ranges include those rows, so a bucket that really differs is listed more widely for that time.
+
+## What the simulation found
+
+`expiry_races.py` has a race for each of eleven mutations, with three and five replicas. SCHEDULES
+
+- A replaced node that returned was quarantined for shards that it no longer held.
+- With that fixed, its moved shards counted as current in a recovery, which restored a deleted dialogue. Found by reading, and then scripted.
+- A wrong guess: that the tombstones of old shard maps must be permanent. A stale coordinator's append fails by the rule for any other history.
+
+## Above the log
+
+| State | Rule |
+| --- | --- |
+| An end user's list has a mark, "these ids are erased". | It holds only until the next expiry, like after a recovery. A quorum read of the map confirms that, since the reused id's shard may be one period ahead. Adding a reused id to the list again would race with the mark. |
+| KV caches rely on a watch, which finds no expired tombstone. | A node whose new map has expired its last known period drops all caches. |
+| A quarantined file may hold a deleted dialogue that no peer remembers. | Its keys are erased once its last period has expired. That also ends the operator's chance to recover them. |
+
+## What remains
+
+- A file that marks do not expose as old, and that returns between the reports and the decision with a tombstone that no other replica has, spreads that tombstone.
+  The replicas that merge it are then stale, and a quorum of them needs `recover`. Nothing is erased.
+- Lists of end users, revocations of unsaved requests, and the promises of turns that were never saved do not expire.
