@@ -27,12 +27,13 @@ The map numbers *periods*. A tombstone names the period of its purge, and the ma
 - Digests in memory omit a period at once, since the file has a digest per period and bucket. Replicas therefore agree while they erase the rows at different speeds.
   Only the digests of key ranges include those rows, so a bucket that really differs is listed more widely for that time.
 
-## What the simulation found
+## What the checks found
 
 `expiry_races.py` has a race for each of eleven mutations, with three and five replicas. SCHEDULES
 
 - A replaced node that returned was quarantined for shards that it no longer held.
 - With that fixed, its moved shards counted as current in a recovery, which restored a deleted dialogue. Found by reading, and then scripted.
+- Under the audit's load, with a period of a second, 2 of 2,300 requests got 503: a period ended during a read of a tombstone, whose result was then discarded. The view now reads again.
 - A wrong guess: that the tombstones of old shard maps must be permanent. A stale coordinator's append fails by the rule for any other history.
 
 ## Above the log

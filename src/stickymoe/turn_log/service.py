@@ -193,7 +193,7 @@ class DialogueLog:
         if not 0 <= index <= len(entries):
             raise ValueError(f"index={index} is not in the range 0..{len(entries)}")
         if index == len(entries):
-            self._adopt_snapshot(
+            await self._adopt_snapshot(
                 await self._shared.decide_slot(entries, payload, OPERATION_TIMEOUT_S)
             )
         if self.is_deleted:
@@ -205,14 +205,17 @@ class DialogueLog:
 
     async def _update_view(self, operation: Operation) -> bool:
         previous = self._get_snapshot()
-        self._adopt_snapshot(await self._shared.run_operation(operation, OPERATION_TIMEOUT_S))
+        await self._adopt_snapshot(await self._shared.run_operation(operation, OPERATION_TIMEOUT_S))
         current = self._snapshot
         has_same_entries = get_last_digest(previous.entries) == get_last_digest(current.entries)
         return has_same_entries and previous.is_deleted == current.is_deleted
 
-    def _adopt_snapshot(self, snapshot: LogSnapshot) -> None:
-        if not self._shared.is_valid(snapshot):
-            raise HistoryLostError
+    async def _adopt_snapshot(self, snapshot: LogSnapshot) -> None:
+        while not self._shared.is_valid(snapshot):
+            if not snapshot.is_deleted:
+                raise HistoryLostError
+            # Some tombstones have expired during the operation, and this one may be among them.
+            snapshot = await self._shared.run_operation(self._proposer.read, OPERATION_TIMEOUT_S)
         if snapshot.sequence > self._snapshot.sequence:
             self._snapshot = snapshot
 

@@ -9,6 +9,7 @@ from stickymoe.errors import NotFoundError
 from stickymoe.schema import PageQuery
 from stickymoe.turn_log import tombstone_expirer
 from stickymoe.turn_log.core.expiry import advance_period
+from stickymoe.turn_log.core.proposer import Proposer
 from stickymoe.turn_log.service import SECONDS_PER_DAY
 from tests.support.configs import create_nearest_home_topology
 from tests.support.dialogue_cluster import run_dialogue_cluster
@@ -25,11 +26,17 @@ async def cluster(tmp_path):
         yield cluster
 
 
+async def end_period(log):
+    """Expire the tombstones of all earlier periods, once the replicas agree on them."""
+    while not await advance_period(log._environment, time.time(), lifetime_s=0):
+        pass
+
+
 async def expire_tombstones(nodes):
     log = nodes[0].log
     last_period = log.shard_map.period
     while log.shard_map.first_period <= last_period:
-        await advance_period(log._environment, time.time(), lifetime_s=0)
+        await end_period(log)
     await wait_until(lambda: all(node.log.shard_map.first_period > last_period for node in nodes))
 
 
@@ -123,3 +130,19 @@ async def test_home_that_was_away_drops_the_cache_and_the_turns(cluster):
         await home.client.get_dialogue("a")
     await home.put_turn("a", 0, "new")
     assert [turn.message for turn in (await home.client.get_dialogue("a")).turns] == ["new"]
+
+
+async def test_expiry_of_older_tombstones_fails_no_deletion(cluster, monkeypatch):
+    log, try_purge = cluster.nodes[0].log, Proposer._try_purge
+    await end_period(log)
+
+    async def purge_and_end_period(proposer):
+        monkeypatch.setattr(Proposer, "_try_purge", try_purge)
+        is_purged = await try_purge(proposer)
+        await end_period(log)
+        return is_purged
+
+    monkeypatch.setattr(Proposer, "_try_purge", purge_and_end_period)
+    await (view := log.open_dialogue(KEY)).delete()
+
+    assert view.is_deleted and log.shard_map.first_period == 1
