@@ -6,7 +6,6 @@ Memory holds one digest per bucket, however many keys there are. See journal/tur
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial, reduce
-from itertools import pairwise
 from operator import xor
 from pathlib import Path
 
@@ -128,8 +127,8 @@ class DigestTables(MetadataTables):
             reduce(xor, (digest for digest, _ in rows), 0) != self._get_whole_range(bucket).digest
         ):
             raise CorruptLogError(f"the ranges of bucket={bucket} do not match its digest")
-        pairs = pairwise([*rows, (0, None)])
-        return [KeyRange(digest, start, end) for (digest, start), (_, end) in pairs]
+        end_keys = [*(start_key for _, start_key in rows[1:]), None]
+        return [KeyRange(row[0], row[1], key) for row, key in zip(rows, end_keys, strict=False)]
 
     def _find_range(self, bucket: int, key: str) -> KeyRange:
         """The digest is verified only by a read of the range."""

@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from functools import partial
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -140,14 +141,14 @@ class DialogueLog:
 
     async def read(self) -> bool:
         """Update the view linearizably. Returns whether it was already current."""
-        return await self._update_view(self._proposer.read)
+        return await self._run_operation(self._proposer.read)
 
     async def take_over(self) -> bool:
         """Like `read`, and make this node the proposer and the hinted home.
 
         One round trip: a prepare the first time, afterwards a ballot confirmation without fsync.
         """
-        return await self._update_view(self._proposer.take_over)
+        return await self._run_operation(self._proposer.take_over)
 
     async def append(self, index: int, payload: bytes, labels: Collection[str] = ()) -> bool:
         """Decide slot `index` (at most `len(payloads)`). Returns whether it holds `payload`.
@@ -171,7 +172,7 @@ class DialogueLog:
 
     async def delete(self) -> None:
         """Decide a tombstone and purge the payloads, also if the log is empty."""
-        await self._update_view(self._proposer.delete)
+        await self._run_operation(self._proposer.delete)
 
     async def delete_if_length(self, length: int) -> bool:
         """Delete the log unless slot `length` gets a payload first. Returns `is_deleted`."""
@@ -193,9 +194,7 @@ class DialogueLog:
         if not 0 <= index <= len(entries):
             raise ValueError(f"index={index} is not in the range 0..{len(entries)}")
         if index == len(entries):
-            await self._adopt_snapshot(
-                await self._shared.decide_slot(entries, payload, OPERATION_TIMEOUT_S)
-            )
+            await self._update_view(partial(self._shared.decide_slot, entries, payload))
         if self.is_deleted:
             return False
         decided = self._get_snapshot().entries[index : index + 1]
@@ -203,21 +202,22 @@ class DialogueLog:
             raise HistoryLostError
         return decided[0].payload == payload
 
-    async def _update_view(self, operation: Operation) -> bool:
-        previous = self._get_snapshot()
-        await self._adopt_snapshot(await self._shared.run_operation(operation, OPERATION_TIMEOUT_S))
-        current = self._snapshot
-        has_same_entries = get_last_digest(previous.entries) == get_last_digest(current.entries)
-        return has_same_entries and previous.is_deleted == current.is_deleted
+    def _run_operation(self, operation: Operation) -> Awaitable[bool]:
+        return self._update_view(partial(self._shared.run_operation, operation))
 
-    async def _adopt_snapshot(self, snapshot: LogSnapshot) -> None:
+    async def _update_view(
+        self, run_with_timeout: Callable[[float], Awaitable[LogSnapshot]]
+    ) -> bool:
+        previous = self._get_snapshot()
+        snapshot = await run_with_timeout(OPERATION_TIMEOUT_S)
         while not self._shared.is_valid(snapshot):
             if not snapshot.is_deleted:
                 raise HistoryLostError
             # Some tombstones have expired during the operation, and this one may be among them.
             snapshot = await self._shared.run_operation(self._proposer.read, OPERATION_TIMEOUT_S)
-        if snapshot.sequence > self._snapshot.sequence:
-            self._snapshot = snapshot
+        self._snapshot = current = max(self._snapshot, snapshot, key=lambda item: item.sequence)
+        has_same_entries = get_last_digest(previous.entries) == get_last_digest(current.entries)
+        return has_same_entries and previous.is_deleted == current.is_deleted
 
     def _get_snapshot(self) -> LogSnapshot:
         return self._snapshot if self._shared.is_valid(self._snapshot) else EMPTY_SNAPSHOT
