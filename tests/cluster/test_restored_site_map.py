@@ -10,7 +10,6 @@ import pytest
 
 from stickymoe.client import NodeClient
 from stickymoe.cluster import site_changes
-from stickymoe.config.cluster_file import ClusterFile
 from stickymoe.errors import UnavailableError
 from stickymoe.schema import RebalanceRequest
 from stickymoe.turn_log.core.reconfiguration import RebalanceStatus
@@ -94,7 +93,7 @@ async def test_lost_sites_are_determined_again_after_a_coordinator_restarts(monk
     )
     monkeypatch.setattr(site_changes, "_find_unsettled_sites", find_sites)
     monkeypatch.setattr(NodeClient, "request_json", send_request)
-    cluster_file = ClusterFile(model="", api_key="", admin_key="key", nodes=nodes)
+    cluster_file = SimpleNamespace(nodes=nodes, admin_key="key")
 
     await site_changes.rebalance_shards(cluster_file, RebalanceRequest(lost_sites=("d",)), print)
 

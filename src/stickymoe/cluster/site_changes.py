@@ -9,7 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from stickymoe.client import ConnectionFailedError, NodeClient, create_session
-from stickymoe.config.cluster_file import ClusterFile, ClusterNode
+from stickymoe.config.cluster_file import ClusterFile, ClusterNode, expand_names
 from stickymoe.config.topology import MIN_SITE_COUNT
 from stickymoe.errors import RetryableError, ServiceError, UsageError
 from stickymoe.schema import DrainStatus, RebalanceRequest, ShardAssignment
@@ -128,11 +128,12 @@ async def rebalance_shards(
 ) -> RebalanceStatus:
     """Advance the rebalance until it is complete. A coordinator that is cut off is replaced."""
     excluded_sites = {*request.retiring_sites, *request.lost_sites}
-    excluded_nodes = cluster.select_nodes(excluded_sites)
-    urls = deque(node.url for node in cluster.nodes if node not in excluded_nodes)
+    sites_by_node = {node.name: node.site for node in cluster.nodes}
+    excluded_nodes = expand_names(excluded_sites, sites_by_node)
+    urls = deque(node.url for node in cluster.nodes if node.name not in excluded_nodes)
     if not urls:
         raise UsageError("--retire and --lost name every site")
-    lost_nodes = {node.name for node in cluster.select_nodes(request.lost_sites)}
+    lost_nodes = expand_names(request.lost_sites, sites_by_node)
     unsettled_sites: dict[str, set[str]] = {}
     previous_status = None
     async with create_session() as session:
