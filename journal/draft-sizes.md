@@ -63,3 +63,7 @@ charged attention, rows and 4 ms per urgent pass. Each row has 30,000 replies:
 
 At equal CPU time the first rule has about 1.9% and 38%. The wider first draft made 0.1-0.2% more first tokens late. A search over nine constants found nothing clearly better
 than these rows, so the one with the fewest was kept.
+
+**On three 2-core sites** at 170 per core, side by side with the control for one run, and with the [new drafter](draft-prediction.md#token-frequencies): urgent passes fell from 2,326 to 1,121, CPU time
+from 1.345 to 1.314 ms per token, and 86% of turns were on time instead of 82%. Of 835 turns, 98.0% were good against 98.8%, with 3 slow gaps against 1 and 14 late first tokens against 9; that resolves nothing.
+On 64 VMs, among many other changes, a token had 1.69 rows against 1.67, and urgent passes fell by only 9%.

@@ -54,3 +54,35 @@ On 43 sites at 145 per core, 0.7% of the prompts were split afterwards, and 8 of
 | Over 300 ms, % | 1.5 | 3.2 | 5.8 | 15 | 56 |
 
 Messages over 1,000 tokens now cost half a point of good turns. Not tried: chunks of fewer rows, which would shorten a long pass's 12 ms of extra link time and 8 of attention.
+
+## Four nodes per site
+
+81,000 turns that stayed at their home, on 16 sites of four 8-core VMs at 145 per core. *Work* is `TurnCosts`' estimate in core-seconds; a home splits from about 1.15.
+
+| Work, up to | 0.05 | 0.2 | 0.5 | 0.7 | 1.1 | 1.8 | 3.5 | More |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Median time in the engine, ms | 122-130 | 148-170 | 172-192 | 206-215 | 221-270 | 256-286 | 316-373 | 428-819 |
+| Late, % | 2 | 2-3 | 3-7 | 10-14 | 20-31 | 40-58 | 74-92 | 96-100 |
+| Points of all turns | 1.34 | 0.38 | 0.19 | 0.10 | 0.17 | 0.24 | 0.28 | 0.09 |
+
+Unsplit, a prompt takes 148 ms plus 119 per core-second, so compute does not hide wholly behind the wait for experts, as the planner assumes. A split costs 35 ms with one sibling and over 100 with
+three: mirrors are now at other sites, so each sibling gets 5-17 MB of context through the tunnel. By that fit, splitting from 0.7 would gain 0.1 points for 4% more bytes, so the planner was left alone.
+
+**At 60% of the capacity** of three 2-core sites (`benchmarks.long_messages --dialogues-per-core 90`, one run), none of 54 messages was refused, and 99.1% of the other turns were good:
+
+| Tokens | 1,000 | 2,000 | 4,000 | 8,000 | 16,000 |
+| --- | --- | --- | --- | --- | --- |
+| Idle, median of three, s | 0.19 | 0.20 | 0.24 | 0.45 | 2.06 |
+| Loaded, slowest of 10 or 11 | 0.19 | 0.23 | 0.28 | 1.16 | 4.40 |
+
+## A push notification
+
+`benchmarks.overload --workload benchmarks/workloads/push.toml` on the same sites, one run each:
+
+| Dialogues per core | The last woken user is served after | CPU use | Admitted turns with slow gaps | Afterwards |
+| --- | --- | --- | --- | --- |
+| 90 | 42 s | 65% over the run | 2% of all | No refusals from 45 s on. 86-95% good for another minute, mostly for turns held up by a refused predecessor |
+| 120 | 132 s | 72% | 1.7% of all | The backlog lasted to the end of the run |
+
+**The CPUs are not full, and recovery takes over 30 s.** Retries are admitted only up to a load of 0.9, which is 72% utilization, and 10-40% of first attempts are still refused meanwhile.
+Turns that are already late could fill the idle time in cohorts of the lowest priority. That was not built: peers would need that priority for their expert calls too.

@@ -45,3 +45,19 @@ Rejected by estimate:
 
 Exact attention must read a sequence's whole KV in each pass, and no predictor makes a pass yield [much more](draft-prediction.md#token-frequencies). With free memory, the kernels above would take
 about 0.6 of their 1.16 ms, and the tunnel and the event loops would not change. So **halving a token's CPU time is out of reach** for this model's arithmetic on these hosts.
+
+## On virtual machines
+
+On 64 VMs at 145 per core, a token took 614 µs of decode attention, 272 of experts, 228 of sockets, 176 of prefill attention and 173 of dense kernels. Those are wall times, and with scheduling they sum to 1.69 ms,
+while the workers ran for 1.2. The tunnel and the event loops preempt them although two vCPUs are idle, and 149 µs are waits for the lock.
+
+**Wrong guess: pinning causes that.** The 8-core node above reproduced it beside five threads that woke 8,500 times a second and used one core. Variants rotated every 3 s, seven times each:
+
+| Workers | Pass, ms: mean (range) | In a run queue, cores | Waiting for the lock, cores |
+| --- | --- | --- | --- |
+| **Pinned** | 173 (159-199) | 1.02 | 0.31 |
+| Not pinned | 169 (161-178) | 1.09 | 0.19 |
+| Not pinned, `SCHED_BATCH` | 176 (164-187) | 1.12 | 0.25 |
+| Pinned, `SCHED_BATCH` | 186 (167-226) | 1.14 | 0.44 |
+
+Workers that may move wait as long for a CPU, so they stay pinned.
