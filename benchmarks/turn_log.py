@@ -183,6 +183,8 @@ async def benchmark_catch_up(turn_count):
         expected_digests = await node.run_on_store(lambda store: dict(store.digests.shards))
         await node.stop()
         await time_start(f"{turn_count} turns, intact disk", cluster, [node])
+        for item in cluster.nodes:
+            await item.log._scrubber.first_scan_ended.wait()
         await node.wipe_disk()
         start = asyncio.create_task(time_start(f"{turn_count} turns, empty disk", cluster, [node]))
         await wait_until(lambda: node.log and node.log.shard_map.shards)

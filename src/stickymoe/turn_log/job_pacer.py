@@ -14,6 +14,8 @@ from stickymoe.turn_log.core.replica import Replica
 MAX_CPU_FRACTION = 0.2
 # An ordinary restart or repair needs less, and is never delayed.
 BURST_CPU_TIME_S = 0.25
+# Such a job commits by itself, so that its writes to the disk count too. Others share an fsync.
+MIN_BULK_CPU_TIME_S = 0.002
 # After a longer job, for example one that opened the file, the next one still starts soon.
 MAX_DELAY_S = 1.0
 
@@ -34,7 +36,10 @@ class JobPacer:
         def run_and_charge(replica: Replica) -> ResultT:
             start_s = time.thread_time()
             try:
-                return function(replica, *arguments)
+                result = function(replica, *arguments)
+                if time.thread_time() - start_s >= MIN_BULK_CPU_TIME_S:
+                    replica.store.commit()
+                return result
             finally:
                 cost_s = min((time.thread_time() - start_s) / MAX_CPU_FRACTION, MAX_DELAY_S)
                 self._refill_time_s = max(self._refill_time_s, time.monotonic()) + cost_s
