@@ -137,7 +137,11 @@ class Procedures:
                 self.topology.sites[:RESTORED_SITE_COUNT],
                 self.create_deployment("new"),
             )
-            await restored.start_cluster(replace(self.topology, sites=sites, log_shards=16))
+            names = {name for site in sites for name in (site.name, site.zone)}
+            links = tuple(link for link in self.topology.links if names.issuperset(link.between))
+            await restored.start_cluster(
+                replace(self.topology, sites=sites, links=links, log_shards=16)
+            )
             await restored.run_command("restore", path)
             operations, _ = convert_posts(convert_user_deletions(self.recorder.operations))
             dialogues = group_by_dialogue(operations)
