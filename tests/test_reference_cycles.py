@@ -40,7 +40,8 @@ async def test_a_finished_generation_leaves_no_cycles(tmp_path):
 async def test_turns_leave_no_cycles(tmp_path, entry_index):
     """A first turn, its replay, a dropped stream and its retry, and a turn at the mirror."""
     async with run_dialogue_cluster(tmp_path, create_topology(3, {"node_count": 2})) as cluster:
-        home, mirror, entry = *cluster.nodes[:2], cluster.nodes[entry_index]
+        home, entry = cluster.nodes[0], cluster.nodes[entry_index]
+        mirror = cluster.get_mirror("alice/a", home)
         with assert_no_cyclic_garbage():
             await home.put_turn("a", 0, "x" * 1000)
             await entry.put_turn("a", 0, "x" * 1000)
