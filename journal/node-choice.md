@@ -130,6 +130,6 @@ exclude that, and nothing showed a gain, so the two candidates stay. In the new 
 
 - The choice is far from even: of 30 edge nodes, one served 16,000 requests and another 531,000. The least used had late frames themselves, and the most used had short passes.
 - The real path was 15 ms at a site whose links all have 3-5 ms, and 19-42 at one whose links all have 2 ms, which the bare round trip of 3.1 ms exceeds.
-- Workers waited for the exchange's lock for 0.3-0.7 of a core. Packing and combining still run under it.
+- Workers waited for the exchange's lock for 0.3-0.7 of a core. On a warm core, a layer of 112 rows holds it for 13 µs to dispatch, and for 5 µs each to pack a request or a response and to combine one. That is about 1 ms per pass, so this work was left under the lock.
 - Two metros moved over 1,000 experts each while some forecasts were below what the configured round trips allow. The probable cause is a clock offset that is biased by a late event loop, which delivers
   frames early. Samples below an emulated link's round trip are now ignored.
