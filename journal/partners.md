@@ -65,6 +65,8 @@ The trial showed five faults that the simulation could not. Their fixes together
 On 43 sites of four nodes, the simulation with these fixes gives 91.7% and 94.3% at 145 with the burst. Through the loss of the busiest entry site, the other dialogues are 91.8% and 94.9% good, those
 in its zone 90.2% and 92.3%, and all after its return 91.0% and 94.0%. At 217 per core, 65% and 70% are good.
 
+With live KV at 3.1 times memory, four sites of two one-core nodes at 100 per core were 96.5% good, and refused nothing. That is one run of 120 s, without a control.
+
 An audit on `benchmarks/audit/partners.toml` had 8,289 turns, eight faults, 980 switches, 131 moves and five fetched caches, without a violation. No refused turn ran at a second node in it.
 
 ## What routing cannot do
