@@ -33,6 +33,8 @@ Only the third was built.
 | With `user` and a key | 14.7 → 4.0 | 50 → 13 | 34.4 → 64.5 | 34.4 → 35.2 | 7.7 → 0.4 |
 | `previous_response_id` | 7.8 → 3.8 | 37 → 12 | 29.3 → 64.7 | 29.2 → 35.5 | 4.1 → 0 |
 
+At 3bc047d the "after" figures were within 2% of these.
+
 The last column leaves out tombstones, of which a chat conversation now has 12 instead of one. So the cost is real: twice the
 payload bytes for the benchmark's incompressible text, and 17% more for English, at this length. At 32,000 tokens it is about three
 times that.

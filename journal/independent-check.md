@@ -156,7 +156,7 @@ in 139,027 attempts, 22,987 saved turns and 53 faults.
 | Finding | Seen | State |
 | --- | --- | --- |
 | After an entry process was killed, its node took up to 24 s to exit. Meanwhile erasures, cancellations and followers at healthy nodes got 503: they ask every node for a running turn, and that node passed on its closed channel's error. | 12 requests in recordings 2, 4 and 6. Six of them fail two checks | Fixed in 26f0e5a. None in the later recordings |
-| A follower that resumes with `Last-Event-ID`, after another request has taken the index, gets that reply from the same token on, and no error. Its text then joins two replies, until `complete` gives the right one. A follower names no request. | Once, in recording 6. It fails two checks | Open |
+| A follower that resumes with `Last-Event-ID`, after another request has taken the index, gets that reply from the same token on, and no error. Its text then joins two replies, until `complete` gives the right one. A follower names no request. | Once, in recording 6. It fails two checks | Fixed in 1eae3ae |
 | A secret's `PUT` of turn 0 gets 404 for an id that the tenant has used, and 200 for an unused one. So it can tell that an id exists. | Whenever it was tried | As the contract says. Not counted |
 
 The checker or its clients were wrong three times:
@@ -175,3 +175,11 @@ The checker or its clients were wrong three times:
 - Prefix files have no token ids, so the search cannot see them. It runs once, 30 s after the load.
 - Under load: power loss, full or damaged disks, clones, upgrades and three replicas.
 - Commits after the last recording's.
+
+# A ninth recording, after the fixes to followers and deletions
+
+At 26199d3, with remote experts: two sites killed twice and wiped twice, two partial partitions, a drain, and the kill of the whole cluster. **No violation in 13,205 attempts and 1,988 saved turns.**
+115 streams were open at a fault's start, and 71 resumed streams completed.
+
+The checker is unchanged, but the author of those fixes ran it, and changed two things in its clients. A follower sends its whole event id back. The follower of a background turn starts at the
+first token, because a `PUT`'s id is no longer a follower's. Its clients do not take a stopped request's `Idempotency-Key`, so only tests cover revocations beside another request.
