@@ -25,3 +25,19 @@ when it next reaches a peer.
 
 **Tests.** `tests/engine/integrity/test_cache_epochs.py`, `tests/engine/integrity/test_self_test.py`,
 `tests/cluster/test_integrity.py::test_other_homes_discard_their_kv_although_the_faulty_node_stays_down`.
+
+## Later: only the caches that the site can have touched
+
+At 200,000 dialogues, one bad memory module made every site rebuild at once. The set that was rejected above stays small if it names
+sites instead of processes, and if a received copy does not add its sources to the node's own.
+
+| Option | Why not |
+| --- | --- |
+| One set per node, merged at each copy | Standby copies and moves cross metros, so every set soon names every site |
+| Discard what was computed since the last passed check | That is a minute or more, in which most live dialogues have a turn. It also assumes that a passed check proves the time before it |
+| The sites that each sequence really called | A prefill peer reports them only after its KV, and a shared prefix is used while its producer runs. Both leave windows |
+| **Chosen:** the sites that were expert peers during any lease, per process, plus each copy's tag | It includes the backup group, which is seldom called |
+
+Computed from the groups of `dunmere`, not run at that size: a failure reaches the homes of 5 to 16 of 43 sites, 10.8 on average. The set grows when
+outages change the backup group, and when a moved dialogue has a shared prefix; only a restart or a discard resets it. So with common system
+prompts and many moves between metros, it tends to the whole cluster again. Tests: `tests/engine/integrity/test_provenance.py`.

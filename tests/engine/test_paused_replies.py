@@ -50,7 +50,7 @@ async def test_a_paused_reply_is_discarded(tmp_path, cause):
         elif cause == "deletion":
             node.engine.drop_cache("key")
         else:
-            node.engine.start_cache_epoch("next")
+            node.engine.discard_suspect_caches({"edge-2": 1})
         assert_matches_reference(request, await node.engine.submit(request, batches.append).wait())
         assert not node.engine._parts.paused_replies._replies
     assert len(batches[0]) < 20

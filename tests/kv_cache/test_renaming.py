@@ -52,7 +52,7 @@ async def test_leased_or_missing_cache_is_not_renamed(tmp_path):
 @pytest.mark.parametrize("token_count", [BLOCK_SIZE, len(TOKEN_IDS)])
 async def test_file_loses_its_former_key_and_the_cut_tokens(tmp_path, is_written, token_count):
     def list_files():
-        entries = manager._store.recover_entries("")
+        entries = manager._store.recover_entries(manager.provenance)
         return [(entry.key, len(entry.token_ids)) for entry in entries]
 
     manager = create_manager(tmp_path, 8, 16)

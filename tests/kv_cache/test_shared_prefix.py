@@ -102,9 +102,10 @@ async def test_the_prefix_is_erased_with_its_last_cache(manager):
 
 
 async def test_no_block_of_an_earlier_epoch_is_shared(manager):
+    manager.set_peer_sites(frozenset({"faulty"}))
     lease, token_ids = acquire_lease(manager, "a")
     manager.share_prefix(lease, 256)
-    manager.start_epoch("next")
+    manager.discard_suspect_caches({"faulty": 1})
     manager.share_prefix(lease, len(token_ids))
     assert await run_turn(manager, "b") == 0
 

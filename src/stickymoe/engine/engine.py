@@ -6,7 +6,7 @@ import functools
 import logging
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from stickymoe.capacity.interface import SAMPLE_INTERVAL_S, Sample
 from stickymoe.capacity.stream_model import StreamModel
@@ -71,6 +71,7 @@ class Engine:
         core_count = config.site.cores_per_node
         costs = estimate_costs(model.config)
         self.dispatcher = ExpertDispatcher(config, model, transport)
+        self.dispatcher.subscribe_sites(kv_cache.set_peer_sites)
         self._scheduler = create_scheduler(
             model.decoder, self.dispatcher.exchange, costs, kv_cache.pool
         )
@@ -84,7 +85,11 @@ class Engine:
             token_ns,
         )
         self.segment_client = SegmentClient(
-            transport, self.dispatcher, self._executor, model.config.kv_bytes_per_token
+            transport,
+            self.dispatcher,
+            self._executor,
+            model.config.kv_bytes_per_token,
+            kv_cache.provenance,
         )
         list_peers = (
             self.segment_client.list_peers if config.topology.policies.parallel_prefill else list
@@ -190,10 +195,13 @@ class Engine:
         self._parts.paused_replies.discard_reply(cache_key)
         return True
 
-    def start_cache_epoch(self, epoch: str) -> None:
-        """Discard all KV, and fail the turns and segments that are using any."""
-        self._kv_cache.start_epoch(epoch)
-        self._executor.abort_sequences()
+    def discard_suspect_caches(self, failures: Mapping[str, int]) -> int:
+        """Like the KV cache's method, and fail the turns and segments that may have used one."""
+        epoch = self._kv_cache.epoch
+        discarded_count = self._kv_cache.discard_suspect_caches(failures)
+        if self._kv_cache.epoch != epoch:
+            self._executor.abort_sequences()
+        return discarded_count
 
     def get_load(self) -> EngineLoad:
         sample, pressure = self._get_sample(), self._admission.get_load(time.monotonic())

@@ -21,7 +21,7 @@ PAUSED_REPLY_TTL_S = 60.0
 class ReplyProgress:
     """What the sequences of one reply have sampled, with the KV of the cache epoch `epoch`."""
 
-    epoch: str
+    epoch: int
     sampled_ids: list[int] = field(default_factory=list)
     state_hashes: list[int] = field(default_factory=list)
     expert_sites: set[str] = field(default_factory=set)
@@ -31,7 +31,7 @@ class ReplyProgress:
     is_paused: bool = False
     """Set when the reply was aborted, and everything above is consistent."""
 
-    def try_resume(self, previous: "ReplyProgress", request: GenerationRequest, epoch: str) -> bool:
+    def try_resume(self, previous: "ReplyProgress", request: GenerationRequest, epoch: int) -> bool:
         """Take the samples of `previous`, unless they are invalid or lack a forced token."""
         forced_ids = list(request.forced_token_ids)
         has_forced_ids = previous.sampled_ids[: len(forced_ids)] == forced_ids

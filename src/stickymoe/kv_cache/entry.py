@@ -93,6 +93,8 @@ class CacheEntry:
     mirrored_count: int = 0
     """So many tokens were in the mirror after the last transfer. It is only a hint."""
     history_tail: HistoryTail | None = None
+    source_sites: frozenset[str] = frozenset()
+    """The sources of the KV that this process did not compute. See `provenance.py`."""
 
     @property
     def saved_token_count(self) -> int:
@@ -109,6 +111,10 @@ class CacheEntry:
     @property
     def own_block_count(self) -> int:
         return max(0, len(self.block_ids) - self.shared_block_count)
+
+    def add_source_sites(self, sites: frozenset[str]) -> None:
+        """Entries share equal sets, each of which takes about a kilobyte."""
+        self.source_sites = sites if sites >= self.source_sites else sites | self.source_sites
 
     def get_eviction_score(self, now_s: float) -> float:
         return (now_s - self.last_used_s) * self.eviction_weight

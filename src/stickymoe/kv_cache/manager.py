@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -28,6 +28,7 @@ from stickymoe.kv_cache.eviction import get_cost_aware_weight
 from stickymoe.kv_cache.index import CacheIndex
 from stickymoe.kv_cache.lease_manager import LeaseManager
 from stickymoe.kv_cache.prefault import Prefaulter
+from stickymoe.kv_cache.provenance import NO_SITES, Provenance, Sites
 from stickymoe.kv_cache.shared_prefix import NO_PREFIX, SharedPrefix
 from stickymoe.kv_cache.spill_reader import SpillReader
 from stickymoe.kv_cache.spill_store import SpillStore, describe_blocks
@@ -82,10 +83,13 @@ class KvCacheManager:
         parts = store, self.pool, self._counters
         self._reader: SpillReader = SpillReader(*parts, self._leases, lambda: self.is_disk_stalled)
         self._writer = SpillWriter(
-            *parts, index, self._disk, lambda: self.epoch, lambda: self._reader.is_stalled
+            *parts, index, self._disk, self.create_tag, lambda: self._reader.is_stalled
         )
-        self.epoch = ""
-        """Identifies the known integrity failures. KV from another epoch may be wrong."""
+        self.provenance = Provenance()
+        self.epoch = 0
+        """Changes with each integrity failure that may have reached a running or paused turn."""
+        self.peer_sites = NO_SITES
+        self._leased_sites: set[str] = set()
         self.is_log_disk_full: Callable[[], bool] = lambda: False
         """While this is true, spill files are deleted to make space for the turn log."""
 
@@ -95,8 +99,10 @@ class KvCacheManager:
 
     async def start(self) -> None:
         """Recover the caches that an earlier process spilled. Call it before the first lease."""
-        for entry in await asyncio.to_thread(self._store.recover_entries, self.epoch):
+        for entry in await asyncio.to_thread(self._store.recover_entries, self.provenance):
             self._index.add_recovered_entry(entry)
+            if entry.file and entry.file.prefix:
+                self.provenance.add_local_sites(entry.source_sites)
         self._disk.free_disk_space(0, time.monotonic(), kept_file=None)
         self.prefaulter.extend_resident_range(0)
         await self.prefaulter.wait_until_resident()
@@ -173,6 +179,10 @@ class KvCacheManager:
         """
         arguments = total_token_count, time.monotonic(), may_discard, prefix
         if lease := self._leases.acquire(key, prompt_token_ids, *arguments):
+            self.provenance.add_local_sites(self.peer_sites)
+            self._leased_sites |= lease.entry.source_sites
+            if prefix.hashes:
+                self.provenance.add_local_sites(lease.entry.source_sites)
             self._prefault_blocks(lease)
             self._copy_partial_prefix_block(lease)
         self._writer.start_writes()
@@ -237,11 +247,34 @@ class KvCacheManager:
         self._writer.start_writes()
         return True
 
-    def start_epoch(self, epoch: str) -> None:
-        self.epoch = epoch
-        self._index.allocator.prefixes.clear()
-        for key in list(self._index.entries):
-            self._index.drop(key)
+    def set_peer_sites(self, sites: Sites) -> None:
+        """Set the sites whose results a lease may get from now on, this node's included."""
+        self.peer_sites = sites
+        if self._index.leases:
+            self.provenance.add_local_sites(sites)
+
+    def create_tag(self, key: str) -> str:
+        entry = self._index.entries.get(key)
+        return self.provenance.create_tag(entry.source_sites if entry else NO_SITES)
+
+    def discard_suspect_caches(self, failures: Mapping[str, int]) -> int:
+        """Return how many caches had a source with a new failure. See `update_failures`."""
+        provenance, index = self.provenance, self._index
+        failed_sites = provenance.update_failures(failures)
+        is_local = bool(failed_sites & provenance.local_sites)
+        if is_local or failed_sites & self._leased_sites:
+            self.epoch += 1
+        if is_local:
+            index.allocator.prefixes.clear()
+            provenance.local_sites = NO_SITES
+        keys = [
+            key
+            for key, entry in index.entries.items()
+            if is_local or failed_sites & entry.source_sites
+        ]
+        for key in keys:
+            index.drop(key)
+        return len(keys)
 
     def get_entry(self, key: str) -> CacheEntry | None:
         lease = self._index.leases.get(key)
@@ -251,7 +284,12 @@ class KvCacheManager:
         return self._disk.has_room_for_copy(key, count_blocks(token_count), time.monotonic())
 
     async def append_blocks(
-        self, key: str, token_ids: TokenIds, blocks: Pool, is_standby: bool
+        self,
+        key: str,
+        token_ids: TokenIds,
+        blocks: Pool,
+        is_standby: bool,
+        source_sites: Sites = NO_SITES,
     ) -> bool:
         """Store a peer's KV of the last blocks of `token_ids`, in the tier that has those before.
 
@@ -264,12 +302,15 @@ class KvCacheManager:
             return False
         self._counters["received_bytes"] += blocks.size
         if first_block > len(entry.block_ids) or (is_standby and not entry.block_ids):
-            return await self._writer.append_to_file(key, token_ids, blocks, is_standby)
+            return await self._writer.append_to_file(
+                key, token_ids, blocks, is_standby, source_sites
+            )
         kept_ids = token_ids[: first_block * BLOCK_SIZE + 1]  # A lease never reuses the last token.
         if (lease := self.acquire(key, kept_ids, len(token_ids))) is None:
             return False
         self.pool[:, lease.block_table[first_block:]] = blocks
         lease.entry.is_standby = is_standby
+        lease.entry.add_source_sites(source_sites)
         self.release(lease, token_ids)
         return True
 
@@ -278,6 +319,7 @@ class KvCacheManager:
 
         Positions beyond the tokens of `entry` are zero.
         """
+        self.provenance.add_local_sites(entry.source_sites)
         shape = len(layers), len(block_indices), self.pool.shape[2]
         blocks = map_anonymous_pages(math.prod(shape)).reshape(shape)
         await self._reader.copy_blocks(entry, block_indices, layers, blocks, is_background=False)

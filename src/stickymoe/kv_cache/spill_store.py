@@ -58,6 +58,7 @@ from stickymoe.kv_cache.entry import (
     TokenIds,
     count_blocks,
 )
+from stickymoe.kv_cache.provenance import Provenance
 from stickymoe.model.config import ModelConfig
 from stickymoe.native.pointer import Pointer, get_pointer
 
@@ -79,7 +80,7 @@ class DamagedSpillError(OSError):
 class _Manifest(msgspec.Struct):
     key: str
     token_ids: bytes
-    epoch: str
+    provenance_tag: str
     fingerprint: str
     prefix_name: str = ""
     prefix_block_count: int = 0
@@ -132,7 +133,7 @@ class SpillStore:
         source: BlockRun,
         key: str,
         token_ids: TokenIds,
-        epoch: str,
+        provenance_tag: str,
         intact_count: NDArray[np.int64],
     ) -> tuple[BlockWrite, Checksums]:
         """Describe the write of the last blocks of `token_ids`. One write runs at a time.
@@ -141,7 +142,7 @@ class SpillStore:
         """
         block_count = count_blocks(len(token_ids))
         first_block = block_count - source.block_count
-        manifest = _Manifest(key, token_ids.tobytes(), epoch, self._fingerprint)
+        manifest = _Manifest(key, token_ids.tobytes(), provenance_tag, self._fingerprint)
         if prefix := file.prefix:
             manifest.prefix_name = prefix.file.name
             manifest.prefix_block_count = file.first_own_block
@@ -218,14 +219,14 @@ class SpillStore:
             except OSError as error:
                 logger.warning("cannot delete a spill file", extra={"error": str(error)})
 
-    def recover_entries(self, epoch: str) -> list[CacheEntry]:
+    def recover_entries(self, provenance: Provenance) -> list[CacheEntry]:
         """Return the caches that an earlier process left, oldest first. Delete unusable files."""
         entries, prefixes = [], dict[str, PrefixFile]()
         names = {path.stem for path in self._directory.glob("*.kv*")}
         prefix_names = {name for name in names if name.startswith(PREFIX_FILE_TAG)}
         for name in names - prefix_names:
             try:
-                entries.append(self._recover_entry(name, epoch, prefixes))
+                entries.append(self._recover_entry(name, provenance, prefixes))
             except (OSError, ValueError) as error:
                 logger.info("spill file discarded", extra={"error": str(error)})
                 self.delete_files(name)
@@ -245,7 +246,9 @@ class SpillStore:
             layer_count=len(self._layers),
         )
 
-    def _recover_entry(self, name: str, epoch: str, prefixes: dict[str, PrefixFile]) -> CacheEntry:
+    def _recover_entry(
+        self, name: str, provenance: Provenance, prefixes: dict[str, PrefixFile]
+    ) -> CacheEntry:
         head_path, path = (self._directory / (name + suffix) for suffix in _SUFFIXES)
         status = path.stat()
         trailer, block_count = _read_trailer(path, status.st_size)
@@ -254,8 +257,7 @@ class SpillStore:
         manifest = msgspec.msgpack.decode(trailer[offset + 4 :][:manifest_bytes], type=_Manifest)
         if manifest.fingerprint != self._fingerprint:
             raise DamagedSpillError(f"{path} has the fingerprint {manifest.fingerprint}")
-        if manifest.epoch != epoch:
-            raise DamagedSpillError(f"{path} has the cache epoch {manifest.epoch!r}, not {epoch!r}")
+        source_sites = provenance.parse_tag(manifest.provenance_tag)
         token_ids = np.frombuffer(manifest.token_ids, np.int32)
         shape = count_blocks(len(token_ids)), len(self._layers)
         checksums = np.frombuffer(trailer[:offset], np.uint64).reshape(shape)
@@ -268,7 +270,9 @@ class SpillStore:
             )
             file.size_bytes = self.get_file_bytes(max(block_count - prefix_count, 0))
         last_used_s = time.monotonic() - max(0.0, time.time() - status.st_mtime)
-        return CacheEntry(manifest.key, token_ids, file=file, last_used_s=last_used_s)
+        return CacheEntry(
+            manifest.key, token_ids, file=file, last_used_s=last_used_s, source_sites=source_sites
+        )
 
 
 def get_disk_sizes(measurement: DiskMeasurement) -> tuple[int, int]:

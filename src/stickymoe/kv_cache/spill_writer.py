@@ -15,6 +15,7 @@ from stickymoe.kv_cache.disk_planner import DiskPlanner
 from stickymoe.kv_cache.disk_queue import DiskQueue
 from stickymoe.kv_cache.entry import CacheEntry, Checksums, Pool, SpillFile, TokenIds, count_blocks
 from stickymoe.kv_cache.index import CacheIndex, SpillWrite
+from stickymoe.kv_cache.provenance import Sites
 from stickymoe.kv_cache.spill_store import SpillStore, describe_blocks, get_disk_sizes
 from stickymoe.native.job_threads import BACKGROUND_NICENESS
 from stickymoe.tasks import TaskSet
@@ -41,7 +42,7 @@ class SpillWriter:
         counters: Counter[str],
         index: CacheIndex,
         planner: DiskPlanner,
-        get_epoch: Callable[[], str],
+        create_tag: Callable[[str], str],
         is_read_stalled: Callable[[], bool],
     ) -> None:
         self.queue = DiskQueue("kv-writer", 1, BACKGROUND_NICENESS)
@@ -50,7 +51,7 @@ class SpillWriter:
         self._planner = planner
         self._pool = pool
         self._counters = counters
-        self._get_epoch = get_epoch
+        self._create_tag = create_tag
         self._is_read_stalled = is_read_stalled
         self._disk_bytes = self._max_disk_bytes = self._planner.disk_limit_bytes
         self._write_task: asyncio.Task[None] | None = None
@@ -95,7 +96,7 @@ class SpillWriter:
             self._tasks.spawn_task(self._drop_unless_written(entry, self._submit_manifest(entry)))
 
     async def append_to_file(
-        self, key: str, token_ids: TokenIds, blocks: Pool, is_standby: bool
+        self, key: str, token_ids: TokenIds, blocks: Pool, is_standby: bool, source_sites: Sites
     ) -> bool:
         """Write the last blocks of `token_ids`. After any result, the caller may reuse `blocks`."""
         block_count = count_blocks(len(token_ids))
@@ -106,6 +107,7 @@ class SpillWriter:
         if entry is None or (file := entry.file) is None:
             return False
         version, entry.is_standby = entry.version, is_standby
+        entry.add_source_sites(source_sites)
         source = describe_blocks(blocks, range(blocks.shape[1]))
         intact_count = np.array([len(token_ids)], np.int64)
         try:
@@ -147,8 +149,8 @@ class SpillWriter:
         token_ids: TokenIds,
         intact_count: NDArray[np.int64],
     ) -> tuple[asyncio.Future[None], Checksums]:
-        epoch = self._get_epoch()
-        job, checksums = self._store.plan_write(file, source, key, token_ids, epoch, intact_count)
+        tag = self._create_tag(key)
+        job, checksums = self._store.plan_write(file, source, key, token_ids, tag, intact_count)
         return self.queue.submit_job(job, source.block_count * self._pool[:, :1].size), checksums
 
     def _submit_manifest(self, entry: CacheEntry) -> asyncio.Future[None]:

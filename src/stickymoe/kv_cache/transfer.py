@@ -37,7 +37,7 @@ class _Chunk(msgspec.Struct, array_like=True):
     first_block: int
     is_standby: bool
     is_optional: bool
-    epoch: str
+    provenance_tag: str
     history_tail: HistoryTail | None
     is_mirror: bool
     layout_version: int = LAYOUT_VERSION
@@ -124,7 +124,14 @@ class CacheTransfer:
         manager, version, token_ids = self._manager, entry.version, entry.token_ids
         key, tail = entry.key, entry.history_tail
         chunk = _Chunk(
-            key, token_ids.tobytes(), 0, is_standby, is_optional, manager.epoch, tail, is_mirror
+            key,
+            token_ids.tobytes(),
+            0,
+            is_standby,
+            is_optional,
+            manager.create_tag(key),
+            tail,
+            is_mirror,
         )
         purpose = "mirror" if is_mirror else "standby" if is_optional else "moved_cache"
         all_indices = range(count_blocks(len(token_ids)))
@@ -178,8 +185,7 @@ class CacheTransfer:
         manager = self._manager
         if chunk.layout_version != LAYOUT_VERSION:
             raise NotFoundError(f"block layout is {LAYOUT_VERSION}, not {chunk.layout_version}")
-        if chunk.epoch != manager.epoch:
-            raise NotFoundError(f"cache epoch is {manager.epoch!r}, not {chunk.epoch!r}")
+        source_sites = manager.provenance.parse_tag(chunk.provenance_tag)
         token_ids, blocks = np.frombuffer(chunk.token_ids, np.int32), self._reshape_blocks(payload)
         end_block = chunk.first_block + blocks.shape[1]
         if chunk.first_block < 0 or end_block > count_blocks(len(token_ids)):
@@ -190,7 +196,9 @@ class CacheTransfer:
         held_count = entry.count_common_tokens(token_ids) if entry else 0
         stored_ids = token_ids[: end_block * BLOCK_SIZE]
         if chunk.first_block * BLOCK_SIZE <= held_count < len(stored_ids):
-            if not await manager.append_blocks(chunk.key, stored_ids, blocks, chunk.is_standby):
+            if not await manager.append_blocks(
+                chunk.key, stored_ids, blocks, chunk.is_standby, source_sites
+            ):
                 return _REFUSED
             held_count = len(stored_ids)
         if held_count == len(token_ids) and (entry := manager.get_entry(chunk.key)):

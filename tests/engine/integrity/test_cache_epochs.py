@@ -29,7 +29,7 @@ async def test_a_new_epoch_ends_running_turns_and_keeps_none_of_their_kv(tmp_pat
         long_request = create_request("running", 300, max_tokens=20_000)
         generation = node.engine.submit(long_request, token_ids.extend)
         await wait_until(lambda: token_ids)
-        node.engine.start_cache_epoch("next")
+        node.engine.discard_suspect_caches({"edge-2": 1})
         assert node.kv_cache.get_entry("running") is None
         generation.stop_after(1)
         with pytest.raises(UnavailableError, match="integrity check"):
@@ -46,15 +46,21 @@ async def test_a_cache_is_not_copied_from_a_peer_in_another_epoch(tmp_path):
         await peer.generate(create_request("key", 300))
         async with start_services(transfers) as (transfer, _):
             assert await transfer.fetch_cache(peer.name, "key")
-            node.engine.start_cache_epoch("next")
+            node.engine.discard_suspect_caches({"edge-2": 1})
             assert not await transfer.fetch_cache(peer.name, "key")
         assert node.kv_cache.get_usage().cache_count == 0
 
 
 async def test_only_spill_files_of_the_current_epoch_are_recovered(tmp_path):
-    for epoch, expected_count in ("first", 0), ("first", 299), ("second", 0):
+    for failures, expected_count in [
+        ({"near": 1}, 0),
+        ({"near": 1}, 299),
+        ({"near": 1, "far": 1}, 299),
+        ({"near": 2, "far": 1}, 0),
+    ]:
         manager = create_manager(tmp_path, 8, 8)
-        manager.start_epoch(epoch)
+        manager.set_peer_sites(frozenset({"near"}))
+        manager.discard_suspect_caches(failures)
         async with start_services([manager]):
             assert await run_turn(manager, "key", create_tokens(300)) == expected_count
 
@@ -82,7 +88,10 @@ async def test_a_peer_that_misses_the_report_learns_of_the_failure(
         if not report_peer_count:
             await stack.enter_async_context(start_services([faulty]))
         await wait_until(lambda: not any(node.kv_cache.get_entry("key") for node in nodes[1:]))
-        assert len({node.kv_cache.epoch for node in nodes[1:]}) == 1
+        assert (
+            len({node.kv_cache.provenance.create_tag(frozenset({"edge-1"})) for node in nodes[1:]})
+            == 1
+        )
 
 
 async def test_a_damaged_expert_is_detected_although_it_leaves_before_its_scrub(

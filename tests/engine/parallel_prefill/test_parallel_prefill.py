@@ -336,6 +336,15 @@ async def test_streams_carry_no_kv_of_a_blocks_previous_owner(tmp_path, monkeypa
         assert count_prefills(nodes[0]) == (2, 0)
 
 
+async def test_a_failure_of_a_prefill_peers_expert_site_discards_the_cache(tmp_path, monkeypatch):
+    async with start_splitting_engines(tmp_path, monkeypatch) as (home, *peers):
+        for peer in peers:
+            peer.kv_cache.set_peer_sites(peer.kv_cache.peer_sites | {"far"})
+        await home.generate(create_request("key", 100, max_tokens=1))
+        assert home.engine.discard_suspect_caches({"other": 1}) == 0
+        assert home.engine.discard_suspect_caches({"other": 1, "far": 1}) == 1
+
+
 async def test_expert_sites_include_those_that_computed_segments(tmp_path, monkeypatch):
     async with start_splitting_engines(tmp_path, monkeypatch) as nodes:
         for node in nodes:

@@ -1,7 +1,7 @@
-"""Spreads each integrity failure to every node, which then discards all of its KV.
+"""Spreads each integrity failure to every node, which discards the KV that it can have touched.
 
-Wrong expert sums reach the KV of other homes, and from there their copies on any node. The known
-failures define the cache *epoch*: KV of another epoch is neither recovered nor copied.
+Wrong expert sums reach the KV of other homes, and from there their copies on any node.
+`kv_cache/provenance.py` follows them.
 """
 
 import asyncio
@@ -9,9 +9,9 @@ import contextlib
 import logging
 import threading
 import time
+from collections import Counter
 
 import msgspec
-import xxhash
 from msgspec.structs import replace
 
 from stickymoe.config.files import load_file, write_json_file
@@ -41,7 +41,7 @@ _REPORT = Method("integrity.report_failures", Failures, type(None))
 
 
 class FailureRegistry:
-    """Start it before the KV cache, which recovers only the spill files of its epoch."""
+    """Start it before the KV cache, which needs the failures to check its spill files."""
 
     def __init__(
         self, transport: Transport, peer_fingerprint: str, membership: Membership, engine: Engine
@@ -117,15 +117,20 @@ class FailureRegistry:
             if time_ns > known_times_ns.get(node, 0)
         }
         if new_times_ns:
-            self._set_failures(Failures(known_times_ns | new_times_ns))
-            logger.warning("all caches discarded", extra={"faulty_nodes": list(new_times_ns)})
+            cache_count = self._set_failures(Failures(known_times_ns | new_times_ns))
+            fields = {"faulty_nodes": list(new_times_ns), "cache_count": cache_count}
+            logger.warning("suspect caches discarded", extra=fields)
             self._tasks.spawn_task(self._save_failures())
 
-    def _set_failures(self, failures: Failures) -> None:
+    def _set_failures(self, failures: Failures) -> int:
+        """Return the number of discarded caches."""
         self._failures = failures
-        encoded = msgspec.msgpack.encode(failures, order="sorted")
-        self._engine.start_cache_epoch(xxhash.xxh3_64_hexdigest(encoded))
+        site_values = Counter[str]()
+        for node, time_ns in failures.times_ns.items():
+            site = node.rpartition("-")[0]  # The node may have left the topology.
+            site_values[site] = (site_values[site] + time_ns) % (1 << 63)
         self._membership.publish(_TOPIC, failures, is_urgent=True)
+        return self._engine.discard_suspect_caches(site_values)
 
     async def _save_failures(self) -> None:
         async with contain_failure("save integrity failures"), self._save_lock:

@@ -27,6 +27,7 @@ from stickymoe.experts.dispatcher import ExpertDispatcher
 from stickymoe.experts.exchange.state import NO_PEER
 from stickymoe.experts.wire.kv_streams import MIN_BYTE_NS
 from stickymoe.kv_cache.entry import hash_tokens, round_down_to_block
+from stickymoe.kv_cache.provenance import Provenance
 from stickymoe.tasks import TaskSet
 from stickymoe.transport.transport import Transport
 
@@ -46,7 +47,9 @@ class SegmentClient:
         dispatcher: ExpertDispatcher,
         executor: Executor,
         kv_bytes_per_token: int,
+        provenance: Provenance,
     ) -> None:
+        self._provenance = provenance
         self._transport = transport
         self._dispatcher = dispatcher
         self._executor = executor
@@ -162,6 +165,7 @@ class SegmentClient:
         with contextlib.ExitStack() as stack:
 
             def handle_progress(progress: SegmentProgress) -> None:
+                self._provenance.add_local_sites(progress.expert_sites or progress.source_sites)
                 if progress.expert_sites is not None:
                     report.set_result(progress.expert_sites)
                     return

@@ -43,6 +43,8 @@ class SegmentProgress(msgspec.Struct, frozen=True):
 
     expert_sites: tuple[str, ...] | None = None
     has_prefix: bool = False
+    source_sites: frozenset[str] = frozenset()
+    """In the first item: the sites whose results the segment may contain."""
 
 
 class PrefillNotice(msgspec.Struct, frozen=True):

@@ -120,7 +120,10 @@ class SegmentServer:
         with self._executor.open_kv_stream(
             sequence, request.stream_id, positions, received_positions
         ):
-            send_item(SegmentProgress(has_prefix=file is not None))
+            source_sites = kv_cache.peer_sites
+            if file and (entry := kv_cache.get_entry(prefix.cache_key)):
+                source_sites |= kv_cache.provenance.local_sites | entry.source_sites
+            send_item(SegmentProgress(has_prefix=file is not None, source_sites=source_sites))
             progress = LoadProgress(
                 sequence.kv_lengths, self._executor.scheduler.exchange.wakeup_fd
             )
