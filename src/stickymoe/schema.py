@@ -140,6 +140,8 @@ class Turn(TurnInput, frozen=True, kw_only=True):
     `chat_format` only if the turn was generated with another one than the model has now.
     `messages` is present only if `system`, `history` and `message` cannot express the input, and
     `message` then repeats its last `content`. `keep_tokens` is where a cancellation cut the reply.
+    `model` and `model_fingerprint` are present only if they are not the dialogue's. The token ids
+    and `chat_format` of such a turn are that model's.
     """
 
     messages: tuple[Message, ...] | UnsetType = UNSET
@@ -152,6 +154,8 @@ class Turn(TurnInput, frozen=True, kw_only=True):
     reply_token_ids: list[int] | UnsetType = UNSET
     logprobs: Logprobs | UnsetType = UNSET
     chat_format: ChatFormat | UnsetType = UNSET
+    model: str | UnsetType = UNSET
+    model_fingerprint: str | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         super().__post_init__()

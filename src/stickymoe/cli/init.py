@@ -27,8 +27,8 @@ def initialize_cluster(
         typer.Option(
             "--topology",
             metavar="FILE",
-            help="Topology file.",
-            show_default="built-in one-metro.toml",
+            help="Topology file, or a name from `stickymoe show`.",
+            show_default="one-metro",
         ),
     ] = None,
     data_directory: options.DataDirectoryOption = options.DEFAULT_DATA_DIRECTORY,
@@ -55,6 +55,7 @@ def initialize_cluster(
         list[str] | None,
         typer.Option("--revoke", metavar="NODE", help="Refuse this node's earlier certificates."),
     ] = None,
+    change_model: options.ChangeModelOption = False,
 ) -> None:
     """Write each node's configuration and credentials.
 
@@ -83,7 +84,7 @@ def initialize_cluster(
     earlier_names = {node.name for node in earlier.nodes} if earlier else set()
     if unknown_names := set(revoked_nodes or ()) - earlier_names:
         raise UsageError(f"--revoke {min(unknown_names)}: {directory.root} has no such node")
-    revision = read_model_revision(directory, topology.model)
+    revision = None if change_model else read_model_revision(directory, topology.model)
     model = load_model(topology.model, revision)
     revision = revision or resolve_revision(topology.model)
     check_capacity(topology, model.config)
@@ -91,7 +92,9 @@ def initialize_cluster(
         _refuse_local_cluster(directory)
         if change_sites:
             asyncio.run(check_shard_holders(load_cluster_file(directory.root), node_names))
-        update_manifest(directory, topology, model.fingerprint, change_sites, revision)
+        update_manifest(
+            directory, topology, model.fingerprint, change_sites, revision, change_model
+        )
         # A later site may take a removed node's name.
         revoke_certificates(
             directory, [*earlier_names.difference(node_names), *(revoked_nodes or ())]

@@ -13,11 +13,17 @@ DEFAULT_CLUSTER_FILE = DEFAULT_DATA_DIRECTORY / CLUSTER_FILE_NAME
 TopologyOption = Annotated[
     Path,
     typer.Option(
-        "--topology", metavar="FILE", help="Topology file.", show_default="built-in one-metro.toml"
+        "--topology",
+        metavar="FILE",
+        help="Topology file, or a name from `stickymoe show`.",
+        show_default="one-metro",
     ),
 ]
 ModelOption = Annotated[
     str | None, typer.Option("--model", metavar="NAME", help="Overrides the topology's model.")
+]
+ChangeModelOption = Annotated[
+    bool, typer.Option("--change-model", help="Continue the saved dialogues with another model.")
 ]
 RevisionOption = Annotated[
     str | None,

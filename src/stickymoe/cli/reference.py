@@ -6,7 +6,6 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from enum import StrEnum
-from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -20,6 +19,8 @@ if TYPE_CHECKING:
     from stickymoe.model.backend import Backend
     from stickymoe.model.history_file import HistoryLine
     from stickymoe.model.model import Model
+    from stickymoe.model.model_finder import ModelFinder
+    from stickymoe.schema import Turn
 
 
 class BackendName(StrEnum):
@@ -49,11 +50,19 @@ def run_reference(
         int | None, typer.Option(min=1, max=1024, help="Worker threads.", show_default="all cores")
     ] = None,
     revision: RevisionOption = None,
+    earlier_model: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NAME[@COMMIT]",
+            help="Where to find a model that turns name, if its own name now gives another one.",
+        ),
+    ] = None,
 ) -> None:
     """Print each dialogue with its missing reply, finish_reason and state_digest filled in."""
     from threadpoolctl import threadpool_limits
 
     from stickymoe.model.history_file import parse_history_lines
+    from stickymoe.model.model_finder import ModelFinder
     from stickymoe.model.registry import load_model
 
     lines = parse_history_lines(file.read().splitlines())
@@ -62,11 +71,13 @@ def run_reference(
     if not lines:
         print("warning: the input contains no dialogue", file=sys.stderr)
     loaded_model = load_model(_select_model_name(lines, model, verify), revision)
+    finder = ModelFinder(earlier_model or [])
     has_differences = False
     executor = ThreadPoolExecutor(threads or len(os.sched_getaffinity(0)))
     try:
         with threadpool_limits(1):  # BLAS threads would compete with the executor's.
-            for output, messages in _run_lines(loaded_model, backend, executor, lines, verify):
+            results = _run_lines(loaded_model, finder, backend, executor, lines, verify)
+            for output, messages in results:
                 typer.echo(output)
                 for message in messages:
                     print(message, file=sys.stderr)
@@ -104,6 +115,7 @@ def _select_model_name(lines: "list[HistoryLine]", option: str | None, verify: b
 
 def _run_lines(
     model: "Model",
+    finder: "ModelFinder",
     backend_name: BackendName,
     executor: Executor,
     lines: "list[HistoryLine]",
@@ -112,12 +124,21 @@ def _run_lines(
     """Return each output line, in input order, with the descriptions of its differences."""
     from stickymoe.model.reference import run_dialogue
 
-    get_backend = cache(lambda _thread_id: _create_backend(model, backend_name, executor))
+    backends: dict[tuple[int, str], Backend] = {}
+
+    def get_backend(backend_model: "Model") -> "Backend":
+        if (key := (threading.get_ident(), backend_model.fingerprint)) not in backends:
+            backends[key] = _create_backend(backend_model, backend_name, executor)
+        return backends[key]
+
+    def load_turn_model(turn: "Turn") -> tuple["Model", "Backend"]:
+        turn_model = finder.find_model(turn.model or None, turn.model_fingerprint or None)
+        return turn_model, get_backend(turn_model)
 
     def run_line(line: "HistoryLine") -> tuple[bytes, list[str]]:
-        backend = get_backend(threading.get_ident())
+        backend = get_backend(model)
         try:
-            turns, differences = run_dialogue(model, backend, line.turns, verify)
+            turns, differences = run_dialogue(model, backend, line.turns, verify, load_turn_model)
         except UsageError as error:
             raise UsageError(f"line {line.line_number}, {error}") from error
         messages = [f"line {line.line_number}, {difference}" for difference in differences]

@@ -22,6 +22,7 @@ def run_cluster(
     data_directory: options.DataDirectoryOption = options.DEFAULT_DATA_DIRECTORY,
     base_port: options.BasePortOption = DEFAULT_BASE_PORT,
     model_name: options.ModelOption = None,
+    change_model: options.ChangeModelOption = False,
 ) -> None:
     """Run one process per node on loopback, until SIGINT or SIGTERM."""
     interrupt_on_stop_signals()
@@ -31,7 +32,9 @@ def run_cluster(
 
     with (
         contextlib.suppress(KeyboardInterrupt),
-        open_local_cluster(topology, data_directory, base_port, os.sched_getaffinity(0)) as cluster,
+        open_local_cluster(
+            topology, data_directory, base_port, os.sched_getaffinity(0), change_model
+        ) as cluster,
     ):
         cluster.prepare_model()
         _print_line(f"Starting {len(cluster.nodes)} nodes")

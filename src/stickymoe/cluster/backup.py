@@ -147,6 +147,14 @@ async def _check_target(
             f"the backup is of model {_describe_model(header)}, "
             f"but the cluster runs {_describe_model(log.header)}"
         )
+    first_fingerprint = header.first_model_fingerprint or header.model_fingerprint
+    if header.released_model and first_fingerprint != (
+        log.header.first_model_fingerprint or log.header.model_fingerprint
+    ):
+        raise UsageError(
+            f"the backup has upgraded turns of the model with fingerprint {first_fingerprint[:8]}: "
+            "create the cluster with that model, and then change it with --change-model"
+        )
     if log.restored_checksum is None:
         await _distribute_items(clients, check_shard, range(log.shard_count))
     elif log.restored_checksum != backup.checksum:

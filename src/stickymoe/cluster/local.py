@@ -219,7 +219,11 @@ class LocalCluster:
 
 @contextlib.contextmanager
 def open_local_cluster(
-    topology: Topology, root: Path, base_port: int, allowed_cpu_ids: Collection[int] = ()
+    topology: Topology,
+    root: Path,
+    base_port: int,
+    allowed_cpu_ids: Collection[int] = (),
+    change_model: bool = False,
 ) -> Iterator[LocalCluster]:
     """Lock, check and provision `root`, without starting a node. Leaving stops every node."""
     topology = remove_hosts(topology)
@@ -231,12 +235,18 @@ def open_local_cluster(
         if not _is_written_by_init(directory.cluster_file):
             directory.cluster_file.unlink(missing_ok=True)
         check_ports(resolve_addresses(topology, directory, base_port))
-        revision = read_model_revision(directory, topology.model)
+        revision = None if change_model else read_model_revision(directory, topology.model)
         model = load_model(topology.model, revision)
         revision = revision or resolve_revision(topology.model)
         check_capacity(topology, model.config)
         with _release_reserved_space(directory), lock_keys(directory):
-            update_manifest(directory, topology, model.fingerprint, model_revision=revision)
+            update_manifest(
+                directory,
+                topology,
+                model.fingerprint,
+                model_revision=revision,
+                change_model=change_model,
+            )
             directory.cluster_file.unlink(missing_ok=True)
             description = provision_cluster(topology, directory, base_port, allowed_cpu_ids)
         cluster = LocalCluster(directory, description)

@@ -6,6 +6,7 @@ import msgspec
 
 from stickymoe.cluster.directory import ClusterDirectory
 from stickymoe.config.files import load_file, write_json_file
+from stickymoe.config.node_config import ModelReference
 from stickymoe.config.topology import Topology
 from stickymoe.errors import UsageError
 
@@ -27,6 +28,7 @@ class Manifest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     fingerprint: str
     sites: dict[str, SiteLayout]
     has_changed_sites: bool = False
+    first_model: ModelReference | msgspec.UnsetType = msgspec.UNSET
 
 
 def has_changed_sites(directory: ClusterDirectory) -> bool:
@@ -46,12 +48,19 @@ def read_pinned_fingerprint(directory: ClusterDirectory) -> str | None:
     return manifest.fingerprint if manifest and manifest.model_revision else None
 
 
+def read_first_model(directory: ClusterDirectory) -> ModelReference | msgspec.UnsetType:
+    """Return the model before the first model change. Upgraded turns name none, and have it."""
+    manifest = _load_manifest(directory)
+    return manifest.first_model if manifest else msgspec.UNSET
+
+
 def update_manifest(
     directory: ClusterDirectory,
     topology: Topology,
     fingerprint: str,
     change_sites: bool = False,
     model_revision: str | None = None,
+    change_model: bool = False,
 ) -> None:
     """Write the manifest. Raises UsageError if it is incompatible with the existing one."""
     sites = {site.name: SiteLayout(site.zone, site.node_count) for site in topology.sites}
@@ -59,12 +68,16 @@ def update_manifest(
         model=topology.model, model_revision=model_revision, fingerprint=fingerprint, sites=sites
     )
     saved = _load_manifest(directory) or manifest
-    if saved.fingerprint != fingerprint:
+    has_other_model = saved.fingerprint != fingerprint
+    if has_other_model and not change_model:
         raise UsageError(
             f"{directory.root} holds a cluster with a different model: {saved.model} (fingerprint "
             f"{saved.fingerprint[:8]}), not {topology.model} (fingerprint {fingerprint[:8]}); "
-            "use another --data-dir"
+            "use another --data-dir, or --change-model to continue its dialogues with this model"
         )
+    manifest.first_model = saved.first_model
+    if has_other_model and not saved.first_model:
+        manifest.first_model = ModelReference(saved.model, saved.fingerprint)
     changed_names = [
         name for name in saved.sites | sites if saved.sites.get(name) != sites.get(name)
     ]

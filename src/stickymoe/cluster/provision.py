@@ -11,6 +11,7 @@ from stickymoe.cluster.directory import API_KEYS_FILE_NAME, ClusterDirectory
 from stickymoe.cluster.keys import KeyEditor, create_initial_keys
 from stickymoe.cluster.manifest import (
     has_changed_sites,
+    read_first_model,
     read_model_revision,
     read_pinned_fingerprint,
 )
@@ -64,6 +65,7 @@ def provision_cluster(
     addresses = resolve_addresses(topology, directory, base_port)
     model_revision = read_model_revision(directory, topology.model)
     model_fingerprint = read_pinned_fingerprint(directory)
+    first_model = read_first_model(directory)
     if not directory.operator_keys_file.exists() and not directory.list_config_files():
         _create_secrets(directory)
     operator_keys = KeyEditor(directory).operator_keys
@@ -84,6 +86,7 @@ def provision_cluster(
             model_revision=model_revision or UNSET,
             model_fingerprint=model_fingerprint or UNSET,
             certificate_generations=generations or UNSET,
+            first_model=first_model,
             nodes=addresses,
             topology=topology,
         )

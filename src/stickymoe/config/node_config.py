@@ -10,7 +10,7 @@ from stickymoe.config.topology import Site, Topology
 
 
 class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Where a node listens. `index` counts the nodes of one site from 0."""
+    """Where peers and clients reach a node. `index` counts the nodes of one site from 0."""
 
     name: str
     site: str
@@ -28,6 +28,11 @@ class HttpsConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     key_file: Path
 
 
+class ModelReference(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    fingerprint: str
+
+
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """Everything that a node needs to start.
 
@@ -36,6 +41,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     `is_joining` is ignored, and occurs only in files of earlier releases.
     `model_revision` is the commit of a Hugging Face model, and `model_fingerprint` is that
     commit's fingerprint. `certificate_generations` counts each node name's revocations.
+    `first_model` is the model before the cluster's first model change, if it has had one.
+    `serve` sets `bind_host` from its options, and `max_core_count` from its cgroup's CPU quota.
     """
 
     name: str
@@ -50,6 +57,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     model_revision: str | msgspec.UnsetType = msgspec.UNSET
     model_fingerprint: str | msgspec.UnsetType = msgspec.UNSET
     certificate_generations: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    first_model: ModelReference | msgspec.UnsetType = msgspec.UNSET
+    bind_host: str | msgspec.UnsetType = msgspec.UNSET
+    max_core_count: int | msgspec.UnsetType = msgspec.UNSET
     nodes: tuple[NodeAddress, ...]
     topology: Topology
 
@@ -62,8 +72,15 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return self.get_node(self.name)
 
     @property
+    def bind_address(self) -> NodeAddress:
+        return msgspec.structs.replace(self.address, host=self.bind_host or self.address.host)
+
+    @cached_property
     def site(self) -> Site:
-        return self.topology.get_site(self.address.site)
+        """Has the cores that this node uses. `topology` is the same at every node."""
+        site = self.topology.get_site(self.address.site)
+        core_count = min(site.cores_per_node, self.max_core_count or site.cores_per_node)
+        return msgspec.structs.replace(site, cores_per_node=core_count)
 
     def get_node(self, name: str) -> NodeAddress:
         return self._nodes_by_name[name]

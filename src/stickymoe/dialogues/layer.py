@@ -60,7 +60,7 @@ class DialogueLayer:
         self._membership = membership
         self._turn_log = turn_log
         self._engine = engine
-        codec = HistoryCodec(model, config.topology.max_context_tokens)
+        codec = HistoryCodec(model, config.topology.max_context_tokens, config.first_model or None)
         checkpoints = CheckpointIndex(engine, caches)
         costs = CopyCosts(config, model.config)
         self.balancer = HomeBalancer(
@@ -111,7 +111,9 @@ class DialogueLayer:
         self._deleter = DialogueDeleter(self.home, finder, transport)
         self.retention = RetentionSweeper(turn_log, clock, transport)
         self._rebuilder = IndexRebuilder(config.name, turn_log, self.home.user_index.add_dialogue)
-        self.backups = BackupService(model, turn_log, self.home.user_index)
+        self.backups = BackupService(
+            model, turn_log, self.home.user_index, config.first_model or None
+        )
         self.entry_handlers = NodeHandlers(
             self.home,
             self.balancer,

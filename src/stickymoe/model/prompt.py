@@ -1,10 +1,11 @@
 """The token ids that a turn adds to the context before its reply."""
 
 import reprlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from stickymoe.errors import InvalidRequestError
 from stickymoe.model.arrays import Int32Array
@@ -36,6 +37,20 @@ def encode_messages(model: Model, messages: Sequence[Message], is_first_turn: bo
         pending, is_first_turn = [], False
     segments.append(tokenizer.frame_messages(pending, is_first_turn))
     return np.concatenate(segments)
+
+
+def remove_token_ids(messages: Iterable[Message]) -> list[Message]:
+    return [replace(message, token_ids=UNSET) for message in messages]
+
+
+def encode_foreign_turn(
+    model: Model, messages: Sequence[Message], reply: str, is_first_turn: bool
+) -> Int32Array:
+    """Encode a whole turn of another model. Only its text carries over, in `model`'s format."""
+    prompt_ids = encode_messages(model, remove_token_ids(messages), is_first_turn)
+    tokenizer = model.tokenizer
+    reply_ids = tokenizer.encode_text(reply)
+    return np.concatenate([prompt_ids, reply_ids, tokenizer.reply_suffix_token_ids])
 
 
 def check_messages(model: Model, messages: Sequence[Message], has_sampled_ids: bool) -> None:

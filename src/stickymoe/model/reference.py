@@ -1,6 +1,7 @@
 """Runs a dialogue on one `Backend`: generates missing replies and verifies recorded ones."""
 
 import reprlib
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,7 +18,12 @@ from stickymoe.model.backend import Backend, Samples
 from stickymoe.model.chat_input import to_chat_input
 from stickymoe.model.digest import compute_state_digest
 from stickymoe.model.model import Model
-from stickymoe.model.prompt import check_messages, check_reply_ids, encode_messages
+from stickymoe.model.prompt import (
+    check_messages,
+    check_reply_ids,
+    encode_foreign_turn,
+    encode_messages,
+)
 from stickymoe.model.sampler import Sampler
 from stickymoe.model.sampling import SamplingParams
 from stickymoe.model.stop_strings import StopDecoder
@@ -42,19 +48,28 @@ class Difference:
         return f"turn {self.turn_index}: {self.field} is {recorded}, expected {expected}"
 
 
+ModelLoader = Callable[[Turn], tuple[Model, Backend]]
+"""Returns the model that a turn names, and the same backend for the same fingerprint."""
+
+
 def run_dialogue(
-    model: Model, backend: Backend, turns: list[Turn], verify: bool = False
+    model: Model,
+    backend: Backend,
+    turns: list[Turn],
+    verify: bool = False,
+    load_turn_model: ModelLoader | None = None,
 ) -> tuple[list[Turn], list[Difference]]:
     """Return the turns with missing outputs filled in and, if `verify`, the wrong outputs.
 
-    A recorded reply is the history of later turns even if it is wrong.
+    A recorded reply is the history of later turns even if it is wrong. A turn that names another
+    model is run by that one, and is only text to every other.
     """
-    runner = _DialogueRunner(model, backend, verify)
+    runners = _Runners(model, backend, verify, load_turn_model)
     completed_turns, differences = [], []
     for index, turn in enumerate(turns):
         try:
             turn.check_index(index)
-            computed = runner.run_turn(turn)
+            turn_model, computed = runners.run_turn(turn)
         except (ServiceError, UsageError) as error:
             raise UsageError(f"turn {index}: {error}") from error
         recorded = get_recorded_outputs(turn)
@@ -63,13 +78,13 @@ def run_dialogue(
             completed = replace(
                 completed, reply_token_ids=computed.reply_token_ids, logprobs=computed.logprobs
             )
-        completed_turns.append(completed)
+        completed_turns.append(_omit_redundant_ids(turn_model, completed) if turn_model else turn)
         differences += [
             Difference(index, field, value, getattr(computed, field))
             for field, value in recorded.items()
             if verify and value != getattr(computed, field)
         ]
-    return [_omit_redundant_ids(model, turn) for turn in completed_turns], differences
+    return completed_turns, differences
 
 
 def get_recorded_outputs(turn: Turn) -> dict[str, object]:
@@ -83,19 +98,67 @@ def _omit_redundant_ids(model: Model, turn: Turn) -> Turn:
     return turn
 
 
+class _Runners:
+    """One `_DialogueRunner` for each model that has an output of the dialogue to compute."""
+
+    def __init__(
+        self, model: Model, backend: Backend, verify: bool, load_turn_model: ModelLoader | None
+    ) -> None:
+        self._model = model
+        self._verify = verify
+        self._load_turn_model = load_turn_model
+        self._runners = {model.fingerprint: _DialogueRunner(model, backend, verify)}
+        self._history: list[tuple[str, Turn]] = []
+
+    def run_turn(self, turn: Turn) -> tuple[Model | None, Turn]:
+        """Return the turn's model, unless it was not needed, and the turn with computed outputs."""
+        fingerprint = turn.model_fingerprint or ("" if turn.model else self._model.fingerprint)
+        is_complete = None not in (turn.reply, turn.finish_reason, turn.state_digest)
+        if fingerprint not in self._runners and (self._verify or not (is_complete and fingerprint)):
+            fingerprint = self._add_runner(turn)
+        runner = self._runners.get(fingerprint)
+        computed = runner.run_turn(turn) if runner else turn
+        completed = turn if turn.reply is not None else computed
+        self._history.append((fingerprint, completed))
+        for other_runner in self._runners.values():
+            if other_runner is not runner:
+                other_runner.add_foreign_turn(completed)
+        return runner.model if runner else None, computed
+
+    def _add_runner(self, turn: Turn) -> str:
+        if self._load_turn_model is None:
+            raise UsageError(f"model={turn.model!r} is not the dialogue's")
+        model, backend = self._load_turn_model(turn)
+        if model.fingerprint not in self._runners:
+            runner = self._runners[model.fingerprint] = _DialogueRunner(
+                model, backend, self._verify
+            )
+            for fingerprint, earlier_turn in self._history:
+                if fingerprint == model.fingerprint:  # It is complete, so nothing is computed.
+                    runner.run_turn(earlier_turn)
+                else:
+                    runner.add_foreign_turn(earlier_turn)
+        return model.fingerprint
+
+
 class _DialogueRunner:
     """The context of one dialogue. History is prefilled only when a later output needs it."""
 
     def __init__(self, model: Model, backend: Backend, verify: bool) -> None:
-        self._model = model
+        self.model = model
         self._backend = backend
         self._verify = verify
         self._context: list[int] = []
         self._num_computed_tokens = 0
 
+    def add_foreign_turn(self, turn: Turn) -> None:
+        messages, is_first_turn = to_chat_input(turn).messages, not self._context
+        token_ids = encode_foreign_turn(self.model, messages, turn.reply or "", is_first_turn)
+        self._context += token_ids.tolist()
+
     def run_turn(self, turn: Turn) -> Turn:
         """Append `turn` to the context, and return it with its computed outputs."""
-        model = self._model.replace_chat_format(turn.chat_format or self._model.chat_format)
+        model = self.model.replace_chat_format(turn.chat_format or self.model.chat_format)
         self._turn_model = model
         self._config, self._tokenizer = model.config, model.tokenizer
         self._backend.set_extra_end_tokens(model.config.extra_end_token_ids)
@@ -185,7 +248,7 @@ class _DialogueRunner:
         if reply_ids is UNSET:
             reply_ids = list(self._tokenizer.encode_text(reply).tolist())
         else:
-            check_reply_ids(self._model, reply_ids, None if self._verify else reply)
+            check_reply_ids(self.model, reply_ids, None if self._verify else reply)
         token_count = len(self._context) + len(reply_ids)
         # A stopped reply is tokenized again, possibly to more tokens than were sampled. They are
         # run only as a later turn's history, which `resolve_max_tokens` checks.

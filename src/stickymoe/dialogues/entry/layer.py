@@ -24,7 +24,8 @@ class EntryLayer:
         shedder: TurnShedder,
         usage_table: TenantUsageTable,
     ) -> None:
-        codec = HistoryCodec(model, transport.config.topology.max_context_tokens)
+        config = transport.config
+        codec = HistoryCodec(model, config.topology.max_context_tokens, config.first_model or None)
         self.node = node
         self.shedder = shedder
         self.usage_table = usage_table

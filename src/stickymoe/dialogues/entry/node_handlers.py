@@ -14,7 +14,7 @@ from stickymoe.dialogues.relay.channel import HandlerTable
 from stickymoe.dialogues.relay.rpc import RUN_TURN
 from stickymoe.dialogues.storage.index_rebuild import IndexRebuilder
 from stickymoe.dialogues.storage.key_aliases import is_alias
-from stickymoe.dialogues.storage.records import decode_record
+from stickymoe.dialogues.storage.records import HistoryCodec, decode_record
 from stickymoe.errors import NotFoundError
 from stickymoe.turn_log.service import DialogueLog
 
@@ -69,7 +69,7 @@ class NodeHandlers:
             if (call := await self._finder.fetch_call(key, view)) is not None:
                 return FoundTurn(call, None)
             await view.read()  # The turn may have been saved meanwhile.
-        return _find_saved_turn(view, key, index)
+        return _find_saved_turn(self._home.codec, view, key, index)
 
     async def _list_indexed_ids(self, index_key: str) -> list[str]:
         return [
@@ -86,10 +86,12 @@ class NodeHandlers:
         return self._balancer.has_admitting_node(excluded_nodes)
 
 
-def _find_saved_turn(view: DialogueLog, key: DialogueKey, index: int) -> FoundTurn:
+def _find_saved_turn(
+    codec: HistoryCodec, view: DialogueLog, key: DialogueKey, index: int
+) -> FoundTurn:
     payloads = view.payloads
     if index >= len(payloads) or is_alias(payloads):
         raise NotFoundError(f"turn {index} is neither saved nor running")
     record = decode_record(payloads[index])
     call = TurnCall(key, index, record.turn_input, True, record.origin)
-    return FoundTurn(call, record.to_complete_event(index, view.saved_on))
+    return FoundTurn(call, codec.to_complete_event(record, index, view.saved_on))

@@ -7,7 +7,7 @@ from stickymoe.dialogues.messages import TurnCall
 from stickymoe.dialogues.storage.key_aliases import is_alias
 from stickymoe.dialogues.storage.records import HistoryCodec, decode_record
 from stickymoe.dialogues.storage.revocations import is_revoked
-from stickymoe.errors import NotFoundError, TurnConflictError
+from stickymoe.errors import InvalidRequestError, NotFoundError, TurnConflictError
 from stickymoe.turn_log.service import DialogueLog
 
 
@@ -42,6 +42,12 @@ def find_saved_turn(codec: HistoryCodec, call: TurnCall, view: DialogueLog) -> S
                 call.turn_input, record.turn_input, record.usage.prompt_tokens, record.context_limit
             )
         ):
-            complete = record.to_complete_event(call.index, view.saved_on)
+            complete = codec.to_complete_event(record, call.index, view.saved_on)
+            is_partial = 0 < call.starting_after < complete.usage.completion_tokens
+            if is_partial and codec.is_foreign(record):
+                raise InvalidRequestError(
+                    f"cannot resume after {call.starting_after} tokens of an earlier model's "
+                    "reply: request it from its start"
+                )
             return Saved(complete, codec.get_sampled_token_ids(record), record.origin.attempt_id)
     raise TurnConflictError(f"index={call.index} holds a different request")

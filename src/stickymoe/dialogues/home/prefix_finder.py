@@ -8,6 +8,7 @@ import xxhash
 from stickymoe.dialogues.home.prompt_encoder import PromptEncoder
 from stickymoe.dialogues.messages import TurnCall, TurnOrigin
 from stickymoe.dialogues.storage.records import HistoryCodec, decode_record
+from stickymoe.errors import InvalidRequestError
 from stickymoe.lru import LruCache
 from stickymoe.model.arrays import Int32Array, count_common_prefix
 from stickymoe.model.chat_input import ChatInput
@@ -51,5 +52,8 @@ class PrefixFinder:
         )
         if not messages:
             return PrefixExtent()
-        prefix_ids = await self._encoder.encode_prompt(ChatInput(messages), True, True)
+        try:
+            prefix_ids = await self._encoder.encode_prompt(ChatInput(messages), True, True)
+        except InvalidRequestError:  # An earlier model of the cluster has accepted them.
+            return PrefixExtent()
         return PrefixExtent(count_common_prefix(prefix_ids, context_ids), origin.cache_salt)

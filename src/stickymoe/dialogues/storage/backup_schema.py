@@ -29,6 +29,8 @@ class BackupHeader(msgspec.Struct, frozen=True):
     released_model: str
     """The fingerprint of the model of upgraded turns, whose records name none."""
     started_at_s: float
+    first_model_fingerprint: str = ""
+    """Of the model before the cluster's first model change, if it has had one."""
 
 
 class BackupIdentity(msgspec.Struct, frozen=True):

@@ -9,6 +9,7 @@ import time
 
 import msgspec
 
+from stickymoe.config.node_config import ModelReference
 from stickymoe.dialogues.keys import parse_dialogue_key
 from stickymoe.dialogues.storage.backup_schema import (
     BackupHeader,
@@ -36,7 +37,14 @@ MAX_CONCURRENT_WRITES = 32
 class BackupService:
     """Each method is idempotent, works at any node, and raises ServiceError."""
 
-    def __init__(self, model: Model, turn_log: TurnLog, user_index: UserIndex) -> None:
+    def __init__(
+        self,
+        model: Model,
+        turn_log: TurnLog,
+        user_index: UserIndex,
+        first_model: ModelReference | None,
+    ) -> None:
+        self._first_fingerprint = first_model.fingerprint if first_model else ""
         self._model = model
         self._turn_log = turn_log
         self._user_index = user_index
@@ -50,7 +58,13 @@ class BackupService:
         released_model = shard_map.released_model or (backup.released_model if backup else "")
         model = self._model
         return LogDescription(
-            BackupHeader(model.config.name, model.fingerprint, released_model, time.time()),
+            BackupHeader(
+                model.config.name,
+                model.fingerprint,
+                released_model,
+                time.time(),
+                self._first_fingerprint,
+            ),
             shard_map.timeline,
             shard_map.shard_count,
             backup.checksum if backup else None,

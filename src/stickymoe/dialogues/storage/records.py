@@ -11,6 +11,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict, replace
 from numpy.typing import ArrayLike
 
+from stickymoe.config.node_config import ModelReference
 from stickymoe.dialogues.storage.released_records import ReleasedRecord
 from stickymoe.dialogues.storage.turn_record import (
     CompressedContent,
@@ -22,11 +23,12 @@ from stickymoe.dialogues.storage.turn_record import (
 from stickymoe.errors import InvalidRequestError
 from stickymoe.model.arrays import Int32Array
 from stickymoe.model.chat_input import ChatInput, to_turn
-from stickymoe.model.prompt import encode_messages
+from stickymoe.model.prompt import encode_foreign_turn, encode_messages, remove_token_ids
 from stickymoe.model.registry import Model
 from stickymoe.schema import (
     DEFAULT_MAX_TOKENS,
     AccountedTurn,
+    CompleteEvent,
     Logprobs,
     Message,
     Turn,
@@ -73,14 +75,31 @@ def collect_user_keys(payloads: Sequence[bytes]) -> set[str]:
     return {key for payload in payloads for key in decode_record(payload).origin.user_keys}
 
 
-class HistoryCodec:
-    """Converts between records, token ids and API turns for one model and context limit."""
+def _unpack_foreign_ids(record: TurnRecord) -> list[int] | UnsetType:
+    """The token count gives the width of an id. `reference` regenerates a reply with `stop`."""
+    packed_ids, token_count = record.content.packed_sampled_ids, record.usage.completion_tokens
+    if packed_ids and not record.turn_input.stop:
+        for byte_count in 1, 2, 4:
+            if len(packed_ids) == byte_count * token_count:
+                return list(np.frombuffer(packed_ids, f"<u{byte_count}").tolist())
+    return UNSET
 
-    def __init__(self, model: Model, context_limit: int) -> None:
+
+class HistoryCodec:
+    """Converts between records, token ids and API turns for one model and context limit.
+
+    A *foreign* turn is one of another model. Only its text carries over. `first_model` is the model
+    of the records that name none, if that is not `model`.
+    """
+
+    def __init__(
+        self, model: Model, context_limit: int, first_model: ModelReference | None = None
+    ) -> None:
         self.model = model
         self.tokenizer = model.tokenizer
         self.context_limit = model.config.get_context_limit(context_limit)
         self.model_identity = ModelIdentity(model.chat_format, model.config.name, model.fingerprint)
+        self._first_model = first_model or ModelReference(model.config.name, model.fingerprint)
         self._token_dtype = np.min_scalar_type(model.config.vocab_size - 1).newbyteorder("<")
         # For each open view: the payloads that were tokenized, and their packed token ids.
         self._histories = WeakKeyDictionary[DialogueLog, tuple[list[bytes], bytes]]()
@@ -104,8 +123,20 @@ class HistoryCodec:
     def compute_prompt_digest(self, prompt_ids: Int32Array) -> int:
         return xxhash.xxh32_intdigest(self._pack_token_ids(prompt_ids))
 
+    def is_foreign(self, record: TurnRecord) -> bool:
+        fingerprint = record.model.fingerprint or self._first_model.fingerprint
+        return fingerprint != self.model.fingerprint
+
     def get_sampled_token_ids(self, record: TurnRecord) -> list[int]:
-        return list(self._get_sampled_ids(record).tolist())
+        """A foreign turn has none in this model's vocabulary."""
+        return [] if self.is_foreign(record) else list(self._get_sampled_ids(record).tolist())
+
+    def to_complete_event(
+        self, record: TurnRecord, index: int, saved_on: Sequence[str]
+    ) -> CompleteEvent:
+        """Omits a foreign turn's `logprobs`, whose ids would be spelled as other tokens."""
+        event = record.to_complete_event(index, saved_on)
+        return replace(event, logprobs=UNSET) if self.is_foreign(record) else event
 
     def build_history(self, payloads: Sequence[bytes]) -> Int32Array:
         """Return the token ids that precede the next turn's prompt."""
@@ -138,9 +169,12 @@ class HistoryCodec:
         messages: list[Message] = []
         for record in map(decode_record, payloads):
             fields = record.turn_input.response_fields
-            messages += record.turn_input.messages[bool(fields and fields.has_instructions) :]
-            token_ids = self._get_ambiguous_ids(record)
-            messages.append(Message("assistant", record.reply, token_ids=token_ids))
+            inputs = record.turn_input.messages[bool(fields and fields.has_instructions) :]
+            if self.is_foreign(record):
+                messages += [*remove_token_ids(inputs), Message("assistant", record.reply)]
+            else:
+                token_ids = self._get_ambiguous_ids(record)
+                messages += [*inputs, Message("assistant", record.reply, token_ids=token_ids)]
         return [message for message in messages if message.role != "tools"]
 
     def apply_defaults(
@@ -177,19 +211,28 @@ class HistoryCodec:
     def decode_turn(self, index: int, payload: bytes) -> Turn:
         record = decode_record(payload)
         chat_format, is_cancelled = record.model.chat_format, record.finish_reason == "cancelled"
-        return replace(
+        turn = replace(
             AccountedTurn(**asdict(to_turn(record.turn_input))),
             keep_tokens=record.usage.completion_tokens if is_cancelled else UNSET,
             index=index,
             reply=record.reply,
             finish_reason=record.finish_reason,
             state_digest=record.state_digest,
-            reply_token_ids=self._get_ambiguous_ids(record),
             usage=record.usage,
             created_at=record.origin.created_at_s or UNSET,
             completed_at=record.get_completion_time_s() or UNSET,
             logprobs=record.content.logprobs or UNSET,
             chat_format=UNSET if chat_format == self.model_identity.chat_format else chat_format,
+        )
+        if not self.is_foreign(record):
+            return replace(turn, reply_token_ids=self._get_ambiguous_ids(record))
+        model = record.model if record.model.fingerprint else self._first_model
+        return replace(
+            turn,
+            reply_token_ids=_unpack_foreign_ids(record),
+            chat_format=chat_format,
+            model=model.name,
+            model_fingerprint=model.fingerprint,
         )
 
     def _get_cached_history(self, view: DialogueLog, payloads: list[bytes]) -> tuple[int, bytes]:
@@ -202,6 +245,10 @@ class HistoryCodec:
         segments = []
         for index, record in enumerate(map(decode_record, payloads[start_index:]), start_index):
             model = self.model
+            if self.is_foreign(record):
+                messages = record.turn_input.messages
+                segments.append(encode_foreign_turn(model, messages, record.reply, index == 0))
+                continue
             if record.model.chat_format != self.model_identity.chat_format:
                 model = model.replace_chat_format(record.model.chat_format)
             prompt_ids = encode_messages(model, record.turn_input.messages, index == 0)

@@ -20,7 +20,8 @@ class Neighborhood:
     def __init__(
         self, node_config: NodeConfig, model_config: ModelConfig, membership: Membership
     ) -> None:
-        self.node_name, self.site = node_config.name, node_config.site
+        self.node_name = node_config.name
+        self.site = node_config.topology.get_site(node_config.address.site)  # With all its cores.
         self.topology, self.model_config = node_config.topology, model_config
         self._node_index, self._membership = node_config.address.index, membership
         groups = partition_sites(self.topology, model_config)
