@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import tomllib
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -97,3 +98,15 @@ def test_lower_bounds_pass_the_tests(lower_bounds_directory):
 def test_lower_bounds_complete_a_partial_download(lower_bounds_directory):
     command = ["env", "HF_HUB_CACHE=hub", "venv/bin/python", "-c", DOWNLOAD_PROGRAM]
     assert run_program(lower_bounds_directory, *command).split() == ["True", "True"]
+
+
+def test_a_wheel_from_the_source_distribution_has_the_scenarios_and_deployment_files(tmp_path):
+    run_program(tmp_path, sys.executable, "-m", "venv", "venv")
+    run_program(tmp_path, "venv/bin/pip", "install", "build")
+    run_program(tmp_path, "venv/bin/python", "-m", "build", "--outdir=.", REPOSITORY_ROOT)
+    [wheel_file] = tmp_path.glob("stickymoe-*.whl")
+    paths = [*REPOSITORY_ROOT.glob("scenarios/*"), *REPOSITORY_ROOT.glob("deploy/*")]
+    with zipfile.ZipFile(wheel_file) as wheel:
+        for path in paths:
+            name = f"stickymoe/config/{path.relative_to(REPOSITORY_ROOT)}"
+            assert wheel.read(name) == path.read_bytes()

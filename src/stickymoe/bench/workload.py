@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from stickymoe.config.files import load_file, read_text_file
+from stickymoe.config.packaged_files import resolve_scenario
 from stickymoe.documents import parse_json_lines
 from stickymoe.errors import UsageError
 
@@ -141,7 +142,7 @@ def check_same_population(expected: Workload, workload: Workload) -> None:
 def load_workload(path: Path) -> Workload:
     """Load a trace if `path` ends in `.jsonl`, and otherwise a TOML workload."""
     if path.suffix.lower() != ".jsonl":
-        return load_file(path, SyntheticWorkload, "toml")
+        return load_file(resolve_scenario(path), SyntheticWorkload, "toml")
     lines = read_text_file(path).encode().splitlines()
     try:
         dialogues = [dialogue for _, _, dialogue in parse_json_lines(lines, TraceDialogue)]

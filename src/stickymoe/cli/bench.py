@@ -47,7 +47,10 @@ def _create_number_option(
 
 
 WorkloadOption = Annotated[
-    Path, typer.Option("--workload", metavar="FILE", help="A TOML workload or a .jsonl trace.")
+    Path,
+    typer.Option(
+        "--workload", metavar="FILE", help="A TOML workload, its name, or a .jsonl trace."
+    ),
 ]
 OutputOption = Annotated[
     Path,

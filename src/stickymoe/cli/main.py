@@ -20,6 +20,7 @@ from stickymoe.cli import (
     recover,
     reference,
     serve,
+    show,
     status,
     tokenizer,
     up,
@@ -39,6 +40,7 @@ app.command("status")(status.print_status)
 app.command("init")(init.initialize_cluster)
 app.command("plan")(plan.print_plan)
 app.command("prepare")(prepare.prepare_model)
+app.command("show")(show.print_packaged_file)
 app.command("serve")(serve.serve_node)
 app.command("drain")(drain.drain_site)
 app.command("rebalance")(rebalance.run_rebalance)

@@ -3,7 +3,7 @@
 import atexit
 import enum
 import gc
-import os
+import logging
 import signal
 import socket
 import threading
@@ -13,11 +13,14 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import replace
 
 from stickymoe.cluster import process
+from stickymoe.cluster.cpu_quota import read_cpu_quota
 from stickymoe.cluster.json_logging import configure_logging
 from stickymoe.cluster.locks import lock_directory
 from stickymoe.config.node_config import NodeConfig, load_node_config
+from stickymoe.stderr import exit_process
 
 if TYPE_CHECKING:
     from stickymoe.api.entry_process import EntryProcesses
@@ -27,6 +30,8 @@ EXIT_TIMEOUT_S = 10.0
 # (journal/entry-process.md).
 CORES_PER_ENTRY_PROCESS = 4
 MAX_ENTRY_PROCESSES = 64
+
+logger = logging.getLogger(__name__)
 
 
 class LogLevel(enum.StrEnum):
@@ -49,15 +54,27 @@ def serve_node(
             show_default=f"one per {CORES_PER_ENTRY_PROCESS} cores",
         ),
     ] = None,
+    bind_host: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST",
+            envvar="STICKYMOE_BIND_HOST",
+            help="The address to listen on, such as 0.0.0.0 in a container or behind NAT.",
+            show_default="the node's entry in `hosts`",
+        ),
+    ] = None,
 ) -> None:
-    """Run one node. SIGTERM stops it gracefully; SIGHUP reloads its API keys."""
+    """Run one node. SIGTERM stops it gracefully; SIGHUP reloads API keys and HTTPS certificate."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the node installs its reload handler.
     config = load_node_config(config_file)
+    config = replace(config, bind_host=bind_host or config.bind_host)
+    # Past its quota, the kernel stops every thread of a cgroup for the rest of a 100 ms period.
+    if (cpu_quota := read_cpu_quota()) < config.site.cores_per_node:
+        config = replace(config, max_core_count=max(1, int(cpu_quota)))
     if config.cpu_ids:
         process.set_cpu_affinity(config.cpu_ids)
     process.limit_blas_threads()
     process.raise_open_file_limit()
-    configure_logging(config.name, log_level)
     lock = ExitStack()
     lock.enter_context(lock_directory(config.data_dir))
     atexit.register(lock.close)  # Runs after the last thread that may write there has ended.
@@ -66,20 +83,29 @@ def serve_node(
     from stickymoe.cluster.preflight import check_ports
     from stickymoe.node import run_node
 
-    check_ports([config.address])
+    check_ports([config.bind_address])
     if entry_processes is None:
         entry_processes = config.site.cores_per_node // CORES_PER_ENTRY_PROCESS
-    processes = fork_entry_processes(config, entry_processes) if entry_processes else None
+    processes = (
+        fork_entry_processes(config, entry_processes, log_level) if entry_processes else None
+    )
+    configure_logging(config.name, log_level)
+    if config.max_core_count:
+        fields = {"cpu_quota": cpu_quota, "core_count": config.site.cores_per_node}
+        logger.warning("the cgroup's CPU quota is below cores_per_node", extra=fields)
     uvloop.run(_run_with_exit_timeout(run_node(config, processes)))
 
 
-def fork_entry_processes(config: NodeConfig, count: int) -> "EntryProcesses":
+def fork_entry_processes(
+    config: NodeConfig, count: int, log_level: LogLevel = LogLevel.INFO
+) -> "EntryProcesses":
     """They share the pages of the imported modules, and precede the weights and every thread."""
     import uvloop
 
     from stickymoe.api.entry_process import EntryProcess, EntryProcesses
 
     def run_entry(node_socket: socket.socket) -> None:
+        configure_logging(config.name, log_level)
         loop = uvloop.new_event_loop()  # `uvloop.run` would wait for the remaining tasks.
         loop.run_until_complete(EntryProcess(config, processes).run_until_closed(node_socket))
 
@@ -97,6 +123,6 @@ async def _run_with_exit_timeout(node: Awaitable[None]) -> None:
     try:
         await node
     finally:
-        timer = threading.Timer(EXIT_TIMEOUT_S, os._exit, [1])
+        timer = threading.Timer(EXIT_TIMEOUT_S, exit_process, [1])
         timer.daemon = True
         timer.start()

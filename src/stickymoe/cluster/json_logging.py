@@ -4,6 +4,8 @@ import logging
 from datetime import UTC, datetime
 from json import dumps
 
+from stickymoe.stderr import install_queued_stderr
+
 _STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
 
@@ -31,6 +33,8 @@ class JsonFormatter(logging.Formatter):
 
 
 def configure_logging(node_name: str, level: str) -> None:
+    """Starts a thread, so call it in each process after the forks."""
+    install_queued_stderr()
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node_name))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)

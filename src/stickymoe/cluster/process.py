@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import IO
 
 from stickymoe.errors import UsageError
+from stickymoe.stderr import exit_process
 
 PARENT_PID_VARIABLE = "STICKYMOE_PARENT_PID"
 THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
@@ -65,6 +66,7 @@ def fork_child(
     if pid := os.fork():
         child_socket.close()
         return pid, parent_socket
+    exit_code = 1
     try:
         _request_kill_at_exit_of(parent_pid)
         for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -72,11 +74,11 @@ def fork_child(
         for unused_socket in (parent_socket, *sibling_sockets):
             unused_socket.close()
         run(child_socket)
-        os._exit(0)
+        exit_code = 0
     except BaseException:
         logging.getLogger(__name__).exception("child process failed")
     finally:
-        os._exit(1)
+        exit_process(exit_code)
 
 
 def kill_child(pid: int) -> None:

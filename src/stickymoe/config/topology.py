@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Meta
 
 from stickymoe.config.files import load_file
+from stickymoe.config.packaged_files import SCENARIO_DIRECTORY, resolve_scenario
 from stickymoe.config.policies import Policies
 from stickymoe.errors import UsageError
 from stickymoe.model.config import MAX_CONTEXT_TOKENS
@@ -20,7 +21,7 @@ MIN_SITE_COUNT = 3
 # One site more than replicas, so that a lost site can be replaced.
 FIVE_REPLICA_SITE_COUNT = 6
 DEFAULT_MODEL = "synthetic-small"
-DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("one-metro.toml")
+DEFAULT_TOPOLOGY_PATH = SCENARIO_DIRECTORY / "one-metro.toml"
 
 # Site names become file names and certificate DNS names.
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,47}\Z")]
@@ -167,15 +168,16 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 
 def load_topology(path: Path | str = DEFAULT_TOPOLOGY_PATH, model: str | None = None) -> Topology:
-    """Load a topology file; `model` overrides the file's model. Raises UsageError."""
-    topology = load_file(Path(path), Topology, "toml")
+    """Load a topology file or scenario; `model` overrides its model. Raises UsageError."""
+    path = resolve_scenario(Path(path))
+    topology = load_file(path, Topology, "toml")
     for site in topology.sites:
         if host := next(itertools.filterfalse(_is_valid_host, site.hosts), None):
             raise UsageError(
                 f"{path}: site {site.name!r} has the host {host!r}: "
                 "expected an IP address or a DNS name, without a port"
             )
-    base_directory = Path(path).parent if model is None else Path()
+    base_directory = path.parent if model is None else Path()
     model = topology.model if model is None else model
     # Nodes run in any working directory, so a local checkpoint needs an absolute path.
     if (base_directory / model / "config.json").is_file():

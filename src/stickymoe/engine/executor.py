@@ -37,6 +37,7 @@ from stickymoe.kv_cache.entry import count_blocks
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.pointer import get_pointer
 from stickymoe.native.struct import allocate_array
+from stickymoe.stderr import exit_process
 
 logger = logging.getLogger(__name__)
 
@@ -245,7 +246,7 @@ class Executor:
         except BaseException:
             # The worker may hold the lock, so the node could only hang. Let its peers take over.
             logger.critical("worker thread failed", exc_info=True)
-            os._exit(1)
+            exit_process(1)
 
     def _publish_updates(self) -> None:
         os.eventfd_read(self._update_fd)

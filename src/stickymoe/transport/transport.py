@@ -261,7 +261,7 @@ class Transport:
                 connection.close("frames were dropped while the site was blocked")
 
     def _create_listeners(self) -> list[socket.socket]:
-        address = self.config.address
+        address = self.config.bind_address
         try:
             return create_listeners(address.host, address.peer_port)
         except OSError as error:

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import fcntl
 import logging
-import os
 import random
 import signal
 import sys
@@ -22,6 +21,7 @@ from stickymoe.engine.integrity.crash_record import record_crash, remove_files
 from stickymoe.engine.integrity.self_test import SelfTest
 from stickymoe.errors import IntegrityError
 from stickymoe.native.compiler import get_kernel_directory
+from stickymoe.stderr import exit_process
 from stickymoe.tasks import TaskSet
 from stickymoe.ticks import get_aligned_delay_s
 
@@ -117,4 +117,4 @@ class IntegrityMonitor:
                 remove_files(path)
             print(f"error: integrity check failed: {reason}", file=sys.stderr, flush=True)
         finally:
-            os._exit(EXIT_STATUS)
+            exit_process(EXIT_STATUS)

@@ -54,7 +54,7 @@ class SessionEndpoint:
 
     def add_service(self, service: SessionService) -> None:
         if self._acceptor is None:
-            address = self._config.address
+            address = self._config.bind_address
             listeners = create_listeners(address.host, address.expert_port)
             self._acceptor = Acceptor(listeners, _LISTEN_BACKLOG, self._serve_socket, self._tasks)
         self._services.update(dict.fromkeys(service.protocols, service))
