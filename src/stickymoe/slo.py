@@ -61,6 +61,12 @@ def judge_stream(start_s: float, token_times: Sequence[float], end_s: float) -> 
     return Outcome.COMMIT if end_s - token_times[-1] > MAX_COMMIT_DELAY_S else Outcome.GOOD
 
 
+def judge_unstreamed_turn(duration_s: float, token_count: int) -> Outcome:
+    """Its tokens have no times, so it is good if a good stream could have taken as long."""
+    limit_s = MAX_TTFT_S + max(token_count - 1, 0) * MAX_SLOWEST_TENTH_GAP_S + MAX_COMMIT_DELAY_S
+    return Outcome.GOOD if duration_s <= limit_s else Outcome.GAPS
+
+
 def is_on_time(start_s: float, token_times: Sequence[float]) -> bool:
     """Return whether there is a token, and token i came within 300 ms + i x 100 ms of `start_s`."""
     deadlines = start_s + MAX_TTFT_S + ON_TIME_TOKEN_INTERVAL_S * np.arange(len(token_times))

@@ -28,12 +28,14 @@ HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 MESSAGE = "a confidential message"
 
 
-def write_self_signed_certificate(certificate_file, key_file):
+def write_self_signed_certificate(certificate_file, key_file, hosts=HOSTS, valid_days=1):
     key = ec.generate_private_key(ec.SECP256R1())
     name = x509.Name.from_rfc4514_string("CN=test")
     now = datetime.now(UTC)
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now, now + timedelta(days=1))
-    addresses = [x509.IPAddress(ipaddress.ip_address(host)) for host in HOSTS]
+    builder = x509.CertificateBuilder(
+        name, name, key.public_key(), 1, now - timedelta(days=2), now + timedelta(days=valid_days)
+    )
+    addresses = [x509.IPAddress(ipaddress.ip_address(host)) for host in hosts]
     builder = builder.add_extension(x509.SubjectAlternativeName(addresses), critical=False)
     save_credential(Credential(builder.sign(key, hashes.SHA256()), key), certificate_file, key_file)
 

@@ -137,3 +137,18 @@ async def test_status_fails_until_the_node_has_retried_a_failed_key_reload(tmp_p
             lambda: cluster.read_log(node.site).count("API keys reloaded") > reload_count
         )
         assert (await cluster.get_status(node.site))["key_reload_error"] is None
+
+
+async def test_the_event_loop_runs_with_the_previous_keys_while_the_file_is_read(tmp_path):
+    path, key = create_node_configs(tmp_path)[0].api_keys_file, add_key(tmp_path)
+    store = KeyStore(path)
+    revoke_key(tmp_path, key).check_returncode()
+    content = path.read_bytes()
+    path.unlink()
+    os.mkfifo(path)  # Its reader blocks until this test writes to it.
+    reload = asyncio.create_task(store.reload_keys_in_thread())
+    with await asyncio.to_thread(path.open, "wb") as file:
+        assert store.find_tenant(key)
+        file.write(content)
+    await reload
+    assert store.find_tenant(key) is None

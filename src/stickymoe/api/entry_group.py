@@ -64,7 +64,7 @@ class EntryGroup:
             topology, dialogues.drainer, self._fetch_status, self.set_blocked_sites
         ).list_handlers()
 
-    def serve_metrics(self, get_metrics: Callable[[None], Awaitable[bytes]]) -> None:
+    def serve_metrics(self, get_metrics: Callable[[bool], Awaitable[bytes]]) -> None:
         self._handlers.register(GET_METRICS, get_metrics)
 
     def add_local_entry(
@@ -106,10 +106,10 @@ class EntryGroup:
         await self._tasks.cancel_tasks()
         await self._exit_stack.aclose()
 
-    def reload_keys(self) -> None:
-        """Has no effect before the entries are set up, which then read the file."""
+    def reload_files(self) -> None:
+        """Has no effect before the entries are set up, which then read the files."""
         for channel in self._channels:
-            channel.send_notification(entry.RELOAD_KEYS, None)
+            channel.send_notification(entry.RELOAD_FILES, None)
 
     async def set_blocked_sites(self, sites: list[str]) -> None:
         self._transport.set_blocked_sites(sites)

@@ -2,14 +2,15 @@
 
 import asyncio
 import socket
-import ssl
-from collections.abc import Iterable
+from collections.abc import Coroutine, Iterable
 from functools import partial
+from typing import Any
 
 from aiohttp import web
 from aiohttp.typedefs import Middleware
 
 from stickymoe.api.dialogue_routes import DialogueRoutes
+from stickymoe.api.http.certificate import load_certificate, load_renewed_certificate
 from stickymoe.api.http.connection import HttpConnection, UnauthenticatedBudget
 from stickymoe.api.http.protocol import check_expectation, convert_errors
 from stickymoe.api.http.request_limiter import create_request_limiter
@@ -18,7 +19,7 @@ from stickymoe.api.http.slow_node_limiter import SlowNodeLimiter
 from stickymoe.api.http.tls_handshake import attach_connection
 from stickymoe.api.openai.routes import OpenAiRoutes
 from stickymoe.config.api_keys import KeyStore
-from stickymoe.config.node_config import HttpsConfig, NodeConfig
+from stickymoe.config.node_config import NodeConfig
 from stickymoe.dialogues.entry.layer import EntryLayer
 from stickymoe.errors import UsageError
 from stickymoe.tasks import TaskSet
@@ -50,7 +51,7 @@ class HttpServer:
             *OpenAiRoutes(dialogues, key_store, config.topology.model).list_routes(),
             *extra_routes,
         ]
-        self._ssl_context = None if config.https is None else _create_ssl_context(config.https)
+        self.certificate = None if config.https is None else load_certificate(config.https)
         self._limiter = SlowNodeLimiter(dialogues.shedder.get_condition, key_store)
         headers = ResponseHeaders(config, key_store)
         middlewares: list[Middleware] = [
@@ -71,13 +72,13 @@ class HttpServer:
 
     async def start(self, is_port_shared: bool) -> None:
         """The kernel spreads the connections to a shared port evenly over its processes."""
-        address = self._config.address
+        address = self._config.bind_address
         listeners = _create_listeners(address.host, address.http_port, is_port_shared)
         await self._runner.setup()
         server, loop = self._runner.server, asyncio.get_running_loop()
         assert server is not None
         server.request_handler = partial(check_expectation, server.request_handler)
-        budget = UnauthenticatedBudget(has_tls=self._ssl_context is not None)
+        budget = UnauthenticatedBudget(has_tls=self.certificate is not None)
         create_connection = partial(
             HttpConnection,
             server,
@@ -88,17 +89,26 @@ class HttpServer:
             access_log=None,
             keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,
         )
-        serve_socket = partial(attach_connection, self._ssl_context, create_connection, budget)
+
+        def serve_socket(client: socket.socket) -> Coroutine[Any, Any, None]:
+            context = None if self.certificate is None else self.certificate.context
+            return attach_connection(context, create_connection, budget, client)
+
         self._acceptor = Acceptor(
             listeners, LISTEN_BACKLOG, serve_socket, self._tls_tasks, self._limiter.refuse_socket
         )
+
+    async def reload_certificate(self) -> None:
+        """Open connections keep the previous one. On UsageError, new connections do too."""
+        assert self._config.https is not None
+        self.certificate = await asyncio.to_thread(load_renewed_certificate, self._config.https)
 
     async def close(self) -> None:
         """Stop listening, and give running turns `SHUTDOWN_TIMEOUT_S` to finish."""
         if self._acceptor is not None:
             self._acceptor.close()
         # Cancelled without TLS, uvloop would close a transport without telling its protocol.
-        if self._ssl_context is not None:
+        if self.certificate is not None:
             await self._tls_tasks.cancel_tasks()
         await self._runner.cleanup()
 
@@ -111,15 +121,3 @@ def _create_listeners(host: str, port: int, is_port_shared: bool) -> list[socket
     for listener in listeners:  # Accepted connections inherit the option.
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MS)
     return listeners
-
-
-def _create_ssl_context(https: HttpsConfig) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(https.certificate_file, https.key_file)
-    except OSError as error:
-        raise UsageError(
-            f"cannot load certificate_file={https.certificate_file} "
-            f"with key_file={https.key_file}: {error}"
-        ) from error
-    return context

@@ -48,6 +48,7 @@ def _is_healthy(status: NodeStatus, required_names: set[str]) -> bool:
         and status["forecast"] is not None
         and not status.get("unconnected_expert_nodes")
         and not status.get("key_reload_error")
+        and not status.get("certificate_reload_error")
         and not status.get("turn_log", {}).get("needs_recovery")
         and not _find_unknown_holders(status)
     )
@@ -126,6 +127,8 @@ def _list_problems(status: NodeStatus) -> list[str]:
         problems.append("runs an earlier version than this command; see the changelog")
     if error := status.get("key_reload_error"):
         problems.append(f"still accepts its previous API keys: {error}")
+    if error := status.get("certificate_reload_error"):
+        problems.append(f"still serves its previous HTTPS certificate: {error}")
     for operation, count in status.get("failure_counts", {}).items():
         problems.append(f"{count} failures of {operation!r} since its start; see its log")
     return problems

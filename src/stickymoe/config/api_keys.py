@@ -1,16 +1,20 @@
 """Tenants, their limits and their API keys. Nodes store only SHA-256 hashes of keys."""
 
+import asyncio
+import contextlib
 import hashlib
 import secrets
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import jwt
 import msgspec
 
 from stickymoe.config.files import load_file
 from stickymoe.config.topology import Name
+from stickymoe.documents import create_json_object
 from stickymoe.lru import LruCache
 
 KeyHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
@@ -24,9 +28,11 @@ KEY_ID_LENGTH = 12
 SECRET_PREFIX = "smc-"
 SECRET_CACHE_CAPACITY = 10_000
 _SIGNATURE_ALGORITHM = "HS256"
+# A thread that computes without a pause makes each callback of the event loop wait for the GIL.
+_RELOAD_SLICE_S, _RELOAD_PAUSE_S = 0.0005, 0.0005
 
 
-class Tenant(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Tenant(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
     """A tenant. Dialogues belong to `name`, so they survive key rotation.
 
     Each limit applies at each entry node, and None removes it. The defaults bound a node's memory
@@ -96,6 +102,47 @@ def create_client_secret(key_hash: str, user: str, expires_at_s: int) -> str:
     )
 
 
+class _KeyTable:
+    """Holds no object that the garbage collector must visit. Calls `pause` between short steps."""
+
+    def __init__(self, path: Path, pause: Callable[[], None]) -> None:
+        def convert_object(pairs: list[tuple[str, Any]]) -> object:
+            """`load_file` reports what is not a valid tenant, with its location."""
+            pause()
+            fields = create_json_object(pairs)
+            with contextlib.suppress(msgspec.ValidationError):
+                return msgspec.convert(fields, Tenant)
+            return fields
+
+        api_keys = load_file(path, ApiKeys, "json", convert_object)
+        self.admin_key_hashes = frozenset(api_keys.admin_key_hashes)
+        self.tenants_by_hash: dict[str, Tenant] = {}
+        self.hashes_by_id: dict[str, str] = {}
+        self.allowed_origins: set[str] = set()
+        for tenant in api_keys.tenants:
+            pause()
+            self.allowed_origins.update(tenant.allowed_origins)
+            for key_hash in tenant.key_hashes:
+                self.tenants_by_hash[key_hash] = tenant
+                self.hashes_by_id[key_hash[:KEY_ID_LENGTH]] = key_hash
+
+    def clear(self, pause: Callable[[], None]) -> None:
+        for mapping in self.tenants_by_hash, self.hashes_by_id:
+            while mapping:
+                pause()
+                mapping.popitem()
+
+
+class _Throttle:
+    def __init__(self) -> None:
+        self._slice_end_s = time.monotonic() + _RELOAD_SLICE_S
+
+    def pause_if_due(self) -> None:
+        if time.monotonic() >= self._slice_end_s:
+            time.sleep(_RELOAD_PAUSE_S)
+            self._slice_end_s = time.monotonic() + _RELOAD_SLICE_S
+
+
 class KeyStore:
     """Authenticates bearer keys against an api-keys.json file."""
 
@@ -103,25 +150,30 @@ class KeyStore:
         self._path = path
         self.reload_keys()
 
+    @property
+    def allowed_origins(self) -> set[str]:
+        return self._table.allowed_origins
+
     def reload_keys(self) -> None:
         """Read the file again. On UsageError the previous keys stay in effect."""
-        api_keys = load_file(self._path, ApiKeys, "json")
-        self._admin_key_hashes = frozenset(api_keys.admin_key_hashes)
-        self._callers_by_hash = {
-            key_hash: Caller(tenant, key_hash)
-            for tenant in api_keys.tenants
-            for key_hash in tenant.key_hashes
-        }
-        self._hashes_by_id = {item[:KEY_ID_LENGTH]: item for item in self._callers_by_hash}
+        self._set_table(_KeyTable(self._path, pause=lambda: None))
+
+    async def reload_keys_in_thread(self) -> None:
+        """Like `reload_keys`, but neither a large file nor a slow disk stalls the event loop."""
+        previous_table, pause = self._table, _Throttle().pause_if_due
+        self._set_table(await asyncio.to_thread(_KeyTable, self._path, pause))
+        await asyncio.to_thread(previous_table.clear, pause)
+
+    def _set_table(self, table: _KeyTable) -> None:
+        self._table = table
         self._verified_secrets = LruCache[tuple[Caller, int]](SECRET_CACHE_CAPACITY)
-        self.allowed_origins = {
-            item for tenant in api_keys.tenants for item in tenant.allowed_origins
-        }
 
     def find_caller(self, key: str) -> Caller | None:
         key_hash = hash_key(key)
-        if (caller := self._callers_by_hash.get(key_hash)) or not key.startswith(SECRET_PREFIX):
-            return caller
+        if tenant := self._table.tenants_by_hash.get(key_hash):
+            return Caller(tenant, key_hash)
+        if not key.startswith(SECRET_PREFIX):
+            return None
         if (verified := self._verified_secrets.get(key_hash) or self._verify_secret(key)) is None:
             return None
         self._verified_secrets.put(key_hash, verified)
@@ -135,14 +187,14 @@ class KeyStore:
     def _verify_secret(self, secret: str) -> tuple[Caller, int] | None:
         token = secret.removeprefix(SECRET_PREFIX).encode(errors="replace")
         try:
-            key_hash = self._hashes_by_id[jwt.get_unverified_header(token)["kid"]]
+            key_hash = self._table.hashes_by_id[jwt.get_unverified_header(token)["kid"]]
             payload = jwt.api_jws.decode(
                 token, jwt.Key.load(key_hash, _SIGNATURE_ALGORITHM), [_SIGNATURE_ALGORITHM]
             )
         except (jwt.InvalidTokenError, KeyError, RecursionError):
             return None
         claims = msgspec.json.decode(payload, type=_SecretClaims)
-        tenant = self._callers_by_hash[key_hash].tenant
+        tenant = self._table.tenants_by_hash[key_hash]
         tenant = msgspec.structs.replace(
             tenant,
             max_user_concurrent_turns=tenant.max_user_concurrent_turns or SECRET_CONCURRENT_TURNS,
@@ -151,4 +203,4 @@ class KeyStore:
         return Caller(tenant, key_hash, claims.sub), claims.exp
 
     def is_admin_key(self, key: str) -> bool:
-        return hash_key(key) in self._admin_key_hashes
+        return hash_key(key) in self._table.admin_key_hashes

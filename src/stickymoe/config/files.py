@@ -6,8 +6,9 @@ import os
 import re
 import tempfile
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -26,13 +27,18 @@ def read_text_file(path: Path) -> str:
         raise UsageError(f"{path} is not UTF-8 text; save it as UTF-8") from None
 
 
-def load_file(path: Path, schema: type[T], file_format: Literal["json", "toml"]) -> T:
+def load_file(
+    path: Path,
+    schema: type[T],
+    file_format: Literal["json", "toml"],
+    object_pairs_hook: Callable[[list[tuple[str, Any]]], object] = create_json_object,
+) -> T:
     """Decode `path` as `schema`. Path fields are resolved against the file's directory."""
     directory = path.absolute().parent
     text = read_text_file(path)
     try:
         if file_format == "json":
-            document = json.loads(text, object_pairs_hook=create_json_object)
+            document = json.loads(text, object_pairs_hook=object_pairs_hook)
         else:
             document = tomllib.loads(text)
         return msgspec.convert(document, schema, dec_hook=lambda _type, value: directory / value)

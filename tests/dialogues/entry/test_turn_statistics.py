@@ -50,3 +50,19 @@ def test_an_abandoned_stream_is_judged_up_to_its_disconnect(monkeypatch):
             raise asyncio.CancelledError
     assert statistics.outcome_counts == {"ttft": 1, "good": 1, "stall": 1}
     assert statistics.failure_counts["disconnected"] == 4
+
+
+def test_an_unstreamed_turn_is_good_if_a_good_stream_could_take_as_long(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr("stickymoe.dialogues.entry.turn_statistics.time", clock)
+    statistics = TurnStatistics()
+    for token_count, duration_s in [(0, 1), (101, 16), (101, 17)]:
+        with statistics.measure_turn(None) as sink:
+            clock.now_s += duration_s
+            sink("text", token_count)
+    for duration_s in 9, 11:
+        with pytest.raises(asyncio.CancelledError), statistics.measure_turn(None):
+            clock.now_s += duration_s
+            raise asyncio.CancelledError
+    assert statistics.outcome_counts == {"good": 2, "gaps": 1, "unfinished": 1}
+    assert statistics.time_to_first_token.counts.sum() == 0

@@ -7,7 +7,12 @@ from urllib.parse import parse_qsl
 import msgspec
 from aiohttp import web
 
-from stickymoe.api.http.protocol import authenticate_admin, create_json_response, read_body
+from stickymoe.api.http.protocol import (
+    authenticate_admin,
+    create_json_response,
+    has_valid_key,
+    read_body,
+)
 from stickymoe.config.api_keys import KeyStore
 from stickymoe.dialogues.relay.channel import Channel
 from stickymoe.errors import UnavailableError
@@ -32,7 +37,8 @@ AdminHandlers = dict[Route, Callable[[AdminRequest], Awaitable[object]]]
 """Each returns the value of its JSON response."""
 
 RUN_ADMIN_REQUEST = Method("node.run_admin_request", AdminRequest, bytes)
-GET_METRICS: Method[None, bytes] = Method("node.get_metrics", type(None), bytes)
+GET_METRICS = Method("node.get_metrics", bool, bytes)
+"""Takes whether to include the series that name peers."""
 CHECK_HEALTH: Method[None, None] = Method("node.check_health", type(None), type(None))
 
 
@@ -59,8 +65,9 @@ class ForwardingRoutes:
             raise UnavailableError(message) from None
         return create_json_response({"status": "ok"})
 
-    async def _get_metrics(self, _request: web.Request) -> web.Response:
-        body = await self._node.call(GET_METRICS, None)
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        has_key = has_valid_key(request.headers, self._key_store)
+        body = await self._node.call(GET_METRICS, has_key)
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
     async def _forward_admin_request(self, request: web.Request) -> web.Response:

@@ -1,23 +1,29 @@
 """`/metrics` in the Prometheus text format. Values are read from their owners at scrape time.
 
 A metric that vLLM also has keeps vLLM's name and labels, so that its dashboards apply. No metric
-names a tenant, a dialogue or a peer, because the endpoint needs no key.
+names a tenant or a dialogue, because the endpoint needs no key. Only a scrape with one names peers.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from statistics import median_low
 from typing import NamedTuple
 
-from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
+from prometheus_client import Metric, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
+from stickymoe.api.admin.diagnostics import NodeDiagnostics, NodeIdentity
 from stickymoe.api.admin.entry_reports import EntryTotals
 from stickymoe.api.admin.snapshot import NodeSnapshot
 from stickymoe.dialogues.entry.turn_statistics import BUCKET_BOUNDS_S, Histogram, TurnStatistics
+from stickymoe.engine.turn_phases import turn_phase_counters
+from stickymoe.experts.accounting import PART_NAMES, REMOTE_LAYERS
+from stickymoe.stderr import count_dropped_lines
 
 # Scrapes that arrive within this delay share one response, which bounds their CPU time.
 SCRAPE_DELAY_S = 0.1
+PASS_CLASSES = {"decode": ("cohort", "urgent"), "first": ("first_short", "first_long")}
 
 
 class LabeledValues(NamedTuple):
@@ -29,44 +35,63 @@ Definition = tuple[str, float | LabeledValues | Histogram, str]
 """Name, value and help text. A name that ends in `_total` is a counter."""
 
 
-class MetricsEncoder(Collector):
+class _Scrape(NamedTuple):
+    public_text: bytes
+    peer_text: bytes
+
+
+class _FixedCollector(Collector):
+    def __init__(self, families: Iterable[Metric]) -> None:
+        self._families = families
+
+    def collect(self) -> Iterable[Metric]:
+        return self._families
+
+
+class MetricsEncoder:
     def __init__(
         self,
-        model_name: str,
+        identity: NodeIdentity,
         fetch_entry_totals: Callable[[], Awaitable[EntryTotals]],
         create_snapshot: Callable[[EntryTotals], NodeSnapshot],
+        create_diagnostics: Callable[[], NodeDiagnostics],
     ) -> None:
-        self._vllm_labels = {"model_name": model_name, "engine": "0"}
+        self._identity = identity
+        self._vllm_labels = {"model_name": identity.model_name, "engine": "0"}
         self._fetch_entry_totals = fetch_entry_totals
         self._create_snapshot = create_snapshot
-        self._entries = EntryTotals([])
-        self._scrape_task: asyncio.Task[bytes] | None = None
-        self._registry = CollectorRegistry()
-        self._registry.register(self)
-        ProcessCollector(registry=self._registry)
+        self._create_diagnostics = create_diagnostics
+        self._scrape_task: asyncio.Task[_Scrape] | None = None
+        self._process_collector = ProcessCollector(registry=None)
 
-    def collect(self) -> Iterator[Metric]:
-        node = self._create_snapshot(self._entries)
-        for definition in (
-            *_define_request_metrics(self._entries.statistics),
-            *_define_entry_metrics(self._entries),
+    async def get_metrics(self, includes_peers: bool) -> bytes:
+        if self._scrape_task is None or self._scrape_task.done():
+            self._scrape_task = asyncio.create_task(self._encode_metrics())
+        scrape = await asyncio.shield(self._scrape_task)
+        return scrape.public_text + scrape.peer_text if includes_peers else scrape.public_text
+
+    async def _encode_metrics(self) -> _Scrape:
+        await asyncio.sleep(SCRAPE_DELAY_S)
+        entries = await self._fetch_entry_totals()
+        node, diagnostics = self._create_snapshot(entries), self._create_diagnostics()
+        public_text = self._encode_definitions(
+            *_define_request_metrics(entries.statistics),
+            *_define_entry_metrics(entries),
+            *_define_process_metrics(self._identity, entries),
+            *_define_diagnostic_metrics(diagnostics),
             *_define_node_metrics(node),
             *_define_expert_metrics(node.statistics),
             *_define_cache_metrics(node),
             *_define_log_metrics(node),
             *_define_placement_metrics(node),
-        ):
-            yield self._create_family(definition)
+        )
+        return _Scrape(
+            public_text + generate_latest(self._process_collector),
+            self._encode_definitions(*_define_peer_metrics(diagnostics)),
+        )
 
-    async def get_metrics(self, _request: None) -> bytes:
-        if self._scrape_task is None or self._scrape_task.done():
-            self._scrape_task = asyncio.create_task(self._encode_metrics())
-        return await asyncio.shield(self._scrape_task)
-
-    async def _encode_metrics(self) -> bytes:
-        await asyncio.sleep(SCRAPE_DELAY_S)
-        self._entries = await self._fetch_entry_totals()
-        return generate_latest(self._registry)
+    def _encode_definitions(self, *definitions: Definition) -> bytes:
+        return generate_latest(_FixedCollector(map(self._create_family, definitions)))
 
     def _create_family(self, definition: Definition) -> Metric:
         name, value, help_text = definition
@@ -102,13 +127,66 @@ def _define_request_metrics(turns: TurnStatistics) -> Iterator[Definition]:
     outcomes = LabeledValues(
         "outcome", {str(key): count for key, count in turns.outcome_counts.items()}
     )
-    yield "stickymoe_slo_turns_total", outcomes, "Streamed and refused turns, judged by the SLO"
+    yield "stickymoe_slo_turns_total", outcomes, "Turns, judged by the SLO"
 
 
 def _define_entry_metrics(entries: EntryTotals) -> Iterator[Definition]:
     times = {str(index): usage.cpu_seconds for index, usage in enumerate(entries.process_usages)}
     values = LabeledValues("process", times)
     yield "stickymoe_entry_cpu_seconds_total", values, "CPU time of each entry process"
+
+
+def _define_process_metrics(identity: NodeIdentity, entries: EntryTotals) -> Iterator[Definition]:
+    yield "stickymoe_build_info", LabeledValues("version", {identity.version: 1}), "Always 1"
+    expiries = LabeledValues("certificate", dict(identity.certificate_expiries_s))
+    if entries.certificate_expiry_s is not None:
+        expiries.values["https"] = entries.certificate_expiry_s
+    yield "stickymoe_certificate_expiry_timestamp_seconds", expiries, "Of the certificates in use"
+    errors = {"keys": entries.key_reload_error, "certificate": entries.certificate_reload_error}
+    failing = LabeledValues("file", {name: error is not None for name, error in errors.items()})
+    yield "stickymoe_reload_failing", failing, "1 if the previous file is still in use"
+    dropped_count = count_dropped_lines() + entries.dropped_line_count
+    yield "stickymoe_dropped_log_lines_total", dropped_count, "Lines that stderr did not accept"
+
+
+def _define_diagnostic_metrics(node: NodeDiagnostics) -> Iterator[Definition]:
+    shard_count = node.unavailable_shard_count
+    yield "stickymoe_log_unavailable_shards", shard_count, "Shards without a reachable quorum"
+    if delays_s := [item.mean_s - item.configured_s for item in node.peer_latencies.values()]:
+        delay_s = median_low(delays_s)
+        yield "stickymoe_peer_median_delay_seconds", delay_s, "Peer latency above the topology's"
+    phases = {
+        phase: turn_phase_counters[f"turn_first_text_{phase}_ns"] / 1e9
+        for phase in ("lookup", "admission", "engine", "ballot_wait")
+    }
+    yield "stickymoe_first_token_seconds_total", LabeledValues("phase", phases), "At the home"
+    turn_count = turn_phase_counters["turn_first_text_count"]
+    yield "stickymoe_first_tokens_total", turn_count, "Turns homed here that sent a first token"
+    for kind, classes in PASS_CLASSES.items():
+        sums = {
+            part: sum(node.pass_counters[f"pass_{name}_{part}"] for name in classes)
+            for part in PART_NAMES
+        }
+        parts_s = {
+            part.removesuffix("_ns"): sums[part] / 1e9 for part in PART_NAMES[:REMOTE_LAYERS]
+        }
+        parts = LabeledValues("part", parts_s)
+        yield (
+            f"stickymoe_{kind}_pass_seconds_total",
+            parts,
+            "Time in queues, links and kernels",
+        )
+        yield f"stickymoe_{kind}_passes_total", sums["count"], "Passes through all layers"
+
+
+def _define_peer_metrics(node: NodeDiagnostics) -> Iterator[Definition]:
+    latencies = node.peer_latencies.items()
+    means = LabeledValues("peer", {name: item.mean_s for name, item in latencies})
+    yield "stickymoe_peer_latency_seconds", means, "Recent round trip of expert calls and probes"
+    configured = LabeledValues("peer", {name: item.configured_s for name, item in latencies})
+    yield "stickymoe_peer_configured_latency_seconds", configured, "The topology's mean round trip"
+    unreachable = LabeledValues("peer", dict.fromkeys(node.unreachable_nodes, 1))
+    yield "stickymoe_peer_unreachable", unreachable, "1 for each peer that is considered down"
 
 
 def _define_node_metrics(node: NodeSnapshot) -> Iterator[Definition]:
@@ -173,6 +251,8 @@ def _define_log_metrics(node: NodeSnapshot) -> Iterator[Definition]:
     yield "stickymoe_log_disk_full", log.is_full, "1 if new turns are refused for lack of space"
     yield "stickymoe_log_write_failing", log.write_error is not None, "1 if the disk fails writes"
     yield "stickymoe_log_fenced", log.is_fenced, "1 if another process has taken this node's name"
+    needs_recovery = log.needs_recovery or log.is_frozen
+    yield "stickymoe_log_needs_recovery", needs_recovery, "1 if it waits for `stickymoe recover`"
     yield "stickymoe_log_erasure_pending", log.has_residue, "1 if a file may hold deleted text"
     yield "stickymoe_log_batches_total", log.batch_count, "Transactions of the replica"
     yield "stickymoe_log_batch_seconds_total", log.batch_time_s, "Transaction time, with fsync"

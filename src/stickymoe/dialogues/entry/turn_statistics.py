@@ -16,7 +16,13 @@ from numpy.typing import ArrayLike
 
 from stickymoe.dialogues.messages import TextSink
 from stickymoe.errors import RetryableError, ServiceError, UnavailableError
-from stickymoe.slo import Outcome, compute_slowest_tenth_gap, judge_stream
+from stickymoe.slo import (
+    SILENCE_TIMEOUT_S,
+    Outcome,
+    compute_slowest_tenth_gap,
+    judge_stream,
+    judge_unstreamed_turn,
+)
 
 # Includes the SLO's thresholds: 0.15, 0.3 and 1.
 BUCKET_BOUNDS_S = np.array(
@@ -51,7 +57,7 @@ class _JudgedTurn(NamedTuple):
 
 
 class RecentTurns(msgspec.Struct, frozen=True):
-    """Streamed and refused turns of the last minute. A tail gap is a turn's slowest tenth."""
+    """Turns of the last minute. A tail gap is a turn's slowest tenth."""
 
     outcome_counts: dict[Outcome, int]
     ttft_p95_s: float | None
@@ -104,9 +110,13 @@ class TurnStatistics:
         """Yield the sink that the turn must write to. Without `sink`, tokens are not timed."""
         start_s = time.monotonic()
         token_times: list[float] = []
+        unstreamed_count = 0
 
         def write_text(text: str, token_count: int) -> None:
-            if sink is not None:
+            nonlocal unstreamed_count
+            if sink is None:
+                unstreamed_count += token_count
+            else:
                 if token_count == 1:
                     token_times.append(time.monotonic())
                 else:
@@ -119,6 +129,8 @@ class TurnStatistics:
             self.failure_counts["disconnected"] += 1
             if sink is not None:
                 self._record_abandoned_stream(start_s, token_times)
+            elif (end_s := time.monotonic()) - start_s > SILENCE_TIMEOUT_S:
+                self._record_outcome(_JudgedTurn(end_s, Outcome.UNFINISHED))
             raise
         except Exception as error:
             self._record_failure(error)
@@ -127,6 +139,9 @@ class TurnStatistics:
         self.request_latency.add_value(end_s - start_s)
         if token_times:
             self._record_stream(start_s, token_times, end_s)
+        else:  # A stream whose reply is empty has no token either.
+            outcome = judge_unstreamed_turn(end_s - start_s, unstreamed_count)
+            self._record_outcome(_JudgedTurn(end_s, outcome))
 
     def _record_failure(self, error: Exception) -> None:
         if not isinstance(error, ServiceError):
