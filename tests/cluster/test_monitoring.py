@@ -106,8 +106,9 @@ async def test_metrics_locate_faults_and_name_peers_only_with_a_key(tmp_path):
         for key in None, "wrong":
             assert "edge-" not in str(await scrape_node(node, key))
         samples = await scrape_node(node, cluster.api_key)
-        assert samples["stickymoe_peer_configured_latency_seconds", "edge-2-0"] == 0.008
-        assert samples["stickymoe_peer_latency_seconds", "edge-2-0"] > 0.007
+        assert samples["stickymoe_peer_configured_round_trip_seconds", "edge-2-0"] == 0.008
+        for name in "round_trip", "expert_latency":
+            assert samples[f"stickymoe_peer_{name}_seconds", "edge-2-0"] > 0.007
         assert samples["stickymoe_build_info", metadata.version("stickymoe")] == 1
         assert samples["stickymoe_certificate_expiry_timestamp_seconds", "peer"] > time.time()
         assert samples["stickymoe_first_pass_seconds_total", "link_rtt"] > 0.008

@@ -69,7 +69,8 @@ def serve_node(
     config = load_node_config(config_file)
     config = replace(config, bind_host=bind_host or config.bind_host)
     # Past its quota, the kernel stops every thread of a cgroup for the rest of a 100 ms period.
-    if (cpu_quota := read_cpu_quota()) < config.site.cores_per_node:
+    cpu_quota = read_cpu_quota()
+    if is_limited := cpu_quota < config.site.cores_per_node:
         config = replace(config, max_core_count=max(1, int(cpu_quota)))
     if config.cpu_ids:
         process.set_cpu_affinity(config.cpu_ids)
@@ -90,7 +91,7 @@ def serve_node(
         fork_entry_processes(config, entry_processes, log_level) if entry_processes else None
     )
     configure_logging(config.name, log_level)
-    if config.max_core_count:
+    if is_limited:
         fields = {"cpu_quota": cpu_quota, "core_count": config.site.cores_per_node}
         logger.warning("the cgroup's CPU quota is below cores_per_node", extra=fields)
     uvloop.run(_run_with_exit_timeout(run_node(config, processes)))

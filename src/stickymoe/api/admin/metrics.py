@@ -6,14 +6,13 @@ names a tenant or a dialogue, because the endpoint needs no key. Only a scrape w
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from statistics import median_low
 from typing import NamedTuple
 
 from prometheus_client import Metric, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
-from stickymoe.api.admin.diagnostics import NodeDiagnostics, NodeIdentity
+from stickymoe.api.admin.diagnostics import NodeDiagnostics, NodeIdentity, compute_median_delay_s
 from stickymoe.api.admin.entry_reports import EntryTotals
 from stickymoe.api.admin.snapshot import NodeSnapshot
 from stickymoe.dialogues.entry.turn_statistics import BUCKET_BOUNDS_S, Histogram, TurnStatistics
@@ -152,9 +151,8 @@ def _define_process_metrics(identity: NodeIdentity, entries: EntryTotals) -> Ite
 def _define_diagnostic_metrics(node: NodeDiagnostics) -> Iterator[Definition]:
     shard_count = node.unavailable_shard_count
     yield "stickymoe_log_unavailable_shards", shard_count, "Shards without a reachable quorum"
-    if delays_s := [item.mean_s - item.configured_s for item in node.peer_latencies.values()]:
-        delay_s = median_low(delays_s)
-        yield "stickymoe_peer_median_delay_seconds", delay_s, "Peer latency above the topology's"
+    delay_s = compute_median_delay_s(node.peer_latencies.values())
+    yield "stickymoe_peer_median_delay_seconds", delay_s, "Round trip above the topology's"
     phases = {
         phase: turn_phase_counters[f"turn_first_text_{phase}_ns"] / 1e9
         for phase in ("lookup", "admission", "engine", "ballot_wait")
@@ -180,11 +178,14 @@ def _define_diagnostic_metrics(node: NodeDiagnostics) -> Iterator[Definition]:
 
 
 def _define_peer_metrics(node: NodeDiagnostics) -> Iterator[Definition]:
-    latencies = node.peer_latencies.items()
-    means = LabeledValues("peer", {name: item.mean_s for name, item in latencies})
-    yield "stickymoe_peer_latency_seconds", means, "Recent round trip of expert calls and probes"
-    configured = LabeledValues("peer", {name: item.configured_s for name, item in latencies})
-    yield "stickymoe_peer_configured_latency_seconds", configured, "The topology's mean round trip"
+    for name, field, help_text in (
+        ("round_trip", "round_trip_s", "The fastest recent ping"),
+        ("configured_round_trip", "configured_s", "The topology's rtt_ms"),
+        ("expert_latency", "expert_latency_s", "Moving mean of the last expert calls"),
+    ):
+        values = {peer: getattr(item, field) for peer, item in node.peer_latencies.items()}
+        known_values = {peer: value for peer, value in values.items() if value is not None}
+        yield f"stickymoe_peer_{name}_seconds", LabeledValues("peer", known_values), help_text
     unreachable = LabeledValues("peer", dict.fromkeys(node.unreachable_nodes, 1))
     yield "stickymoe_peer_unreachable", unreachable, "1 for each peer that is considered down"
 
