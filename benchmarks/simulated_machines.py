@@ -12,6 +12,8 @@ FULL_TOKENS_PER_CORE_S = 900
 FULL_UTILIZATION = 0.75
 SERVING_FRACTION = 0.3
 """The share of a token's work that is at the zone's other nodes, which serve experts."""
+RELAY_FRACTION = 0.1
+"""The share that is at its entry node."""
 PEER_DELAY_WEIGHT, PEER_STEAL_WEIGHT = 0.5, 0.5
 ROUND_TRIPS_S, ROUND_TRIPS_SIGMA = 0.087, 0.18
 LOAD_PASS_S, STEAL_PASS_S, QUEUE_FRACTION = 0.17, 1.0, 0.22
@@ -36,6 +38,8 @@ class Machines:
         self._compute_loads = [ComputeLoad() for _ in sites]
         self._rebuild_tokens = np.zeros(len(sites))
         self.is_lost = np.zeros(len(sites), bool)
+        self.entry_shares = np.ones(len(sites))
+        """Each node's entering turns, relative to the mean."""
         self.running_weights = np.zeros(len(sites))
         self.pass_s = self._network_s.copy()
         self.token_gap_s = self.pass_s / TOKENS_PER_PASS
@@ -70,6 +74,7 @@ class Machines:
         for _ in range(20):
             work = costs_s / self.pass_s / FULL_UTILIZATION + rebuild_work
             work += SERVING_FRACTION * (self._get_zone_means(work) - work)
+            work += RELAY_FRACTION * (work.mean() * self.entry_shares - work)
             busy = np.minimum(work / (1 - self.steal), 0.98)
             delays_s = LOAD_PASS_S * busy**1.5 / (1 - busy**6)
             # Callers avoid a peer that is much slower than its siblings.

@@ -86,6 +86,10 @@ class Simulation:
         self._edges = [index for index, site in enumerate(sites) if site.kind == "edge"]
         self._rng.shuffle(self._edges)
         self._entry_weights = list(np.cumsum(np.arange(1, len(self._edges) + 1) ** -SITE_ZIPF))
+        site_weights = np.zeros(len(sites))
+        site_weights[self._edges] = np.diff(self._entry_weights, prepend=0)
+        node_weights = (site_weights / counts)[self._sites]
+        self._machines.entry_shares = node_weights / node_weights.mean()
         burst_count = round(BURST_SITE_FRACTION * len(self._edges))
         self._burst_sites = set(self._rng.sample(self._edges, burst_count))
         self._lost_site = None
