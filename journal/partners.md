@@ -69,6 +69,23 @@ With live KV at 3.1 times memory, four sites of two one-core nodes at 100 per co
 
 An audit on `benchmarks/audit/partners.toml` had 8,289 turns, eight faults, 980 switches, 131 moves and five fetched caches, without a violation. No refused turn ran at a second node in it.
 
+## At full size
+
+200,000 dialogues on 172 nodes were 65% good, with 17% refused. **The cluster was 13% short of capacity:** it delivered 3,035 tokens per second and node, of 3,500 offered.
+
+- Every zone was slow alike. Nodes' passes were 211 ms at the median and 232 at the 90th percentile, and the median pressure rose from 0.86 to 0.98.
+- During the window the running turns rose by 17%, and the tokens per second, estimated from the time per token, by under 5%. Admitting more would only have added slow gaps.
+- A token cost the workers as much as on 64 machines, but frames were 39 ms late per pass instead of 25. A longer pass has larger cohorts, which lengthen it again.
+- **Windows of 60-90 s flatter a load,** because long replies take minutes to accumulate. Good turns passed 95% about 45 s into the lead-in, at roughly 2,850 tokens per second and node. That suggests 115-120 per core.
+
+Three faults of the balancing made it worse:
+
+| Fault | Evidence | State |
+| --- | --- | --- |
+| Busy entry sites refuse first | The busiest relayed 4.8 times the mean, decoded 1,940 tokens per second and node, and still had the mean count of dialogues. It refused three times as many turns as the mean | Distance no longer counts once either node is at 0.85. Simulated at 150 per core with a cost for relaying: 91.8% and 95.1% become 92.3% and 95.3% |
+| Admission caps the saturation at 1 | A site with 1,530 refusals per node reported nearly the same as one with 200, and with no node at room only 2,218 dialogues moved | Open. The refused backlog should count. It can gain only the few points that the other nodes have left |
+| Mirrors evict each other | The disks were full from the history load on, with no cache old enough to be abandoned. Mirrors sent 92 Mbit/s per node, of which new tokens explain about 50, and 16% of the offered turns found none | Open. The occupancy benchmark measures only the later steady state |
+
 ## What routing cannot do
 
 In the local reproduction partners raised good turns from 78.9% to 84.0%, in one run each. A later run with the fixes gave 79.0%, while a token cost 17% more CPU time on a busier machine. In the 84.0% run, turns that entered at the three other sites were 98% good. Those that entered at the stalled site were

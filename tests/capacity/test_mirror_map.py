@@ -78,6 +78,8 @@ def test_a_single_node_or_one_without_a_disk_has_no_mirror(fields):
         ({"saturation": 1.1}, {}, 0, 1),
         ({"saturation": 0.8}, {}, 50, 0),
         ({}, {}, -100, 1),
+        ({"saturation": 0.9}, {}, 50, 1),
+        ({}, {"saturation": 0.9}, -100, 0),
         ({"saturation": 1.1}, {"is_overloaded": True}, 0, 0),
         ({"saturation": 1.1}, {"is_draining": True}, 0, 0),
         ({"saturation": 1.1}, {"has_expert_coverage": False}, 0, 0),

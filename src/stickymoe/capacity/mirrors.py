@@ -7,7 +7,12 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from stickymoe.capacity.selection import RTT_SCALE_MS, LoadReport, draw_uniform
+from stickymoe.capacity.selection import (
+    MAX_HEALTHY_SATURATION,
+    RTT_SCALE_MS,
+    LoadReport,
+    draw_uniform,
+)
 from stickymoe.config.topology import Site, Topology
 
 PAIRING_COUNT = 8
@@ -71,7 +76,10 @@ def prefers_mirror(
         return mirror.eligibility > home.eligibility
     if home.is_overloaded and mirror.has_room:
         return True
-    gain = home.saturation - mirror.saturation - SATURATION_PER_RTT_MS * extra_rtt_ms
+    gain = home.saturation - mirror.saturation
+    # A busy entry site also relays, so a preference for it would make it the first to refuse turns.
+    if max(home.saturation, mirror.saturation) < MAX_HEALTHY_SATURATION:
+        gain -= SATURATION_PER_RTT_MS * extra_rtt_ms
     share = (gain - MIN_SWITCH_GAIN) / (MAX_SWITCH_GAIN - MIN_SWITCH_GAIN)
     return not mirror.is_overloaded and draw_uniform(turn_key, "") < share
 
