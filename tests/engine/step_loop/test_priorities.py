@@ -28,6 +28,15 @@ def test_a_small_request_overtakes_large_ones_only_until_they_have_waited_their_
     assert [pop_request_index(exchange) for _ in row_counts] == [3, 2, 0, 1, 4]
 
 
+def test_the_largest_request_of_a_batch_starts_first():
+    requests, batch = allocate_array(Request, 3), ExpertBatch(calls=Calls(row_count=256))
+    for index, call_count in enumerate([40, 250, 90]):
+        requests[index].set_fields(index=index, call_count=call_count, batch=batch)
+    indices = create_index_list(3, range(3))
+    exchange = Exchange(requests=requests, local_requests=indices, top_k=2, call_cost_ns=1000)
+    assert [pop_request_index(exchange) for _ in range(3)] == [1, 2, 0]
+
+
 @pytest.mark.parametrize(
     ("is_first", "row_count", "position", "expected"),
     [(True, 50, 6000, True), (False, 50, 6000, False), (True, 250, 30_000, False)],

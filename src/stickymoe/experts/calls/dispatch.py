@@ -44,11 +44,13 @@ def pop_local_request(exchange: Exchange) -> Request:
     """Take the request that would finish first if each batch had started when it was issued.
 
     So a first pass precedes cohorts and long prompts, which wait at most their own duration longer.
+    Of one batch's requests the largest starts first, so that its workers finish together.
     """
     best_index, best_ns = -1, NEVER_NS
     for position in range(exchange.local_requests.count):
         request = exchange.requests[exchange.local_requests.values[position]]
         due_ns = request.issue_ns + _estimate_batch_ns(exchange, request.batch)
+        due_ns -= request.call_count
         if due_ns < best_ns:
             best_index, best_ns = request.index, due_ns
     remove_index(exchange.local_requests, best_index)
