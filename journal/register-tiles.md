@@ -76,6 +76,29 @@ moves to the other factor. The gain of each change was not recorded.
 | Cached expert, 32 rows, GMAC/s | 42 | 79-100 |
 | Decode step, 32 rows, token/s | 897 | 1,181-1,902 |
 
+### Against its roofline
+
+`synthetic-small` on a Zen 5 vCPU that issues 10.5 AVX2 operations per ns, half of them multiplications, compiled for Zen 3. The best of several runs; a busy sibling thread halves every rate.
+
+| Kernel | Vector operations | Limit | Measured | Fraction |
+| --- | --- | --- | --- | --- |
+| Attention, 4 queries and 32 cached positions | 1,000: 380 for scores, 330 for the two weight lookups, 290 for values | 95 ns | 116-122 ns | 80% |
+| Decode attention, one cold row or three | The same | 1.35 Gscore/s | 0.8-1.0 | 60-75% |
+| Cached expert, 32 rows | 4 per 32 MACs | 84 GMAC/s | 62 | 74% |
+
+VNNI needs 204 operations for the same tile, so the instruction set explains the factor of four or five between [Zen 3 and Zen 5](virtual-machines.md).
+A quarter of the instructions access the stack, so I expected 20% from removing those. Medians of 60 alternating 10 ms runs, as ratios of time; two processes of one build differed by 1-3%:
+
+| Variant | One row | Three rows | Prefill |
+| --- | --- | --- | --- |
+| [Four channels per sweep](patches/avx2-value-sweeps.patch), so that the sums stay in registers | 1.01 | 1.00 | 0.98 |
+| A stack aligned to 64 bytes, so that no spill crosses a cache line | 1.01 | 1.05 | 0.99 |
+| Both | 1.02 | 0.99 | 1.00 |
+
+Neither was kept; `llvm-mca` predicts no gain from the first on Zen 3 either. No Zen 3 CPU was measured. Counted, not built: keys widened to int16 (272 operations instead of 256),
+byte weights for the values (320 instead of 288), Winograd's inner product (the same count), and scalar loads for the denominator (then bound by dispatch). Weights cannot be
+skipped, since almost none of this model's are 0. Fewer operations need another softmax, which would change every saved reply.
+
 ## Fixed costs
 
 `project_qkv` plus `route_rows` cost 1.0 µs for one row and 0.56 µs per row for eight; sampling
