@@ -36,6 +36,10 @@ A hole without that file was simpler, but the cache would be lost whenever its p
 
 The two changes were not measured apart.
 
+A new conversation at first ignored those files, and computed a prefix again once its last cache had left memory. It now copies the whole blocks through any cache
+that names the file, as a branch copies its parent. The rest is computed: comparing it with another conversation's tokens would confirm a prompt token by token.
+Admission still expects the whole prefill, so a damaged file changes no plan. Its time on Granite was not measured.
+
 ## The last, partial block
 
 Blocks have 256 tokens, so sharing only whole ones leaves 128 tokens on average to compute for each conversation, and nothing

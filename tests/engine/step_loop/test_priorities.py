@@ -1,10 +1,13 @@
 import pytest
 
 from stickymoe.engine.load_control.costs import estimate_costs
+from stickymoe.engine.speculation.drafting import Drafter
+from stickymoe.engine.step_loop.prompt_merging import awaits_cohort
 from stickymoe.engine.step_loop.scheduler import precedes_requests
-from stickymoe.engine.step_loop.state import Batch, Scheduler
+from stickymoe.engine.step_loop.state import Batch, Scheduler, Sequence
 from stickymoe.experts.calls.dispatch import pop_local_request
 from stickymoe.experts.exchange.state import Calls, Exchange, ExpertBatch, Request
+from stickymoe.kernels.structs import Decoder
 from stickymoe.native.compiler import kernel
 from stickymoe.native.index_list import create_index_list
 from stickymoe.native.struct import allocate_array
@@ -46,3 +49,32 @@ def test_only_a_cheap_first_pass_precedes_expert_calls(is_first, row_count, posi
     experts = ExpertBatch(calls=Calls(row_count=row_count), is_short_first_pass=is_first)
     batch = Batch(experts=experts, rows=create_rows([{"position": position}]))
     assert precedes_requests(scheduler, batch) == expected
+
+
+@pytest.mark.parametrize(
+    ("fields", "row_count", "expected"),
+    [
+        ({}, 20, True),
+        ({}, 129, False),
+        ({"cohort_end_ns": 190_000_000}, 20, False),
+        ({"cohort_count": 0}, 20, False),
+        ({"prefill_batch_count": 1}, 20, False),
+        ({"merges_prompts": False}, 20, False),
+    ],
+)
+def test_a_short_prompt_awaits_a_cohort_only_if_its_first_token_is_in_time(
+    fields, row_count, expected
+):
+    scheduler = Scheduler(
+        exchange=Exchange(),
+        decoder=Decoder(num_layers=24, num_experts_per_tok=2),
+        costs=estimate_costs(MODEL.config),
+        drafter=Drafter(pass_ns=60_000_000),
+        worker_count=6,
+        merges_prompts=True,
+        cohort_count=1,
+        cohort_end_ns=50_000_000,
+    )
+    scheduler.set_fields(**fields)
+    lengths = dict.fromkeys(("length", "prompt_length", "prefill_row_count"), row_count)
+    assert awaits_cohort(scheduler, Sequence(max_length=500, **lengths)) == expected
