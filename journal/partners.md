@@ -84,7 +84,7 @@ Three faults of the balancing made it worse:
 | --- | --- | --- |
 | Busy entry sites refuse first | The busiest relayed 4.8 times the mean, decoded 1,940 tokens per second and node, and still had the mean count of dialogues. It refused three times as many turns as the mean | Distance no longer counts once either node is at 0.85. Simulated at 150 per core with a cost for relaying: 91.8% and 95.1% become 92.3% and 95.3% |
 | Admission caps the saturation at 1 | A site with 1,530 refusals per node reported nearly the same as one with 200, and with no node at room only 2,218 dialogues moved | Open. The refused backlog should count. It can gain only the few points that the other nodes have left |
-| Mirrors evict each other | The disks were full from the history load on, with no cache old enough to be abandoned. Mirrors sent 92 Mbit/s per node, of which new tokens explain about 50, and 16% of the offered turns found none | Open. The occupancy benchmark measures only the later steady state |
+| Mirrors evict each other | The disks were full from the history load on, with no cache old enough to be abandoned. Mirrors sent 92 Mbit/s per node, of which new tokens explain about 50, and 16% of the offered turns found none. A node's received bytes followed its discarded ones, and a switch added only 0.7 MB | For 30 s after a cache in use is discarded, no large copy starts, as in the build that sent 53 Mbit/s. The occupancy benchmark does not reproduce so much copying: with 1,400 and 1,700 dialogues the rule saves 7% and 12% of it, and a point more of the mirrors are missing |
 
 ## What routing cannot do
 

@@ -41,3 +41,17 @@ def test_a_copy_takes_the_disk_space_of_a_running_turn_and_discards_no_recent_ca
     lease = leases.acquire("own-7", TOKEN_IDS, BLOCK_SIZE, 10)
     assert disk.start_append("mirror", 0, 1, 10) is not None
     assert lease.entry.file is None and len(index.entries) == 9
+
+
+def test_no_large_copy_starts_soon_after_a_cache_in_use_was_discarded():
+    """Otherwise the copies would evict each other, and be sent again whole."""
+    token_ids = create_tokens(20 * BLOCK_SIZE)
+    index = CacheIndex(40, lambda _token_count: 1.0, lambda _file: None)
+    leases, disk = LeaseManager(index), DiskPlanner(index, 60, int)
+    for key in "abc":
+        leases.release(leases.acquire(key, token_ids, len(token_ids), 0), token_ids, 0)
+        disk.finish_write(disk.start_write(0))
+    assert disk.start_append("small", 0, 5, 400) and "a" not in index.entries
+    leases.acquire("c", create_tokens(20 * BLOCK_SIZE + 1), 21 * BLOCK_SIZE, 400)
+    assert not disk.has_room_for_copy("large", 20, 410)
+    assert disk.has_room_for_copy("large", 20, 440)

@@ -36,6 +36,8 @@ _MIN_IDLE_S_DISPLACED_BY_COPY = 300
 # Otherwise the copies on a full disk would evict each other, and be sent again whole
 # (journal/cache-copies.md).
 _MAX_DISPLACING_COPY_BLOCKS = 16
+# For this long after a cache in use was discarded, such a copy takes no resident cache's file.
+_SHORTAGE_S = 30
 # A ranking reads every entry on the event loop, so it selects this fraction of them as victims.
 _RANKED_VICTIM_FRACTION = 1 / 32
 
@@ -50,6 +52,7 @@ class DiskPlanner:
         self._index = index
         self._get_file_bytes = get_file_bytes
         self._are_writes_required = False
+        self._shortage_end_s = -math.inf
         # The next victims' keys and `last_used_s` when they were ranked, in reverse order.
         self._ranked_victims: list[tuple[str, float]] = []
 
@@ -61,7 +64,8 @@ class DiskPlanner:
         missing_bytes = (
             index.disk_used_bytes + self._get_file_bytes(block_count) - self.disk_limit_bytes
         )
-        sizes = (item.file.size_bytes for item in self._iterate_redundant_copies(None) if item.file)
+        entries = self._iterate_redundant_copies(None) if now_s >= self._shortage_end_s else ()
+        sizes = (item.file.size_bytes for item in entries if item.file)
         if any(total >= missing_bytes for total in itertools.accumulate(sizes, initial=0)):
             return True
         victim = self._find_disk_victim(now_s)
@@ -165,6 +169,8 @@ class DiskPlanner:
             if not is_abandoned and (redundant := next(redundant_copies, None)):
                 index.remove_file(redundant)
             elif victim is not None and _get_weighted_idle_s(victim, now_s) >= min_idle_s:
+                if not is_abandoned:
+                    self._shortage_end_s = now_s + _SHORTAGE_S
                 index.discarded_token_count += len(victim.token_ids)
                 index.drop(victim.key)
             else:
