@@ -60,3 +60,42 @@ inflated that forecast: a prefill's own expert calls counted as other work, and 
 
 [The comparison](../docs/benchmarks.md#granite) did not alternate. Before attention by KV head and the new drafts, stickymoe's column was 3,382, 12.1, 542, 54, 50 and 1,411,
 so its prefill was faster in that run. llama.cpp's last row was stopped for lack of time.
+
+## Second round
+
+### Why turns were late
+
+I expected slow passes. Traces of each token's arrival at the entry node and at the client also showed replies that were far ahead at their home, and late only because
+[the pacer](token-pacing.md) released them on their deadline. A discrete-event model of the cloud node, with the product's pacer and costs fitted to the table above, then
+ranked the rest. It had 3,000 turns, and reproduced the pass of 78 ms. **It is a model,** and has no edges. Each row adds to the one above; good, and on time:
+
+| Change | 3.4 turns/s | 3.9 turns/s, the measured share | Pass at 3.9, ms |
+| --- | --- | --- | --- |
+| The corrected pacer | 93.8%, 90.8% | 88.3%, 82.7% | 77 |
+| **A short prompt joins the next cohort** | 94.9%, 92.6% | 91.8%, 86.8% | 64 |
+| **A long message stretches a pass to 90 ms, not 136** | 95.5%, 94.1% | 93.0%, 89.9% | 65 |
+| Above 75 ms, a pass leaves out streams with a full buffer | 95.6%, 94.6% | 93.7%, 90.5% | 63 |
+| The same at 50 ms, on the second row | | 91.1%, 80.6% | 62 |
+| Instead, a long prefill yields to any stream that would be late | 95.1%, 95.0% | 85.9%, 85.8% | 67 |
+
+The product shortens only those passes that have a stream with a low buffer. Leaving streams out was not built: it gains little, and collapses with a limit that is too low.
+**2.8% of the turns are late in every row,** because a message of about 300 tokens takes six cores over 300 ms. An edge's links alone need 254-283 ms for 256 tokens.
+
+### Single changes
+
+On a machine whose other jobs changed a pass by up to two times within minutes.
+
+| Change | Measurement | Result |
+| --- | --- | --- |
+| **Merged prompts** | `benchmarks.granite.arrivals`, 6 cores, 2.5 turns/s, alternating | Passes of 34, 28, **44** and 32 ms against 45, 34, 33 and 34: within the noise. The median first token takes 73-101 ms against 60-68 |
+| **A batch's largest expert job starts first** | A prefill of 256 on 6 cores, six alternating runs | 163 ms (157-177) against 170 (163-179); spinning 104 core-ms against 156. No change for 20 streams |
+| Attention slices of 1.5 ms instead of 0.28, to keep a prefix in L2 | The same arrivals, two disturbed runs | No gain |
+| Two or three cohorts on an edge, to fill its waits | Three 4-core edges with 2-4 streams each, rotating every 2.5 s for 70 s | Passes of 86-98 ms against 87-97, for 1.4-2 times the CPU per token |
+
+An edge's pass is mostly a floor of 40-60 ms of round trips and about 1.5 ms of serial work per layer, so neither its idle cores nor more cohorts shorten it. Better drafts were not tried again.
+
+On an idle `granite-metro.toml`, 31 new conversations whose home had their system prompt of 2,116 tokens got their first token after 119-200 ms. The 8 on a home without it waited 1.4-3.5 s.
+Three bursts of 16 had no failure. In six bursts of 16 unrelated prompts on a busy machine, 1-9 were refused, and a stated queue was 0.9-1.6 times the time that the admitted ones took.
+In three of them, no refusal stated a queue; the one that was read named KV memory.
+
+The bad second step did not repeat in one search on `granite-metro.toml`, but that had only 25 turns and missed the SLO at both loads.
