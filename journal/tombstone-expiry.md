@@ -30,7 +30,7 @@ The map numbers *periods*. A tombstone names the period of its purge, and the ma
 ## What the checks found
 
 `expiry_races.py` has a race for each of eleven mutations, with three and five replicas. Random schedules with periods of tens of milliseconds (`--expiry`) found no violation, and needed no recovery:
-1,300 with three replicas and 2,800 expiries.
+1,300 with three replicas, 600 more with damaged entries, and 500 with five replicas. Together they expired 5,100 tombstones.
 
 - A replaced node that returned was quarantined for shards that it no longer held.
 - With that fixed, its moved shards counted as current in a recovery, which restored a deleted dialogue. Found by reading, and then scripted.

@@ -58,3 +58,17 @@ Seven node processes ran under the audit's 12 clients, with `replace_after_s = 2
 and all four then returned on empty disks and got shards again by themselves. The audit's checker found no violation in 4,972 requests and 1,520 turns. That is one run, by the author, with a small log.
 
 The random schedules found an older fault. A coordinator whose first map arrived during its read planned from the unknown map, and reported a complete rebalance.
+
+## The operator's procedures
+
+`python -m benchmarks.audit.procedures`, with seven sites and 6 or 8 clients on two CPUs, run by the author. No run below had a violation.
+
+| Procedure | Turns in each run | Attempts that got 503 or no response |
+| --- | --- | --- |
+| `healing` | 1,103, 1,040 | 18, 12, with four sites killed |
+| `backup` | 379 | 0 |
+| `site` | 2,730 | 0 |
+| `node` | 1,929, 3,295, and 1,820 on `one-metro.toml` | 0 |
+| `expiry` | 814 | 0. An earlier run had 2, from a [fault](tombstone-expiry.md) that is fixed. |
+
+These logs are small. A topology in which some experts have one copy was not tried: a restart of their site should still give 503.

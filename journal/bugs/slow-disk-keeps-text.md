@@ -13,7 +13,8 @@ requests are delayed messages. No text remained at the first check, after 32 s.
 
 **The rest.** Such a replica erased after 50 to 64 s if it had missed the purge, since repair waited behind the votes, and after 30 to
 60 s in a burst of 4,000 deletions, at 128 purges per commit. Repair now has a [CPU limit](../turn-log-growth.md), so it always goes first.
-A purge is never refused, and up to 2,048 share a batch.
+A purge is never refused, and up to 2,048 share a batch. With sleeps of 0.5 s per commit and 1.5 s per WAL reset at one of three replicas, the text of a burst of 4,000 deletions
+was gone 10 s after the burst's end instead of 54 s (one run each).
 
 **Test.** In `tests/turn_log/test_open_limits.py`: `test_purge_precedes_a_full_queue_of_votes`, `test_backlog_of_purges_shares_few_commits`,
 `test_repair_of_a_missed_purge_does_not_wait_behind_queued_votes` and `test_purge_is_not_refused_behind_a_full_queue_of_purges`.
