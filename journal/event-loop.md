@@ -229,6 +229,12 @@ What grows with the peer count is small: the timeouts take 3-4 ms/s, and `select
 | **Tokens every 500 ms** while the buffer is full | [A quarter fewer items](token-pacing.md#when-the-home-sends), in a model |
 | **Niceness -15** for the event loops | On 64 virtual machines, runnable time fell from 0.15 to 0.08 of a core, the median save from 44 to 37 ms and the ballot's confirmation from 36 to 29. One short window, on the same population |
 
+With all three, and the other changes of that hour, the busiest entry node's loop used 0.27-0.28 of a core and a save took 40-42 ms, against 0.30-0.35 and 45-59 ms. **That is one run
+against two,** of two windows each: three more of those six runs stalled while creating their dialogues. The cause was not found. The load now has a timeout and prints each failure.
+
+**On virtual machines the aim is missed.** At full size the loops used 0.43 of a core on average and 0.62 at most, and were runnable for 0.14 more. A save took 52 ms. That run was
+saturated, and refused a sixth of its turns, but not for its loops: the ballot delayed even the slow first tokens by only 1 ms. No callback has over an eighth of the time.
+
 The profile in `full-size.md` called garbage collection negligible. It was 1% of the time, but all in pauses that a first token cannot absorb.
 `tests/test_reference_cycles.py` now looks for cycles, and the profiler reports each collection.
 
@@ -244,3 +250,6 @@ The profile in `full-size.md` called garbage collection negligible. It was 1% of
 On 64 virtual machines at 145 per core, a turn that was in time took 169 ms: 140 in the engine, 1 for the lookup at its home, and 27 between the client and the home. That
 part has two real round trips of about 4 ms, the emulated link of a relayed turn, and five wakeups of two processes. The ballot's confirmation took 35 ms beside the prefill, and delayed no
 first token on average. At one and a half times the load it took 85 ms, and the slow turns waited 132 ms for it: the loop then ran for 0.46 and was runnable for 0.25.
+
+At full size that part took 50 ms. By the nodes' counters, 24 ms of it lay between the entry node and the home, as on 64 machines. The median first token took about 173 ms at the entry processes and
+208 at the clients, where it had been 153 and 165. So the growth is between the generators and the nodes. Their event loops, their tunnels and new connections were not told apart.

@@ -61,6 +61,16 @@ A killed process resets its connections. A machine that falls silent adds the 1.
 The six one-core nodes again, without entry processes and with only 260 dialogues, in one run: with dropping links 86 of 86 turns were good, against 83 of 85.
 After a disconnect and a retry delay of 1 s, new text came after 1.01 s at the median and 1.07 s at p95.
 
+At the full 560 dialogues, in one run of 45-60 s per case, whose final check of the histories did not finish:
+
+| Case | Result | Control | Aim |
+| --- | --- | --- | --- |
+| One site's links drop for 0.1 s in every 10 | 97.7% of 221 turns good | 99.0% before, 97.2% after | Within two points |
+| 30% of the turns disconnect, and retry from the start after 1 s | New text after 1.02 s at the median, and **1.38 s** at p95 | | 1.3 s |
+
+The probable cause of that miss, not isolated: the entry node recognizes repeated tokens only by a first batch of over 12, and so paces a shorter one. A smaller threshold would also
+flush the draft of a first pass. The home would have to mark a paused reply's tokens. A client that sends `Last-Event-ID` gets no repeated tokens.
+
 ## What I missed
 
 In an overloaded run ([token-pacing.md](token-pacing.md#on-a-cluster)), the median wait for new text after a disconnect was 0.15-0.26 s in three of six runs, and 11-17 s

@@ -14,7 +14,7 @@ from stickymoe.slo import compute_slowest_tenth_gap
 
 CONTEXT_TOKENS, MESSAGE_TOKENS = 1500, 200
 TURNS_PER_DIALOGUE = 12
-TOKEN_GAP_S = 0.09
+TOKEN_GAP_S, TURN_TIMEOUT_S = 0.09, 60
 
 _TOKEN_COUNT_PATTERN = re.compile(rb'"token_count":(\d+)')
 
@@ -36,6 +36,7 @@ class TurnConnection(asyncio.Protocol):
         body = json.dumps({"message": message, "max_tokens": reply_tokens, "ignore_eos": True})
         self._times_s, self._is_saved, start_s = [], False, time.monotonic()
         self._ended.clear()
+        self.last_bytes = b""
         self.transport.write(
             f"PUT /v1/dialogues/{dialogue_id}/turns/{index} HTTP/1.1\r\nHost: node\r\n"
             f"Authorization: Bearer alice\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
@@ -49,7 +50,8 @@ class TurnConnection(asyncio.Protocol):
             self._times_s += [time.monotonic()] * count
             self._results.counts["tokens"] += count
         self._is_saved |= b"event: complete" in data
-        if data.endswith((b"0\r\n\r\n", b'"}}')):
+        self.last_bytes = (self.last_bytes + data)[-300:]
+        if self.last_bytes.endswith((b"\r\n0\r\n\r\n", b"}}")):
             self._ended.set()
 
 
@@ -140,7 +142,14 @@ class Population:
         connection = (
             connections.pop() if connections else await open_connection(entry, self.results)
         )
-        is_saved = await connection.put_turn(dialogue.name, dialogue.index, *token_counts)
+        try:
+            async with asyncio.timeout(TURN_TIMEOUT_S):
+                is_saved = await connection.put_turn(dialogue.name, dialogue.index, *token_counts)
+        except TimeoutError:
+            is_saved = False
+            connection.transport.abort()
+        if not is_saved:
+            print(f"{dialogue.name} failed at {entry.name}: {connection.last_bytes}", flush=True)
         dialogue.index += is_saved
         connections.append(connection)
         return is_saved

@@ -15,6 +15,7 @@ from stickymoe import node, ticks
 from stickymoe.api.entry_process import GC_ALLOCATION_THRESHOLD
 from stickymoe.cli.serve import fork_entry_processes
 from stickymoe.config.files import write_json_file
+from stickymoe.dialogues.balancing.balancer import HomeBalancer
 from stickymoe.dialogues.relay.channel import DirectChannel
 from stickymoe.engine.interface import GenerationResult
 from stickymoe.engine.warmup import prepare_engine
@@ -137,6 +138,8 @@ def run_real_node(config, cpu_ids, entry_process_count, profile_path=None):
     node.TurnLog = lambda *arguments, is_joining: TurnLog(*arguments)
     node.ClusterIdChecker.check_until_confirmed = skip_check
     Neighborhood.find_backup_sites = lambda _: ()  # The timed nodes have no experts.
+    siblings = {"homes-0": "homes-1", "homes-1": "homes-0"}
+    HomeBalancer.get_mirror = lambda _balancer, _key, home: siblings.get(home)  # Nor any caches.
     processes = fork_entry_processes(config, entry_process_count) if entry_process_count else None
     if profile_path is not None:
         start_sampling(profile_path)
