@@ -251,5 +251,22 @@ On 64 virtual machines at 145 per core, a turn that was in time took 169 ms: 140
 part has two real round trips of about 4 ms, the emulated link of a relayed turn, and five wakeups of two processes. The ballot's confirmation took 35 ms beside the prefill, and delayed no
 first token on average. At one and a half times the load it took 85 ms, and the slow turns waited 132 ms for it: the loop then ran for 0.46 and was runnable for 0.25.
 
-At full size that part took 50 ms. By the nodes' counters, 24 ms of it lay between the entry node and the home, as on 64 machines. The median first token took about 173 ms at the entry processes and
-208 at the clients, where it had been 153 and 165. So the growth is between the generators and the nodes. Their event loops, their tunnels and new connections were not told apart.
+At full size that part took 50 ms, and 32 ms at 110 per core. The nodes' own counters split it, in ms. An entry's median is interpolated from buckets of 50 ms:
+
+| Run | Entry node minus home, mean | Median at the entry | At the client | Difference |
+| --- | --- | --- | --- | --- |
+| 64 machines, 3673ff9 | 15 | 138 | 150 | 12 |
+| 64 machines, 3bc047d | 24 | 153 | 165 | 12 |
+| 172 machines, 110 per core | 16 | 151 | 175 | 24 |
+| 172 machines, 145 per core | 24 | 173 | 208 | 35 |
+
+**So the growth lies between the generators and the nodes.** At 145, shards whose loop lagged by 8-12 ms at p99 had medians of 188-191 ms and 73% good turns. Those with 26-31 ms had 226-244 ms
+and 53-60%. The generators' loops, their tunnels and their new connections were not told apart.
+
+Next steps, by expected gain. None is tested:
+
+1. **More generator machines,** until every shard lags under 10 ms. That is no gain of the product, but about 18 ms of the median. Sample their bare round trip and tunnel, and count new connections:
+   48 processes spread over 160 nodes, and close a connection after 15 s.
+2. **Keep more turns at their entry site.** The entry-to-home part rose by 9 ms in the build that mirrors across sites, and about a tenth of the turns ran at a mirror.
+3. **Compare niceness 0 and -15 on alternate nodes.** Its one window added 1 ms to a pass's lateness. But a pinned worker cannot preempt such a loop, and the full-size run, which had 39 ms, had no control.
+4. **The loops themselves** are 0.68 of a machine's 5.9 busy vCPUs. Halving them would free 6%, so they alone cannot give the missing 15% of throughput.
