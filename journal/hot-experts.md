@@ -245,3 +245,17 @@ Standard workload, 90 s or 100 s. Frames and bytes are expert traffic of all nod
 - **Thin link.** Relays gain no time at these loads and add 23-27% to the bytes. Without them, home
   selection gave `edge-a2` no dialogue and it idled at 12-14% CPU; with them it took its share. That
   should matter near capacity, which was not measured.
+
+## With layouts, on a half-size paired metro
+
+`paired-metro.toml` with one core and half the KV per node, at 90 dialogues per core, on 14 CPUs of a machine whose other CPUs were overloaded. `benchmarks.noisy_run --steal-scale 0`,
+with history templates, and one window of 70 s and about 650 turns per row. About 1% of the turns were recomputed, without a violation. Sites' limits were not sampled.
+
+| Scenario | Good | Target | On time | First token, ms: half / 95% | Cohort pass, ms |
+| --- | --- | --- | --- | --- | --- |
+| Flat workload | 98.3% | | 98.0% | 141 / 237 | 106 |
+| Hot experts, shifting every 30 s | 96.6% | 95% | 91.5% | 154 / 258 | 153 |
+| 1% loss on every link | 97.2% | 90% | 94.1% | 145 / 255 | 143 |
+
+**This is not the full scenario, and the load is not a measured 80% of its capacity.** Queueing at the homes and frames' lateness rose in the last two rows, as did the machine's other load,
+so the passes' differences are not the scenarios' alone.
