@@ -50,8 +50,8 @@ class LiveDialogue:
     context_tokens: int = 0
     is_recovered: bool = False
     """Whether it changed its home, or retried a turn after a failure."""
-    undecided_request: TurnRequest | None = None
-    """A request for `next_index` that was sent, and has not completed."""
+    undecided_requests: list[TurnRequest] = field(default_factory=list)
+    """Every request that was sent for `next_index`. The server may have saved any one of them."""
     conversation: Conversation = field(default_factory=Conversation)
     """Takes the place of the completions in `record` on the OpenAI endpoints."""
 
@@ -128,7 +128,8 @@ class TurnSender:
     async def complete_turn(self, call: TurnCall) -> Usage:
         """Retry until the turn is saved. Raises permanent errors, and `busy` past its deadline."""
         dialogue = call.dialogue
-        dialogue.undecided_request = call.request
+        if call.request not in dialogue.undecided_requests:
+            dialogue.undecided_requests.append(call.request)
         while True:
             attempt = Attempt()
             if self._resumes_streams:
@@ -144,7 +145,7 @@ class TurnSender:
                     raise
                 await self._prepare_retry(call, error)
         dialogue.is_recovered |= dialogue.home not in (None, home)
-        dialogue.home, dialogue.undecided_request = home, None
+        dialogue.home, dialogue.undecided_requests = home, []
         dialogue.home_node = (attempt.trace.node or None) if attempt.trace else dialogue.home_node
         dialogue.context_tokens = usage.prompt_tokens + usage.completion_tokens
         dialogue.next_index += 1

@@ -1,6 +1,7 @@
 """Runs the schedule of one slot: one live dialogue at a time, across the steps of a run."""
 
 import asyncio
+import contextlib
 import itertools
 import time
 from dataclasses import dataclass, field
@@ -101,13 +102,13 @@ class DialogueSlot:
         if self._context.history_templates and dialogue.next_index == 0:
             text = generate_template_text(self._slot_index % TEMPLATE_COUNT)
             request = replace(request, message=text[: len(request.message)])
-        interrupted_request = dialogue.undecided_request
-        try:
-            await self._send_untimed(dialogue, request)
-        except TurnConflictError:
-            if interrupted_request is None:
-                raise
-            await self._send_untimed(dialogue, interrupted_request)
+        # A conflict is valid only if one of the interrupted requests is saved.
+        interrupted_requests = [other for other in dialogue.undecided_requests if other != request]
+        *requests, last_request = request, *interrupted_requests
+        for candidate in requests:
+            with contextlib.suppress(TurnConflictError):
+                return await self._send_untimed(dialogue, candidate)
+        await self._send_untimed(dialogue, last_request)
 
     async def run(self, recorder: StepRecorder, task_group: asyncio.TaskGroup) -> None:
         """Send turns until cancelled. A later call resumes the schedule where it was stopped."""
@@ -176,8 +177,8 @@ class DialogueSlot:
             rng,
             _get_system_prompt_index(turn, dialogue),
         )
-        if dialogue.undecided_request is not None and not dialogue.record.rejections:
-            request = dialogue.undecided_request
+        if dialogue.undecided_requests and not dialogue.record.rejections:
+            request = dialogue.undecided_requests[-1]
         call = TurnCall(dialogue, dialogue.next_index, request, recorder.clock.get_time)
         call.busy_deadline_s = self._due_s + schedule.get_busy_timeout_s()
         if rng.random() < schedule.workload.roam_fraction:
@@ -230,7 +231,7 @@ class DialogueSlot:
         self.state.start_delay_s = self._due_s - stop_s
 
     def _advance_schedule(self, turn: PlannedTurn) -> None:
-        if self._get_dialogue(turn).undecided_request is not None:
+        if self._get_dialogue(turn).undecided_requests:
             self.state.skipped_turn = turn
         self._next_turn = next(self._turns, None)
         self.state.finished_count += 1
