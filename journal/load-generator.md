@@ -43,3 +43,32 @@ front of the kernel, delays the timestamp too; the test stops only the generator
 
 **Scale.** Workers keep one record per turn and a histogram of gaps. For 900,000 synthetic records,
 about a run of 200,000 dialogues, shard data is 105 MB, and the report takes 9.5 s to build.
+
+## Generators without steal differ
+
+At 200,000 dialogues (b924cb6), generator machines with under 1% of steal had 77-93% good turns in the last load. One run, 16 generators of six cores.
+The columns from "During it" on cover the overload at that load's end, when each machine sent 37,000-39,000 packets/s.
+
+| Shard | Turns with slow gaps before the overload | During it | Busy cores | Steal, cores | UDP round trip, median/p90, ms | Entry nodes with over 40% slow turns | Their share of the slow turns |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 0.2% | 2.1% | 3.0 | 0.01 | 33/66 | 0 | |
+| 7 | 0.1% | 2.0% | 3.1 | 0.00 | 23/54 | 0 | |
+| 1 | 0.2% | 16.8% | 3.2 | 0.00 | 28/58 | 11 | 78% |
+| 8 | 0.6% | 21.9% | 3.7 | 0.00 | 22/54 | 14 | 72% |
+| 13 | 0.6% | 15.8% | 3.9 | 0.00 | 38/69 | 29 | 89% |
+
+**What stalled was the path between one generator and its busiest entry nodes.** On all eight affected generators those include the four nodes of the busiest site,
+and often those of the next three sites by traffic. 51-75% of a generator's turns through such nodes had slow gaps, against 2.4-2.9% of the turns that six
+unaffected generators sent through the same nodes in the same seconds. So neither the homes nor those entry nodes were slow for everybody.
+
+**Wrong guesses.**
+
+- *Bursts of steal.* No 5 s sample of shards 1, 8 and 13 has over 0.02 cores. Shard 15 had 0.19 cores during the overload, and 2.2% slow gaps.
+- *A late generator process.* A machine's three processes agree within 3 points, and 90% of the sends were at most 7 ms late.
+- *A stall of the whole machine or of its whole tunnel.* At most 0.5% of the UDP probes were missing, and their round trips do not predict slow gaps (r = 0.2).
+
+**Not shown.** The likely cause is a queue for each peer in the machines' tunnel, which takes longer to drain on a slower machine: at equal packet rates,
+slow gaps correlate with busy cores (r = 0.75, 14 machines). The samples cannot confirm that, because probes go only to machines of the same zone, and
+TCP retransmissions are not sampled. Shard 9 had 8.6% slow gaps without any such entry node.
+It is not constant either: shards 8 and 13 had only 1.5% and 1.1% slow gaps in the first load. To confirm it, probe each generator's
+busiest entry nodes. More generators would put fewer packets on each path.

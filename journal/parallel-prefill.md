@@ -124,3 +124,21 @@ A prompt's priority now falls with its duration on this node, not with its core-
 
 - *A home that is late should always ask peers.* On 8-core machines the wait for experts dominated,
   and the KV that short prompts sent lengthened it. A prompt now stays home unless compute is the cause.
+
+## Refused segments at full size
+
+At 200,000 dialogues (b924cb6, one run), the nodes logged `prefill segment failed` 29,433 times. Every one was a peer's refusal, before it computed anything.
+
+| Phase | Parallel prefills | Failed | Refused: the peer has a backlog | Refused: the peer is at its load limit, or lacks an expert |
+| --- | --- | --- | --- | --- |
+| First history load (counters: until the first window) | 81,355 | 50,217 | 28,259 | 1 |
+| Window of the standard workload | 4,205 | 512 | 16 | 505 |
+| Window with a wiped site | 1,666 | 270 | 12 | 265 |
+| Window that ends in overload | 2,282 | 60 | 5 | 55 |
+| Other lead-ins, drains and history loads | | | 14 | 301 |
+
+An offer has no backlog in it, and is refreshed at most every 4 s, by a prompt that still uses the old one. After a refusal, the home aborts the other segments,
+drops that peer and plans again. In the windows that cost a round trip for 842 prefills, about 0.1% of the turns, so it was left.
+
+The history load is worse: 62% failed, and about 22,000 of them without a refusal. The only such path is the timeout for progress, which is not logged
+and discards computed layers. How much of the load's 530 s that cost was not measured.
