@@ -99,3 +99,7 @@ Three bursts of 16 had no failure. In six bursts of 16 unrelated prompts on a bu
 In three of them, no refusal stated a queue; the one that was read named KV memory.
 
 The bad second step did not repeat in one search on `granite-metro.toml`, but that had only 25 turns and missed the SLO at both loads.
+
+**The capacity was not measured again.** Six runs of the whole metro on an idle machine, three of them controls, were each stopped by a timeout of 420 s that I had set too low, before
+they reported. On the shared machine, 3673ff9 with 3-core edges needed 166 s for its histories alone, and was 11% good with passes of 165-175 ms. The model above predicts about 90% on time,
+so the target of 95% is probably still missed.

@@ -118,3 +118,22 @@ where a core of this CPU reads a matrix from L3 in less time than it multiplies.
 - Not built: skipping zero weights, which gained 1.12 times in a 6,144-token prefill, lost on `synthetic-large`, and needs a second value pass for VNNI only. Merging prefill into decode passes
   would save one read of the experts per turn, an estimated 6% of a turn, and delay its first token by half a pass. The output head is still read whole by each slice. A prefill's workers
   spin for a sixth of its time; starting the largest expert jobs first was tried only on overloaded CPUs, which resolved nothing.
+
+## One stream
+
+A token reads 428 MB: 302 of experts, 76 of projections and 50 of the output head. One worker read the whole head, and short stages woke no other worker, although those were spinning.
+The head is now divided by vocabulary for up to 16 rows, and with large experts every task wakes a worker. The two changes were not measured apart.
+
+Milliseconds per token on 8 vCPUs of an otherwise idle virtual machine, in three alternating rounds. The servers were measured with the one-stream row of `aiperf_rows.py`.
+
+| | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| Roofline, at 92, 85 and 68 GB/s | 4.7 | 5.0 | 6.3 |
+| **stickymoe** | 8.1 | 8.1 | 9.6 |
+| 3673ff9 | 15.0 | 12.9 | 12.6 |
+| conda-forge's llama.cpp, Q8_0 | 20.7 | 15.6 | 14.3 |
+| llama.cpp's time over stickymoe's | 2.6 | **1.9** | **1.5** |
+| A pass of `benchmarks.step_loop`, without drafts: now, and 3673ff9 | 9.3, 16.4 | 8.5, 12.9 | 9.8, 15.0 |
+
+**Twice llama.cpp was reached in one round of three.** The stream runs at 58-66% of its roofline, and the workers spin for a fifth of a pass.
+Not built: prefetching the next projections while they spin, which would hide at most their 0.9 ms.
